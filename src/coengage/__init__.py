@@ -1,0 +1,1 @@
+"""Candidate retrieval from a precomputed co-engagement graph."""

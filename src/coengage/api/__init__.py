@@ -1,0 +1,1 @@
+"""The client, the embedded recommender, evaluation, file import and synthetic data."""

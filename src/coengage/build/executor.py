@@ -1,0 +1,46 @@
+"""What a build's stages need from their execution environment."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, TypeAlias, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.array_file import Arrays
+from coengage.core.files import FileReference
+from coengage.core.rows import Rows
+
+Inputs = TypeVar("Inputs")
+Result = TypeVar("Result")
+RowRequest: TypeAlias = tuple[FileReference, NDArray[np.integer[Any]]]
+
+
+class Store(Protocol):
+    """The immutable array files of one build. Methods block, and any thread may call them."""
+
+    def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
+        """Store a file named `<build_id>/<name>`. A row file is `Rows._asdict()`."""
+
+    def read_arrays(self, file: FileReference) -> Arrays:
+        """Map a whole file. A worker downloads it once, and its tasks share the copy."""
+
+    def read_rows(self, requests: Sequence[RowRequest]) -> list[Rows]:
+        """Fetch the given rows of several row files concurrently."""
+
+    def delete_files(self, files: Sequence[FileReference]) -> None:
+        """Free the space of files that no later task reads."""
+
+
+class Executor(Protocol):
+    @property
+    def store(self) -> Store:
+        """The store for the code that drives the stages."""
+
+    def run_stage(
+        self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
+    ) -> list[Result]:
+        """Return `task(store, inputs, index)` for each index below `task_count`.
+
+        A task is a deterministic module-level function, and may run several times. `inputs` and
+        the results are small and picklable.
+        """

@@ -1,0 +1,46 @@
+"""Runs build stages on threads of this process."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from coengage.build.executor import Inputs, Result, RowRequest, Store
+from coengage.core.array_file import Arrays, encode_arrays, map_arrays
+from coengage.core.files import FileReference, describe_file, write_atomically
+from coengage.core.rows import Rows
+
+
+@dataclass(frozen=True)
+class LocalStore:
+    directory: Path
+    build_id: str
+
+    def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
+        chunks = encode_arrays(arrays)
+        file = describe_file(f"{self.build_id}/{name}", chunks)
+        write_atomically(self.directory / file.name, chunks, sync=False)
+        return file
+
+    def read_arrays(self, file: FileReference) -> Arrays:
+        return map_arrays(self.directory / file.name)
+
+    def read_rows(self, requests: Sequence[RowRequest]) -> list[Rows]:
+        return [Rows(**self.read_arrays(file)).take(indexes) for file, indexes in requests]
+
+    def delete_files(self, files: Sequence[FileReference]) -> None:
+        for file in files:
+            (self.directory / file.name).unlink(missing_ok=True)
+
+
+@dataclass(frozen=True)
+class LocalExecutor:
+    store: LocalStore
+    thread_count: int
+
+    def run_stage(
+        self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
+    ) -> list[Result]:
+        with ThreadPoolExecutor(self.thread_count, thread_name_prefix=name) as pool:
+            return list(pool.map(partial(task, self.store, inputs), range(task_count)))

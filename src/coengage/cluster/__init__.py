@@ -1,0 +1,1 @@
+"""The etcd client, membership, credentials and the file service."""

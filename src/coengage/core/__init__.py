@@ -1,0 +1,1 @@
+"""Configuration, event schema, IDs, file formats and errors."""

@@ -1,0 +1,44 @@
+"""The TOML configuration."""
+
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from pydantic import ValidationError
+
+from coengage.core.config.base import Section
+from coengage.core.config.build import BuildConfig
+from coengage.core.config.cluster import ClusterConfig, NodeConfig, SecurityConfig
+from coengage.core.config.events import EventsConfig, LogConfig
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.config.serving import ServingConfig
+from coengage.core.errors import InvalidInputError
+
+
+class Config(Section):
+    build: BuildConfig = BuildConfig()
+    ranking: RankingConfig = RankingConfig()
+    events: EventsConfig = EventsConfig()
+    log: LogConfig = LogConfig()
+    serving: ServingConfig = ServingConfig()
+    cluster: ClusterConfig = ClusterConfig()
+    node: NodeConfig = NodeConfig()
+    security: SecurityConfig = SecurityConfig()
+
+
+def parse_config(values: Mapping[str, Any]) -> Config:
+    try:
+        return Config.model_validate(values)
+    except ValidationError as error:
+        detail = error.errors()[0]
+        cause = "unknown key" if detail["type"] == "extra_forbidden" else detail["msg"].removeprefix("Value error, ")
+        raise InvalidInputError(f"invalid configuration at {'.'.join(map(str, detail['loc']))}: {cause}") from error
+
+
+def load_config(path: Path | None) -> Config:
+    """Read the file at `path`, or return the defaults if it is None."""
+    try:
+        return parse_config(tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {})
+    except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
+        raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error

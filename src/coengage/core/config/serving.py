@@ -1,0 +1,23 @@
+"""The [serving] section."""
+
+from typing import Literal
+
+from pydantic import Field
+
+from coengage.core.config.base import Duration, Section
+from coengage.core.slots import SLOT_COUNT
+
+
+class ServingConfig(Section):
+    shards: int = Field(default=2, ge=1, le=SLOT_COUNT)
+    """Shard count of the next version. The servers are spread evenly over the shards."""
+    processes: int = Field(default=1, ge=1)
+    """Request processes per server."""
+    stale_after: Duration = 6 * 3600.0
+    """Graph age, from the log cut, after which responses are stale."""
+    stale_policy: Literal["flag", "refuse"] = "flag"
+    """Whether stale responses are flagged or refused with 503."""
+    pool_window: Duration = 900.0
+    """How long an event keeps its user in the active pool."""
+    pool_max_lag: Duration = 1.0
+    """Lag behind the log after which responses report a degraded pool."""

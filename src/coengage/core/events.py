@@ -1,0 +1,44 @@
+"""Schemas of validated events and directives."""
+
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import Protocol
+
+import pyarrow as pa
+
+MAX_ID_BYTES = 256
+DEFAULT_EVENT_TYPE = "click"
+UNKNOWN_TIMESTAMP = 0
+
+# All times are Unix milliseconds.
+EVENT_SCHEMA = pa.schema(
+    {
+        "user_id": pa.string(),
+        "item_id": pa.string(),
+        "event_type": pa.dictionary(pa.int32(), pa.string()),
+        "timestamp": pa.int64(),
+    }
+)
+LOGGED_EVENT_SCHEMA = pa.schema(
+    [*EVENT_SCHEMA, ("offset", pa.int64()), ("acknowledged_at", pa.int64()), ("backfill", pa.bool_())]
+)
+DIRECTIVE_SCHEMA = pa.schema({"action": pa.uint8(), "id": pa.string(), "offset": pa.int64()})
+
+
+class Action(IntEnum):
+    """What a directive does. Directives are saved in the log, and every server reads all of them."""
+
+    HIDE_ITEM = 1
+    UNHIDE_ITEM = 2
+    DELETE_USER = 3  # Removes the user's events up to the directive's offset.
+
+
+class EventSource(Protocol):
+    """A build's input. It is picklable, and every read returns the same events."""
+
+    @property
+    def row_count(self) -> int:
+        """The number of events, duplicates included."""
+
+    def read_events(self, slots: range) -> Iterator[pa.Table]:
+        """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA, without those of deleted users."""

@@ -1,0 +1,34 @@
+"""The description of one build's output."""
+
+from typing import Literal
+
+from pydantic import BaseModel
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.files import FileReference
+
+
+class Manifest(BaseModel, frozen=True):
+    """A graph's files and provenance. A version number is assigned only at publication."""
+
+    format_version: Literal[1] = 1
+    build_id: str
+    log_offset: int
+    cut_time_ms: int
+    event_count: int  # Distinct events, before sampling and caps.
+    event_checksum: str  # Independent of the events' order.
+    user_count: int
+    item_count: int
+    event_weights: dict[str, float]
+    ranking: RankingConfig  # The configured and the tuned values.
+    budget_scale: float = 1.0  # Below 1 if deadline control lowered the sampling and PageRank budgets.
+    common_files: list[FileReference]  # Loaded by every server.
+    shard_files: list[list[FileReference]]
+    export_files: list[FileReference]  # Read only by `coengage export`.
+
+    @property
+    def shard_count(self) -> int:
+        return len(self.shard_files)
+
+    def get_serving_files(self, shard: int) -> list[FileReference]:
+        return self.common_files + self.shard_files[shard]

@@ -1,0 +1,1 @@
+"""Pure kernels: aggregation, sampling, co-engagement, PageRank and edge-centric records."""

@@ -1,0 +1,1 @@
+"""Pure kernels: the encoder and the residual quantizer."""

@@ -1,0 +1,1 @@
+"""Pure kernels: serving files, live state, scoring and selection."""

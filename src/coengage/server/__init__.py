@@ -1,0 +1,1 @@
+"""The HTTP server: batching, shard reads and the version switch."""
