@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from threadpoolctl import threadpool_limits
+
 from coengage.build.executor import Inputs, Result, RowRequest, Store
 from coengage.core.array_file import Arrays, encode_arrays, map_arrays
 from coengage.core.files import FileReference, describe_file, write_atomically
@@ -42,5 +44,5 @@ class LocalExecutor:
     def run_stage(
         self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
     ) -> list[Result]:
-        with ThreadPoolExecutor(self.thread_count, thread_name_prefix=name) as pool:
+        with threadpool_limits(1), ThreadPoolExecutor(self.thread_count, thread_name_prefix=name) as pool:
             return list(pool.map(partial(task, self.store, inputs), range(task_count)))

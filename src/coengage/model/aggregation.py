@@ -1,0 +1,78 @@
+"""The encoder's neighbor aggregation layer: a sparse product with the embedding table, and its transpose."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.kernels import compile_kernel
+from coengage.core.rows import NeighborLists
+
+MAX_NEIGHBORS = 32
+_SELF_WEIGHT = 0.5  # Of an item's own table row, beside neighbor weights of unit L2 norm.
+
+
+@compile_kernel(_nrt=False)
+def _find_anchor(anchors: NDArray[np.uint32], item: np.uint32) -> int:
+    """Return the position of `item` in the sorted, non-empty `anchors`, or -1."""
+    start, length = 0, len(anchors)
+    while length > 1:
+        half = length >> 1
+        start += half * (anchors[np.uint64(start + half)] <= item)
+        length -= half
+    return start if anchors[start] == item else -1
+
+
+@compile_kernel()
+def select_anchors(
+    anchors: NDArray[np.uint32], is_item: NDArray[np.bool_], indexes: NDArray[np.uint32], neighbors: NeighborLists
+) -> NeighborLists:
+    """Return each node's table rows. A neighbor's weight is the square root of its share of the PageRank mass."""
+    offsets = np.zeros(len(indexes) + 1, np.int64)
+    rows = np.empty(len(indexes) * (MAX_NEIGHBORS + 1), np.uint32)
+    weights = np.empty(len(rows), np.float32)
+    count = 0
+    for node in range(len(indexes)):
+        start = neighbors.offsets[node]
+        end = min(neighbors.offsets[node + 1], start + MAX_NEIGHBORS)
+        total_weight = 0.0
+        for entry in range(start, end):
+            total_weight += neighbors.weights[entry]
+        for entry in range(start, end):
+            row = _find_anchor(anchors, neighbors.indexes[entry])
+            if row >= 0 and neighbors.weights[entry] > 0:
+                rows[count], weights[count] = row, np.sqrt(neighbors.weights[entry] / total_weight)
+                count += 1
+        row = _find_anchor(anchors, indexes[node]) if is_item[node] else -1
+        if row >= 0:
+            rows[count], weights[count] = row, _SELF_WEIGHT
+            count += 1
+        offsets[node + 1] = count
+    return NeighborLists(offsets, rows[:count], weights[:count])
+
+
+@compile_kernel()
+def gather_vectors(lists: NeighborLists, nodes: NDArray[np.uint32], table: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return `lists[nodes] @ table`."""
+    vectors = np.zeros((len(nodes), table.shape[1]), np.float32)
+    for position in range(len(nodes)):
+        for entry in range(lists.offsets[nodes[position]], lists.offsets[nodes[position] + 1]):
+            row, weight = lists.indexes[entry], lists.weights[entry]
+            for column in range(table.shape[1]):
+                vectors[position, column] += weight * table[row, column]
+    return vectors
+
+
+@compile_kernel()
+def scatter_vectors(
+    lists: NeighborLists,
+    nodes: NDArray[np.uint32],
+    vectors: NDArray[np.float32],
+    row_scales: NDArray[np.float32],
+    table: NDArray[np.float32],
+) -> None:
+    """Add `row_scales[:, None] * (lists[nodes].T @ vectors)` to `table`."""
+    for position in range(len(nodes)):
+        for entry in range(lists.offsets[nodes[position]], lists.offsets[nodes[position] + 1]):
+            row = lists.indexes[entry]
+            weight = lists.weights[entry] * row_scales[row]
+            for column in range(table.shape[1]):
+                table[row, column] += weight * vectors[position, column]

@@ -1,0 +1,29 @@
+import pytest
+
+from coengage.core.config import load_config
+from coengage.core.errors import InvalidInputError
+
+
+def load_text(directory, text):
+    (directory / "config.toml").write_text(text)
+    return load_config(directory / "config.toml")
+
+
+@pytest.mark.parametrize(("text", "seconds"), [("250ms", 0.25), ("90s", 90), ("1.5m", 90), ("6h", 21600)])
+def test_duration_is_converted_to_seconds(tmp_path, text, seconds):
+    assert load_text(tmp_path, f'serving.stale_after = "{text}"').serving.stale_after == seconds
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("serving.stale_afterr = '1h'", "serving.stale_afterr: unknown key"),
+        ("serving.stale_after = 60", "serving.stale_after: expected a duration"),
+        ("serving.stale_after = '0s'", "greater than 0"),
+        ("events.weights.click = nan", "events.weights.click"),
+        ("[serving", "cannot read configuration file"),
+    ],
+)
+def test_invalid_configuration_names_the_cause(tmp_path, text, message):
+    with pytest.raises(InvalidInputError, match=message):
+        load_text(tmp_path, text)

@@ -1,0 +1,80 @@
+import itertools
+from collections import Counter
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from coengage.model.quantizer import (
+    CAPACITY_FACTOR,
+    NO_CODE,
+    PROBE_COUNT,
+    Quantizer,
+    assign_item_codes,
+    assign_user_codes,
+    enforce_capacity,
+    find_nearest_codes,
+    train_quantizer,
+)
+
+seeds = st.integers(0, 2**32)
+
+
+def generate_users(user_count):
+    generator = np.random.default_rng(0)
+    hashes = generator.integers(2**64, size=user_count, dtype=np.uint64)
+    return generator.standard_normal((user_count, 8), np.float32), hashes
+
+
+@given(seeds)
+def test_search_within_the_beam_width_matches_exhaustive_search(seed):
+    generator = np.random.default_rng(seed)
+    first_level, second_level, embeddings = (
+        generator.standard_normal(shape, np.float32) for shape in [(3, 4), (3, 5, 4), (20, 4)]
+    )
+    centroids = (first_level[:, None] + second_level).reshape(-1, 4)
+    distances = np.linalg.norm(embeddings[:, None] - centroids, axis=2)
+    codes = find_nearest_codes(Quantizer(first_level, second_level), embeddings, 7)
+    np.testing.assert_allclose(np.take_along_axis(distances, codes, 1), np.sort(distances)[:, :7], atol=1e-3)
+
+
+@given(seeds)
+def test_enforce_capacity_matches_reference(seed):
+    generator = np.random.default_rng(seed)
+    candidates = np.array([generator.permutation([0, 1, 2, 3, NO_CODE])[:3] for _ in range(20)], np.uint32)
+    hashes = generator.integers(2**64, size=20, dtype=np.uint64)
+    sizes, expected = Counter({NO_CODE: 2}), []
+    for codes, user_hash in zip(candidates.tolist(), hashes.tolist(), strict=True):
+        fallback_codes = ((user_hash + step) % 10 for step in range(10))
+        home_code = next(code for code in itertools.chain(codes, fallback_codes) if sizes[code] < 2)
+        sizes[home_code] += 1
+        expected.append([home_code, *(code for code in codes if code != home_code)][:3])
+    enforce_capacity(candidates, hashes, 10, 2)
+    assert candidates.tolist() == expected
+
+
+def test_second_level_reduces_the_quantization_error():
+    embeddings, _ = generate_users(20_000)
+    quantizer = train_quantizer(embeddings, len(embeddings), 0)
+    first, second = np.divmod(assign_item_codes(quantizer, embeddings), quantizer.branch_count)
+    residuals = embeddings - quantizer.first_level[first]
+    assert np.square(residuals - quantizer.second_level[first, second]).mean() < 0.8 * np.square(residuals).mean()
+
+
+def test_identical_users_do_not_exceed_the_capacity():
+    embeddings, hashes = generate_users(6400)
+    quantizer = train_quantizer(embeddings, len(embeddings), 0)
+    codes = assign_user_codes(quantizer, np.ones_like(embeddings), hashes)
+    assert np.bincount(codes[:, 0]).max() == CAPACITY_FACTOR * np.ceil(6400 / quantizer.cluster_count)
+
+
+@pytest.mark.parametrize("user_count", [0, 1, 1000])
+def test_zero_embeddings_give_users_a_cluster_and_items_none(user_count):
+    embeddings, hashes = generate_users(user_count)
+    embeddings[:] = 0
+    quantizer = train_quantizer(embeddings, user_count, 0)
+    codes = assign_user_codes(quantizer, embeddings, hashes)
+    assert codes.shape == (user_count, PROBE_COUNT)
+    np.testing.assert_array_equal(codes[:, 0], hashes % np.uint64(quantizer.cluster_count))
+    assert assign_item_codes(quantizer, embeddings).tolist() == [NO_CODE] * user_count
