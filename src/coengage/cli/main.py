@@ -1,0 +1,69 @@
+"""The `coengage` command."""
+
+import importlib
+import sys
+from typing import NoReturn
+
+import click
+
+from coengage.core.errors import CoengageError
+
+# Command name: (module in coengage.cli, summary). Only the invoked command's module is imported.
+COMMANDS = {
+    "demo": ("demo", "Run a local cluster with generated data and live traffic."),
+    "up": ("up", "Run a cluster on this machine."),
+    "init": ("init", "Write the configuration and secrets of a cluster that spans machines."),
+    "node": ("node", "Run one node of a cluster that spans machines."),
+    "import": ("import_events", "Save events from files, as backfill."),
+    "build": ("build", "Build and publish a version that holds all saved events."),
+    "recommend": ("recommend", "Print a user's candidates."),
+    "status": ("status", "Print the version, the build and the nodes."),
+    "rollback": ("rollback", "Republish the previous version."),
+    "hide": ("hide", "Remove items from all responses."),
+    "unhide": ("unhide", "Serve hidden items again."),
+    "delete-user": ("delete_user", "Delete users and their events."),
+    "export": ("export", "Write edges, records, embeddings and codes as Parquet."),
+    "backup": ("backup", "Copy the event log to a directory or S3."),
+    "restore": ("restore", "Load a backup into a new cluster."),
+    "evaluate": ("evaluate", "Measure recall and NDCG without a cluster."),
+    "generate": ("generate", "Write a synthetic event log."),
+}
+
+
+class LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMANDS:
+            return None
+        return importlib.import_module(f"coengage.cli.{COMMANDS[cmd_name][0]}").command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl([(name, summary) for name, (_, summary) in COMMANDS.items()])
+
+
+@click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120})
+@click.version_option(package_name="coengage")
+def group() -> None:
+    """Candidate retrieval from a precomputed co-engagement graph."""
+
+
+def exit_with_error(message: str, exit_code: int) -> NoReturn:
+    click.echo(f"Error: {' '.join(message.splitlines())}", err=True)
+    sys.exit(exit_code)
+
+
+def main() -> None:
+    try:
+        sys.exit(group.main(prog_name="coengage", standalone_mode=False))
+    except click.exceptions.NoArgsIsHelpError as error:
+        error.show()
+        sys.exit(error.exit_code)
+    except click.ClickException as error:
+        exit_with_error(error.format_message(), error.exit_code)
+    except click.Abort:
+        exit_with_error("interrupted", 130)
+    except (CoengageError, OSError) as error:
+        exit_with_error(str(error), 1)
