@@ -1,25 +1,33 @@
 """What a build's stages need from their execution environment."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import Any, Protocol, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.array_file import Arrays
-from coengage.core.files import FileReference
-from coengage.core.rows import Rows
+from coengage.core.array_file import Arrays, encode_arrays
+from coengage.core.files import FileReference, describe_file
+from coengage.core.rows import Buffer, Rows
 
 Inputs = TypeVar("Inputs")
 Result = TypeVar("Result")
 RowRequest: TypeAlias = tuple[FileReference, NDArray[np.integer[Any]]]
 
 
+def encode_output(build_id: str, name: str, arrays: Arrays) -> tuple[FileReference, list[Buffer]]:
+    """Name a file `<build_id>/<name>.<checksum>`, so that attempts with different rounding never share a name."""
+    chunks = encode_arrays(arrays)
+    file = describe_file(name, chunks)
+    return replace(file, name=f"{build_id}/{name}.{file.checksum}"), chunks
+
+
 class Store(Protocol):
     """The immutable array files of one build. Methods block, and any thread may call them."""
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
-        """Store a file named `<build_id>/<name>`. A row file is `Rows._asdict()`."""
+        """Store a file under the name that `encode_output` gives it. A row file is `Rows._asdict()`."""
 
     def read_arrays(self, file: FileReference) -> Arrays:
         """Map a whole file. A worker downloads it once, and its tasks share the copy."""

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
-from coengage.build.executor import Inputs, Result, RowRequest, Store
-from coengage.core.array_file import Arrays, encode_arrays, map_arrays
-from coengage.core.files import FileReference, describe_file, write_atomically
+from coengage.build.executor import Inputs, Result, RowRequest, Store, encode_output
+from coengage.core.array_file import Arrays, map_arrays
+from coengage.core.files import FileReference, write_atomically
 from coengage.core.rows import Rows
 
 
@@ -20,8 +20,7 @@ class LocalStore:
     build_id: str
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
-        chunks = encode_arrays(arrays)
-        file = describe_file(f"{self.build_id}/{name}", chunks)
+        file, chunks = encode_output(self.build_id, name, arrays)
         write_atomically(self.directory / file.name, chunks, sync=False)
         return file
 
