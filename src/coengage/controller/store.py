@@ -1,0 +1,96 @@
+"""The etcd keys of publication and builds, and the encoding of their values."""
+
+import zlib
+from typing import TypeVar
+
+import msgspec
+
+from coengage.cluster.etcd import EtcdClient, Put, Range, RangeResult
+from coengage.controller.records import Publication, ServerReport, Snapshot
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.manifest import Manifest
+
+Record = TypeVar("Record")
+
+LEADER_KEY = "/controller/leader"
+BUILD_STATUS_KEY = "/controller/build-status"
+BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the request ID.
+ROLLBACK_REQUEST_KEY = "/controller/rollback-request"
+MANIFESTS_PREFIX = "/manifests/"
+PUBLICATION_KEY = "/publication/state"
+REPORTS_PREFIX = "/publication/reports/"
+# Part of every transaction that writes the publication or a report, so that a poll reads one empty key.
+MARK_CHANGED = Put("/publication/changed", b"")
+
+FORMAT_VERSION = 1
+MANIFEST_CHUNK_BYTES = 256 << 10
+
+
+def encode_record(record: object) -> bytes:
+    return msgspec.json.encode((FORMAT_VERSION, record))
+
+
+def decode_record(value: bytes, record_type: type[Record]) -> Record:
+    format_version, body = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
+    if format_version != FORMAT_VERSION:
+        raise CorruptFileError(f"unsupported format_version={format_version} of {record_type.__name__} in etcd")
+    return msgspec.json.decode(body, type=record_type)
+
+
+def decode_optional(result: RangeResult, record_type: type[Record]) -> Record | None:
+    """Decode the result of reading one key, which may be missing."""
+    return decode_record(result.items[0].value, record_type) if result.items else None
+
+
+def get_mod_revision(result: RangeResult) -> int:
+    return result.items[0].mod_revision if result.items else 0
+
+
+def encode_manifest(manifest: Manifest) -> list[Put]:
+    """Return the writes that store `manifest`, each small enough for a transaction of its own."""
+    data = zlib.compress(manifest.model_dump_json().encode())
+    return [
+        Put(f"{MANIFESTS_PREFIX}{manifest.build_id}/{start:012}", data[start : start + MANIFEST_CHUNK_BYTES])
+        for start in range(0, len(data), MANIFEST_CHUNK_BYTES)
+    ]
+
+
+async def read_manifest(etcd: EtcdClient, build_id: str) -> Manifest:
+    result = await etcd.range(f"{MANIFESTS_PREFIX}{build_id}/", prefix=True)
+    if not result.items:
+        raise UnavailableError(f"the manifest of build_id={build_id} was removed")
+    return Manifest.model_validate_json(zlib.decompress(b"".join(item.value for item in result.items)))
+
+
+class SnapshotReader:
+    """Makes linearizable reads of the snapshot that transfer only what has changed. Reads must not overlap."""
+
+    def __init__(self, etcd: EtcdClient, timeout: float) -> None:
+        self.snapshot = Snapshot()
+        self._etcd = etcd
+        self._timeout = timeout
+        self._revision = 0
+        self._reports: dict[str, tuple[int, ServerReport]] = {}  # Instance ID -> (create_revision, report)
+
+    async def read_snapshot(self) -> Snapshot:
+        marker = await self._etcd.get(MARK_CHANGED.key, timeout=self._timeout)
+        if marker and marker.mod_revision > self._revision:
+            await self._read_changes(self._revision)
+        return self.snapshot
+
+    async def _read_changes(self, after_revision: int) -> None:
+        ranges = [Range(PUBLICATION_KEY), Range(REPORTS_PREFIX, prefix=True, min_mod_revision=after_revision + 1)]
+        result = await self._etcd.txn([], ranges, timeout=self._timeout)
+        state, changed_reports = result.ranges
+        publication = decode_optional(state, Publication) or Publication()
+        if after_revision == 0:
+            self._reports = {}
+        elif publication.eviction_count != self.snapshot.publication.eviction_count:
+            await self._read_changes(0)  # An incremental read doesn't show deletions.
+            return
+        for item in changed_reports.items:
+            report = decode_record(item.value, ServerReport)
+            self._reports[item.key.removeprefix(REPORTS_PREFIX)] = (item.create_revision, report)
+        ordered = sorted(self._reports.items(), key=lambda entry: entry[1][0])
+        reports = {instance: report for instance, (_, report) in ordered}
+        self.snapshot, self._revision = Snapshot(publication, get_mod_revision(state), reports), result.revision
