@@ -1,0 +1,61 @@
+"""Requests and results of the engine."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from coengage.core.errors import InvalidInputError
+from coengage.core.events import MAX_ID_BYTES
+
+U2I2I, U2U2I, FALLBACK = 1, 2, 4
+ALL_SOURCES = U2I2I | U2U2I | FALLBACK
+SOURCE_BITS = {"u2i2i": U2I2I, "u2u2i": U2U2I, "fallback": FALLBACK}
+
+DEFAULT_COUNT = 200
+MAX_COUNT = 1000
+MAX_SEED_ITEMS = 256
+MAX_EXCLUDE_ITEMS = 4096
+MAX_BATCH_SIZE = 512
+
+
+def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
+    if not minimum <= value <= maximum:
+        raise InvalidInputError(f"{name} must be between {minimum} and {maximum}, got {value}")
+
+
+class Request(NamedTuple):
+    """A recommendation request. IDs are UTF-8, and an empty `user_id` is an anonymous visitor."""
+
+    user_id: bytes = b""
+    count: int = DEFAULT_COUNT  # type: ignore[assignment]
+    sources: int = ALL_SOURCES
+    exclude_seen: bool = True
+    seed_items: Sequence[bytes] = ()
+    exclude_items: Sequence[bytes] = ()
+
+    def validate(self) -> None:
+        check_range("byte length of user_id", len(self.user_id), 0, MAX_ID_BYTES)
+        check_range("count", self.count, 1, MAX_COUNT)
+        check_range("bit mask of sources", self.sources, 1, ALL_SOURCES)
+        check_range("length of seed_items", len(self.seed_items), 0, MAX_SEED_ITEMS)
+        check_range("length of exclude_items", len(self.exclude_items), 0, MAX_EXCLUDE_ITEMS)
+        for item_id in (*self.seed_items, *self.exclude_items):
+            check_range("byte length of an ID in seed_items or exclude_items", len(item_id), 1, MAX_ID_BYTES)
+
+
+class Envelope(NamedTuple):
+    """What all responses of a batch share."""
+
+    version: int
+    stale: bool = False
+    pool_degraded: bool = False
+    http_head: bytes = b""  # The HTTP response up to the value of its last header, Content-Length.
+
+
+class Responses(NamedTuple):
+    bodies: list[bytes]
+    degraded_count: int
+
+
+class Neighbors(NamedTuple):
+    ids: list[str]
+    scores: list[float]

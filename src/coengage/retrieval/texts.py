@@ -1,0 +1,80 @@
+"""The encoding of an external ID in files, live state and messages.
+
+A text is a 16-bit header followed by the ID's bytes. The header holds the length, and ESCAPE_FLAG
+if JSON must escape one of the bytes.
+"""
+
+import numpy as np
+
+from coengage.core.ids import hash_bytes
+from coengage.core.intrinsics import (
+    compile_helper,
+    compile_inline,
+    copy_bytes,
+    load_i64,
+    load_u8,
+    load_u16,
+    store_u8,
+    store_u16,
+    view_array,
+)
+from coengage.core.slots import SLOT_BITS, SLOT_COUNT
+
+TEXT_HEADER_SIZE = 2
+ESCAPE_FLAG = 0x8000
+COPY_SIZE = 16  # Texts are copied and compared in whole words, so this many bytes must be readable after each.
+
+
+@compile_inline
+def needs_escape(byte: int) -> bool:
+    return (byte < 0x20) | (byte == 0x22) | (byte == 0x5C)
+
+
+@compile_helper
+def write_text(target: int, source: int, length: int) -> int:
+    """Encode `length` bytes at `source`, and return the end address."""
+    header = length
+    for index in range(length):
+        byte = load_u8(source + index)
+        store_u8(target + TEXT_HEADER_SIZE + index, byte)
+        header |= ESCAPE_FLAG * needs_escape(byte)
+    store_u16(target, header)
+    return target + TEXT_HEADER_SIZE + length
+
+
+@compile_inline
+def get_text_size(text: int) -> int:
+    return TEXT_HEADER_SIZE + (load_u16(text) & (ESCAPE_FLAG - 1))
+
+
+@compile_inline
+def copy_text(target: int, text: int) -> int:
+    """Copy `text`, and return the end address. Up to COPY_SIZE bytes after it are overwritten."""
+    size = get_text_size(text)
+    copy_bytes(target, text, COPY_SIZE)
+    if size > COPY_SIZE:
+        copy_bytes(target + COPY_SIZE, text + COPY_SIZE, COPY_SIZE)
+        if size > 2 * COPY_SIZE:
+            copy_bytes(target, text, size)
+    return target + size
+
+
+@compile_helper
+def are_texts_equal(left: int, right: int) -> bool:
+    remaining = get_text_size(left)
+    while remaining > 8:
+        if load_i64(left) != load_i64(right):
+            return False
+        left, right, remaining = left + 8, right + 8, remaining - 8
+    return (load_i64(left) ^ load_i64(right)) << (64 - 8 * remaining) == 0
+
+
+@compile_helper
+def hash_text(text: int) -> int:
+    """Return the ID's hash (core/ids.py) as a signed integer."""
+    return np.int64(hash_bytes(view_array(text, np.uint8), TEXT_HEADER_SIZE, get_text_size(text), 0))  # type: ignore[return-value]
+
+
+@compile_inline
+def get_slot(id_hash: int) -> int:
+    return (id_hash >> (64 - SLOT_BITS)) & (SLOT_COUNT - 1)

@@ -1,0 +1,156 @@
+"""Writes small graphs as serving files, without the builder."""
+
+import random
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from coengage.core.array_file import encode_arrays
+from coengage.core.config.events import EventsConfig
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.files import describe_file, write_atomically
+from coengage.core.ids import get_slots, hash_rows
+from coengage.core.manifest import Manifest
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.core.slots import get_shard_slots
+from coengage.retrieval import encoders
+from coengage.retrieval.formats import CODE_COUNT, NO_INDEX
+
+
+@dataclass
+class Graph:
+    """A graph by external IDs. A list maps IDs to weights."""
+
+    items: list[str]
+    histories: dict[str, list[tuple[str, float, int]]]  # user -> (item, weight, timestamp)
+    item_lists: dict[str, dict[str, float]] = field(default_factory=dict)
+    user_lists: dict[str, dict[str, float]] = field(default_factory=dict)
+    cluster_lists: dict[int, dict[str, float]] = field(default_factory=dict)
+    popular: dict[str, float] = field(default_factory=dict)
+    user_codes: dict[str, list[int]] = field(default_factory=dict)  # Default: cluster 0.
+    item_codes: dict[str, int] = field(default_factory=dict)  # Default: none.
+    hot_items: list[str] = field(default_factory=list)
+    cluster_count: int = 6
+    branch_count: int = 2
+
+
+def generate_graph(seed, user_count=60, item_count=700):
+    generator = random.Random(seed)
+    unusual_ids = ["7", "007", 'a/b?c="d"\\', "Zoë 商品", "tab\t\x00\x1f", "x" * 256, '"' * 256, "y" * 15, "z" * 31]
+    items = unusual_ids + [f"item-{number}" for number in range(item_count - len(unusual_ids))]
+    users = unusual_ids + [f"user-{number}" for number in range(user_count - len(unusual_ids))]
+
+    def draw_list(ids, lengths):
+        scale = generator.uniform(0.01, 10)
+        chosen = generator.sample(ids, min(len(ids), generator.choice(lengths)))
+        return {node_id: scale * generator.random() ** 3 for node_id in chosen}
+
+    def draw_history():
+        timestamp_count = generator.choice([1, 5, 10_000])
+        chosen = draw_list(items, [0, 1, 3, 20, 70, 300])
+        return [(item, generator.choice([1, 2, 9]), generator.randrange(timestamp_count)) for item in chosen]
+
+    return Graph(
+        items=items,
+        histories={user: draw_history() for user in users},
+        item_lists={item: draw_list(items, [0, 1, 8, 30, 150]) for item in items},
+        user_lists={user: draw_list(users, [0, 8]) for user in users},
+        cluster_lists={cluster: draw_list(items, [0, 50, 400]) for cluster in range(6)},
+        popular=draw_list(items, [item_count]),
+        user_codes={user: generator.sample(range(6), generator.randint(1, CODE_COUNT)) for user in users},
+        item_codes={item: generator.randrange(6) for item in items if generator.random() < 0.8},
+        hot_items=generator.sample(items, item_count // 10),
+    )
+
+
+def encode_ids(ids):
+    return Rows.from_buffers([node_id.encode() for node_id in ids])
+
+
+def _order_ids(ids):
+    """Return the IDs in index order, and the first index of each slot."""
+    hashes = hash_rows(encode_ids(ids), 0)
+    return [ids[row] for row in np.argsort(hashes)], compute_offsets(np.bincount(get_slots(hashes), minlength=256))
+
+
+def _convert_lists(lists, keys, indexes):
+    rows = [sorted(lists.get(key, {}).items(), key=lambda entry: -entry[1]) for key in keys]
+    return NeighborLists(
+        compute_offsets([len(row) for row in rows]),
+        np.array([indexes[node_id] for row in rows for node_id, _ in row], np.uint32),
+        np.array([weight for row in rows for _, weight in row], np.float32),
+    )
+
+
+def _encode_users(graph, first_index, users, user_indexes, item_indexes):
+    entries = [entry for user in users for entry in graph.histories[user]]
+    histories = encoders.Histories(
+        compute_offsets([len(graph.histories[user]) for user in users]),
+        np.array([item_indexes[item] for item, _, _ in entries], np.uint32),
+        np.array([weight for _, weight, _ in entries], np.float32),
+        np.array([timestamp for _, _, timestamp in entries], np.int64),
+    )
+    codes = [(graph.user_codes.get(user, [0]) + [NO_INDEX] * CODE_COUNT)[:CODE_COUNT] for user in users]
+    code_array = np.array(codes, np.uint32).reshape(-1, CODE_COUNT)
+    neighbors = _convert_lists(graph.user_lists, users, user_indexes)
+    return encoders.encode_users(first_index, encode_ids(users), code_array, histories, neighbors)
+
+
+def write_file(directory, name, arrays):
+    chunks = encode_arrays(arrays)
+    write_atomically(directory / name, chunks, sync=False)
+    return describe_file(name, chunks)
+
+
+def write_graph(graph, directory, shard_count=1, *, replicate_ids=True, build_id="build", **manifest_fields):
+    """Write `graph` with two parts per shard, and return its manifest."""
+    items, item_starts = _order_ids(graph.items)
+    users, user_starts = _order_ids(list(graph.histories))
+    item_indexes, user_indexes = ({node_id: index for index, node_id in enumerate(ids)} for ids in (items, users))
+    shard_slots = [get_shard_slots(shard, shard_count) for shard in range(shard_count)]
+    boundary_slots = [slots.start for slots in shard_slots] + [256]
+
+    def write(name, arrays):
+        return write_file(directory, f"{build_id}/{name}", arrays)
+
+    common = encoders.encode_common(
+        user_boundaries=user_starts[boundary_slots],
+        item_boundaries=item_starts[boundary_slots],
+        cluster_count=graph.cluster_count,
+        branch_count=graph.branch_count,
+        popular=_convert_lists({0: graph.popular}, [0], item_indexes),
+        hot_items=np.array([item_indexes[item] for item in graph.hot_items], np.uint32),
+        hot_lists=_convert_lists(graph.item_lists, graph.hot_items, item_indexes),
+    )
+    cluster_lists = _convert_lists(graph.cluster_lists, range(graph.cluster_count), item_indexes)
+    common_files = [write("common", common), write("clusters", encoders.encode_cluster_lists(0, cluster_lists))]
+    shard_files = [[] for _ in shard_slots]
+    for files, slots in zip(shard_files, shard_slots, strict=True):
+        middle_slot = (slots.start + slots.stop) // 2
+        for start, stop in ((slots.start, middle_slot), (middle_slot, slots.stop)):
+            part_items = items[item_starts[start] : item_starts[stop]]
+            part_users = users[user_starts[start] : user_starts[stop]]
+            codes = np.array([graph.item_codes.get(item, NO_INDEX) for item in part_items], np.uint32)
+            ids = encoders.encode_item_ids(item_starts[start], encode_ids(part_items), codes, np.ones_like(codes))
+            lists = _convert_lists(graph.item_lists, part_items, item_indexes)
+            user_arrays = _encode_users(graph, user_starts[start], part_users, user_indexes, item_indexes)
+            (common_files if replicate_ids else files).append(write(f"item-ids-{start}-{stop}", ids))
+            files.append(write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(item_starts[start], lists)))
+            files.append(write(f"users-{start}-{stop}", user_arrays))
+    defaults = {
+        "log_offset": 0,
+        "cut_time_ms": 0,
+        "event_count": sum(map(len, graph.histories.values())),
+        "event_checksum": "0",
+        "event_weights": EventsConfig().weights,
+        "ranking": RankingConfig(),
+    }
+    return Manifest(
+        build_id=build_id,
+        user_count=len(users),
+        item_count=len(items),
+        common_files=common_files,
+        shard_files=shard_files,
+        export_files=[],
+        **defaults | manifest_fields,
+    )
