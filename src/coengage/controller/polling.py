@@ -1,0 +1,20 @@
+"""How often controllers and servers read the publication."""
+
+import asyncio
+import contextlib
+
+IDLE_POLL_INTERVAL = 0.5
+MIN_POLL_INTERVAL = 0.05
+MAX_ACTIVE_READ_RATE = 200  # Reads per second, by all servers together.
+
+
+def get_active_poll_interval(server_count: int) -> float:
+    """Return a server's poll interval while a version is being loaded or switched."""
+    return min(max(server_count / MAX_ACTIVE_READ_RATE, MIN_POLL_INTERVAL), IDLE_POLL_INTERVAL)
+
+
+async def wait_for_event(event: asyncio.Event, timeout: float) -> None:
+    """Return when `event` is set, or after `timeout` seconds."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout):
+            await event.wait()

@@ -1,0 +1,45 @@
+"""When the next build starts: a state machine without I/O or clocks."""
+
+from dataclasses import dataclass
+
+FIRST_BUILD_IDLE_SECONDS = 2.0
+FIRST_BUILD_MAX_DELAY = 60.0
+MIN_RETRY_DELAY = 2.0
+MAX_RETRY_DELAY = 300.0
+
+
+@dataclass
+class Schedule:
+    """Consulted only while no build runs, so missed refreshes and repeated requests lead to one build."""
+
+    refresh_interval: float
+    _log_offset: int = 0
+    _first_event_time: float = float("inf")
+    _last_event_time: float = float("inf")
+    _retry_time: float | None = None
+
+    def observe_log(self, log_offset: int, now: float) -> None:
+        """Record the offset of the newest event, or 0 if there is none. Needed only before the first version."""
+        if log_offset != self._log_offset:
+            self._log_offset, self._last_event_time = log_offset, now
+            self._first_event_time = min(self._first_event_time, now)
+
+    def record_outcome(self, failure_count: int, now: float) -> None:
+        """Record the end of a build. `failure_count` is the number of consecutive failures."""
+        delay = min(MIN_RETRY_DELAY * 2 ** min(failure_count - 1, 16), MAX_RETRY_DELAY, self.refresh_interval)
+        self._retry_time = now + delay if failure_count else None
+
+    def get_build_reason(
+        self, now: float, graph_age: float | None, is_requested: bool, is_shard_lost: bool
+    ) -> str | None:
+        """Return why a build is due, if it is. `graph_age` is None before the first version."""
+        if is_requested:
+            return "request"
+        if self._retry_time is not None:
+            return "retry" if now >= self._retry_time else None
+        if is_shard_lost:
+            return "lost shard"
+        if graph_age is not None:
+            return "refresh" if graph_age >= self.refresh_interval else None
+        due_time = min(self._last_event_time + FIRST_BUILD_IDLE_SECONDS, self._first_event_time + FIRST_BUILD_MAX_DELAY)
+        return "first events" if now >= due_time else None

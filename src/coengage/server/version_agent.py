@@ -1,0 +1,267 @@
+"""Keeps a server's loaded versions, lease and report in step with the publication."""
+
+import asyncio
+import contextlib
+import time
+import uuid
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Protocol
+
+import structlog
+
+from coengage.cluster.etcd import EtcdClient, Put
+from coengage.cluster.file_client import FileClient
+from coengage.controller.ages import estimate_cut_times, read_clock
+from coengage.controller.polling import IDLE_POLL_INTERVAL, get_active_poll_interval, wait_for_event
+from coengage.controller.records import GraphSummary, Holding, ServerReport, Snapshot
+from coengage.controller.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record, read_manifest
+from coengage.core.config import Config
+from coengage.core.errors import CoengageError, CorruptFileError, UnavailableError
+from coengage.core.manifest import Manifest
+from coengage.retrieval.validation import validate_shard
+from coengage.server.version_files import VersionFiles
+from coengage.server.version_lease import VersionLease
+from coengage.server.version_routes import ShardRoute, update_routes
+from coengage.server.version_state import ServingState, SharedServingState
+
+CONFIRM_TIMEOUT = 1.5  # Allows for one unresponsive etcd member.
+UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
+MIN_RETRY_DELAY = 0.25
+MAX_RETRY_DELAY = 4.0
+
+logger = structlog.get_logger(__name__)
+
+
+class VersionHost(Protocol):
+    """The part of a server that answers from versions."""
+
+    async def load(self, version: int, manifest: Manifest, shard: int, directory: Path) -> None:
+        """Map the verified files, without needing a peer. Peers may then read graph rows."""
+
+    async def replay(self, version: int) -> None:
+        """Rebuild the live state, and return when requests can be answered."""
+
+    async def unload(self, version: int) -> None:
+        """Release `version`, which may be partly loaded."""
+
+    def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        """Replace the routes of all versions."""
+
+
+class MalformedGraphError(CoengageError):
+    """The files are what the build wrote, so fetching them again can't help."""
+
+
+@dataclass
+class _HeldVersion:
+    version: int
+    graph: GraphSummary
+    holding: Holding
+    routes: list[ShardRoute]
+    all_shards_mapped: asyncio.Event = field(default_factory=asyncio.Event)
+    unload_time: float | None = None
+    task: asyncio.Task[None] = field(init=False)
+
+
+class VersionAgent:
+    def __init__(
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        files: FileClient,
+        directory: Path,
+        host: VersionHost,
+        shared: SharedServingState,
+    ) -> None:
+        self._etcd = etcd
+        self._host = host
+        self._shared = shared
+        self._files = VersionFiles(directory, files)
+        self._instance = uuid.uuid4().hex
+        self._lease = VersionLease[asyncio.Future[bool]](self._instance)
+        self._report = ServerReport(config.node.name, config.node.address)
+        self._snapshot = Snapshot()
+        self._held: dict[int, _HeldVersion] = {}
+        self._routes: dict[int, list[ShardRoute]] = {}
+        self._cut_times = self._files.load_cut_times()
+        self._kept_builds: set[str] | None = None
+        self._is_connected = True
+        self._read_requested = asyncio.Event()
+        self._report_outdated = asyncio.Event()
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self) -> None:
+        try:
+            async with self._tasks:
+                self._tasks.create_task(self._write_reports())
+                await self._poll_snapshots()
+        finally:
+            self._shared.write(ServingState())
+
+    async def confirm(self) -> bool:
+        """Return whether the shared state holds a version that was current at some time after this call."""
+        if not self._is_connected:
+            return False
+        waiter: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._lease.waiters.append(waiter)
+        self._read_requested.set()
+        await asyncio.wait([waiter], timeout=CONFIRM_TIMEOUT)
+        return waiter.done() and waiter.result()
+
+    async def leave(self) -> None:
+        """Take this server out of its peers' routes."""
+        self._report = replace(self._report, leaving=True)
+        self._report_outdated.set()
+        await asyncio.sleep(2 * IDLE_POLL_INTERVAL)
+
+    async def _poll_snapshots(self) -> None:
+        reader = SnapshotReader(self._etcd, timeout=2 * CONFIRM_TIMEOUT)
+        while True:
+            self._read_requested.clear()
+            waiters = self._lease.start_read(read_clock())
+            try:
+                snapshot = await reader.read_snapshot()
+            except UnavailableError as error:
+                if self._is_connected:
+                    logger.warning("cannot confirm the current version", cause=str(error))
+                self._is_connected = False
+            else:
+                self._is_connected = True
+                self._apply_snapshot(snapshot)
+            for waiter in waiters:
+                waiter.set_result(self._is_connected and self._shared.read().version > 0)
+            await wait_for_event(self._read_requested, self._get_poll_interval())
+
+    def _get_poll_interval(self) -> float:
+        publication = self._snapshot.publication
+        current = self._held.get(publication.current.version) if publication.current else None
+        if publication.candidate or (current and current.holding.phase == "mapped"):
+            return get_active_poll_interval(len(self._snapshot.reports))
+        return IDLE_POLL_INTERVAL
+
+    def _apply_snapshot(self, snapshot: Snapshot) -> None:
+        self._lease.finish_read(snapshot)
+        if snapshot is not self._snapshot:
+            self._snapshot = snapshot
+            self._cut_times = estimate_cut_times(self._cut_times, snapshot.publication, read_clock(), time.time())
+            self._start_assigned_versions()
+            self._update_routes()
+        self._publish_state()
+        self._stop_unused_versions()
+        kept_builds = {held.graph.build_id for held in self._held.values()} | self._cut_times.keys()
+        if kept_builds != self._kept_builds:
+            self._kept_builds = kept_builds
+            self._files.delete_builds(kept_builds)
+            self._files.save_cut_times(self._cut_times)
+
+    def _publish_state(self) -> None:
+        """Update the request processes' state, and only then the report that acknowledges a switch."""
+        holdings = {version: held.holding for version, held in self._held.items()}
+        state = ServingState()
+        if version := self._lease.get_serving_version(holdings):
+            graph = self._held[version].graph
+            cut_clock_time = self._cut_times[graph.build_id]
+            state = ServingState(version, self._lease.deadline, cut_clock_time, graph.cut_time_ms / 1000)
+        self._shared.write(state)
+        self._report = replace(self._report, holdings=holdings, acknowledged_version=self._lease.acknowledged_version)
+        if self._snapshot.reports.get(self._instance) != self._report:
+            self._report_outdated.set()
+
+    async def _write_reports(self) -> None:
+        written = None
+        while True:
+            await self._report_outdated.wait()
+            while written is not self._report:
+                written = self._report
+                put = Put(REPORTS_PREFIX + self._instance, encode_record(written))
+                # A write that is lost, late or evicted shows in a later snapshot, and is then repeated.
+                with contextlib.suppress(UnavailableError):
+                    await self._etcd.txn([], [put, MARK_CHANGED], idempotent=True)
+                    self._read_requested.set()
+            self._report_outdated.clear()
+
+    def _start_assigned_versions(self) -> None:
+        publication = self._snapshot.publication
+        for record in (publication.current, publication.candidate):
+            if record and record.version not in self._held and self._report.name in record.assignments:
+                holding = Holding(record.assignments[self._report.name])
+                held = _HeldVersion(record.version, record.graph, holding, [ShardRoute()] * record.graph.shard_count)
+                self._held[record.version] = held
+                held.task = self._tasks.create_task(self._hold_version(held))
+
+    def _stop_unused_versions(self) -> None:
+        publication = self._snapshot.publication
+        used_versions = {record.version for record in (publication.current, publication.candidate) if record}
+        for version in self._held.keys() - used_versions:
+            held = self._held[version]
+            if held.unload_time is None:
+                held.unload_time = read_clock() + (UNLOAD_DELAY if held.holding.phase == "ready" else 0)
+            if held.task.done():
+                del self._held[version]
+            elif read_clock() >= held.unload_time and not held.task.cancelling():
+                held.task.cancel()
+
+    def _update_routes(self) -> None:
+        reports = self._snapshot.get_servers().values()
+        for held in self._held.values():
+            held.routes = update_routes(held.routes, held.version, reports)
+            if all(route.mapped for route in held.routes):
+                held.all_shards_mapped.set()
+        routes = {version: held.routes for version, held in self._held.items()}
+        if routes != self._routes:
+            self._routes = routes
+            self._host.set_routes(routes)
+
+    def _set_holding(self, held: _HeldVersion, holding: Holding) -> None:
+        held.holding = holding
+        self._publish_state()
+
+    async def _hold_version(self, held: _HeldVersion) -> None:
+        """Keep `held` loaded until cancelled."""
+        retry_delay = MIN_RETRY_DELAY
+        while not held.holding.malformed:
+            try:
+                await self._serve_version(held, await self._fetch_version(held))
+            except Exception as error:
+                cause = f"{type(error).__name__}: {error}"
+                logger.warning(
+                    "cannot load version", version=held.version, cause=cause, exc_info=not held.holding.error
+                )
+                is_malformed = isinstance(error, MalformedGraphError)
+                self._set_holding(held, Holding(held.holding.shard, error=cause[:1000], malformed=is_malformed))
+            await asyncio.sleep(retry_delay)
+            retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
+
+    async def _fetch_version(self, held: _HeldVersion) -> Manifest:
+        shard = held.holding.shard
+        manifest = await read_manifest(self._etcd, held.graph.build_id)
+        await self._files.fetch_files(manifest.get_serving_files(shard), self._find_peers(held.graph, shard))
+        try:
+            await asyncio.to_thread(validate_shard, manifest, shard, self._files.directory)
+        except CorruptFileError as error:
+            raise MalformedGraphError(error) from error
+        return manifest
+
+    async def _serve_version(self, held: _HeldVersion, manifest: Manifest) -> None:
+        shard = held.holding.shard
+        try:
+            await self._host.load(held.version, manifest, shard, self._files.directory)
+            self._set_holding(held, replace(held.holding, phase="mapped"))
+            await held.all_shards_mapped.wait()
+            await self._host.replay(held.version)
+            self._set_holding(held, Holding(shard, "ready"))
+            logger.info("version is ready", version=held.version, shard=shard)
+            await self._files.monitor_files(manifest.get_serving_files(shard))
+        finally:
+            self._set_holding(held, replace(held.holding, phase="loading"))
+            await self._host.unload(held.version)
+
+    def _find_peers(self, graph: GraphSummary, shard: int) -> list[str]:
+        """Return the addresses of the other servers that may have the files of `shard`."""
+        records = [record for record in self._snapshot.publication.get_records() if record.graph == graph]
+        return [
+            report.address
+            for name, report in self._snapshot.get_servers().items()
+            if name != self._report.name and any(record.assignments.get(name) == shard for record in records)
+        ]

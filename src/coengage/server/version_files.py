@@ -1,0 +1,85 @@
+"""A server's copies of graph files, in one directory per build."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+from collections.abc import Collection, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from coengage.cluster.file_client import FileClient
+from coengage.controller.store import decode_record, encode_record
+from coengage.core.errors import CorruptFileError
+from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
+
+CONCURRENT_DOWNLOADS = 8
+MODIFICATION_CHECK_INTERVAL = 2.0
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+class VersionFiles:
+    def __init__(self, directory: Path, client: FileClient) -> None:
+        self.directory = directory
+        self._client = client
+        self._cut_times_path = directory / "cut-times.json"
+        self._boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
+        directory.mkdir(parents=True, exist_ok=True)
+        for path in directory.rglob(f"*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+
+    async def fetch_files(self, files: Sequence[FileReference], peers: Sequence[str]) -> None:
+        """Verify the local copy of each of `files`, and download the missing and corrupt ones."""
+        # In a random order, so that all servers don't read from the same worker at once.
+        pending = random.sample(files, len(files))
+
+        async def fetch_pending() -> None:
+            while pending:
+                file = pending.pop()
+                path = self.directory / file.name
+                if not await asyncio.to_thread(_is_intact, path, file):
+                    await self._client.download(replace(file, addresses=(*file.addresses, *peers)), path, sync=True)
+
+        try:
+            async with asyncio.TaskGroup() as group:
+                for _ in range(CONCURRENT_DOWNLOADS):
+                    group.create_task(fetch_pending())
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+
+    async def monitor_files(self, files: Sequence[FileReference]) -> NoReturn:
+        """Raise once one of `files` is deleted or modified. A write would show through its memory map."""
+        modification_times = {file: (self.directory / file.name).stat().st_mtime_ns for file in files}
+        while True:
+            await asyncio.sleep(MODIFICATION_CHECK_INTERVAL)
+            for file, modification_time in modification_times.items():
+                if (self.directory / file.name).stat().st_mtime_ns != modification_time:
+                    raise CorruptFileError(f"file {file.name} was modified while it was mapped")
+
+    def delete_builds(self, keep: Collection[str]) -> None:
+        """Start to remove the files of all builds but those in `keep`."""
+        for path in self.directory.glob("*/"):
+            if path.name not in keep:
+                asyncio.get_running_loop().run_in_executor(None, shutil.rmtree, path, True)
+
+    def load_cut_times(self) -> dict[str, float]:
+        """Return what `save_cut_times` stored since this machine booted."""
+        try:
+            saved = decode_record(self._cut_times_path.read_bytes(), dict[str, dict[str, float]])
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError, CorruptFileError):
+            return {}
+        return saved.get(self._boot_id, {})
+
+    def save_cut_times(self, cut_times: dict[str, float]) -> None:
+        with contextlib.suppress(OSError):  # A full disk must not stop serving.
+            write_atomically(self._cut_times_path, [encode_record({self._boot_id: cut_times})], sync=False)
+
+
+def _is_intact(path: Path, file: FileReference) -> bool:
+    try:
+        return compute_file_checksum(path) == file.checksum
+    except OSError:
+        return False
