@@ -1,6 +1,6 @@
 """Deadline control: the sampling and PageRank budget with which a build finishes in time.
 
-See journal/deadline-control.md.
+It has no I/O or clocks. See journal/deadline-control.md.
 """
 
 MIN_BUDGET_SCALE = 0.1
@@ -14,34 +14,39 @@ def get_relative_duration(budget_scale: float) -> float:
     return FIXED_TIME_SHARE + (1 - FIXED_TIME_SHARE) * budget_scale
 
 
-def compute_allowed_seconds(freshness_deadline: float, graph_age: float) -> float:
-    """Return how long a build may take that starts when the newest published cut is `graph_age` seconds old.
-
-    An event that just misses a cut waits for that build and the next, so each gets at most half of the
-    deadline. After an outage the deadline is missed anyway, and a short build keeps its full budget.
-    """
-    return max(min(freshness_deadline - graph_age, freshness_deadline / 2), freshness_deadline / 16)
-
-
-def choose_budget_scale(full_budget_seconds: float | None, allowed_seconds: float) -> float:
-    if not full_budget_seconds:
-        return 1.0
+def choose_budget_scale(full_budget_seconds: float, allowed_seconds: float) -> float:
     relative_duration = SAFETY_FACTOR * allowed_seconds / full_budget_seconds
     budget_scale = (relative_duration - FIXED_TIME_SHARE) / (1 - FIXED_TIME_SHARE)
     return round(min(max(budget_scale, MIN_BUDGET_SCALE), 1.0), 2)
 
 
-def project_duration(elapsed_seconds: float, progress: float) -> float | None:
-    return elapsed_seconds / progress if progress >= MIN_PROJECTION_PROGRESS else None
+class BuildBudget:
+    """The budget of one build. Its times are seconds since the build's cut."""
 
+    def __init__(self, freshness_deadline: float, graph_age: float, full_budget_seconds: float | None) -> None:
+        """`graph_age` is the age of the newest published cut, and `full_budget_seconds` that build's estimate."""
+        # An event that just misses a cut waits for that build and the next, so each gets at most half of the
+        # deadline. After an outage the deadline is missed anyway, and a short build keeps its full budget.
+        remaining_seconds = min(freshness_deadline - graph_age, freshness_deadline / 2)
+        self._allowed_seconds = max(remaining_seconds, freshness_deadline / 16)
+        self._restart_time = 0.0
+        self.scale = choose_budget_scale(full_budget_seconds, self._allowed_seconds) if full_budget_seconds else 1.0
+        self.projected_seconds: float | None = None
 
-def choose_restart_scale(
-    budget_scale: float, elapsed_seconds: float, projected_seconds: float | None, allowed_seconds: float
-) -> float | None:
-    """Return a lower budget scale if the running build would be late, and a restart would finish sooner."""
-    if projected_seconds is None or projected_seconds <= allowed_seconds:
-        return None
-    full_budget_seconds = projected_seconds / get_relative_duration(budget_scale)
-    restart_scale = choose_budget_scale(full_budget_seconds, allowed_seconds - elapsed_seconds)
-    restart_seconds = full_budget_seconds * get_relative_duration(restart_scale)
-    return restart_scale if elapsed_seconds + restart_seconds < projected_seconds else None
+    def observe_progress(self, now: float, progress: float) -> bool:
+        """Project the finish. Return True, at most once, if the build must restart with the lowered `scale`."""
+        if progress < MIN_PROJECTION_PROGRESS:
+            return False
+        self.projected_seconds = self._restart_time + (now - self._restart_time) / progress
+        if self._restart_time or self.projected_seconds <= self._allowed_seconds:
+            return False
+        full_budget_seconds = self.estimate_full_seconds(self.projected_seconds)
+        scale = choose_budget_scale(full_budget_seconds, self._allowed_seconds - now)
+        if now + full_budget_seconds * get_relative_duration(scale) >= self.projected_seconds:
+            return False
+        self.scale, self._restart_time = scale, now
+        return True
+
+    def estimate_full_seconds(self, finish_time: float) -> float:
+        """Return how long this build would take with its full budget, given that it ends at `finish_time`."""
+        return (finish_time - self._restart_time) / get_relative_duration(self.scale)

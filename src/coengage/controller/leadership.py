@@ -26,9 +26,9 @@ class Leadership:
     lease: int
     fence: Compare
 
-    async def write(self, operations: Sequence[Put | Delete], compares: Sequence[Compare] = ()) -> None:
-        """Apply `operations` if this term lasts and `compares` hold. Read the keys to learn the outcome."""
-        await self.etcd.txn([self.fence, *compares], operations, idempotent=True)
+    async def write(self, operations: Sequence[Put | Delete], compares: Sequence[Compare] = ()) -> bool:
+        """Apply `operations` if this term lasts and `compares` hold. Return whether the last attempt did."""
+        return (await self.etcd.txn([self.fence, *compares], operations, idempotent=True)).succeeded
 
     async def renew_lease(self) -> NoReturn:
         """Renew the lease until it is lost. An etcd outage alone doesn't end the term, or its build."""

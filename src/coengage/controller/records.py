@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
+from coengage.build.progress import StageProgress
+
 
 @dataclass(frozen=True)
 class GraphSummary:
@@ -80,19 +82,6 @@ class Snapshot:
 
 
 @dataclass(frozen=True)
-class StageStatus:
-    name: str
-    task_count: int
-    finished_count: int
-    started_at: float
-    seconds: float
-    cpu_seconds: float
-    median_task_seconds: float
-    max_task_seconds: float
-    network_bytes: int
-
-
-@dataclass(frozen=True)
 class BuildFailure:
     stage: str
     cause: str
@@ -112,7 +101,7 @@ class BuildStatus:
     budget_scale: float = 1.0
     projected_seconds: float | None = None
     full_budget_seconds: float | None = None  # The estimated duration of a build with budget_scale=1.
-    stages: list[StageStatus] = field(default_factory=list)
+    stages: list[StageProgress] = field(default_factory=list)
     completed_request_id: int = 0
     failure_count: int = 0  # Since the last success.
     last_error: BuildFailure | None = None

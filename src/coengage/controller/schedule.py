@@ -35,6 +35,8 @@ class Schedule:
         """Return why a build is due, if it is. `graph_age` is None before the first version."""
         if is_requested:
             return "request"
+        if graph_age is None and self._log_offset == 0:
+            self._retry_time = None  # A build that was requested too early needs no retry.
         if self._retry_time is not None:
             return "retry" if now >= self._retry_time else None
         if is_shard_lost:

@@ -12,6 +12,7 @@ from coengage.core.manifest import Manifest
 
 Record = TypeVar("Record")
 
+CONTROLLER_PREFIX = "/controller/"
 LEADER_KEY = "/controller/leader"
 BUILD_STATUS_KEY = "/controller/build-status"
 BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the request ID.

@@ -1,0 +1,164 @@
+"""One build, from the log cut to publication, and the removal of its files once it is superseded."""
+
+import asyncio
+import time
+import uuid
+from dataclasses import fields, replace
+from functools import partial
+
+import structlog
+
+from coengage.build.dask_executor import BuildScheduler
+from coengage.build.pipeline import STAGE_SHARES, build_graph
+from coengage.build.progress import BuildError, StageProgress
+from coengage.cluster.etcd import Delete
+from coengage.cluster.file_client import FileClient
+from coengage.controller.ages import read_clock
+from coengage.controller.deadline import BuildBudget
+from coengage.controller.leadership import Leadership
+from coengage.controller.publication import PUBLICATION_STAGE, PublicationLoop
+from coengage.controller.records import BuildFailure, BuildStatus, GraphSummary
+from coengage.controller.store import BUILD_REQUEST_KEY, MANIFESTS_PREFIX, encode_manifest
+from coengage.core.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.core.manifest import Manifest
+from coengage.log.cut import LogCut, open_cut, read_newest_offset
+
+CUT_STAGE = "cut"
+PROJECTION_INTERVAL = 0.5
+
+logger = structlog.get_logger(__name__)
+
+
+def check_manifest(manifest: Manifest, row_count: int, shard_count: int) -> None:
+    """Reject counts that a cut of `row_count` rows can't give. Each server validates its own shard's files."""
+    if manifest.shard_count != shard_count:
+        raise BuildError(PUBLICATION_STAGE, f"the graph has shard_count={manifest.shard_count}, expected {shard_count}")
+    if not max(manifest.user_count, manifest.item_count) <= manifest.event_count <= row_count:
+        raise BuildError(
+            PUBLICATION_STAGE,
+            f"event_count={manifest.event_count} is inconsistent with user_count={manifest.user_count}, "
+            f"item_count={manifest.item_count} and the cut's row_count={row_count}",
+        )
+
+
+class BuildRunner:
+    def __init__(
+        self,
+        config: Config,
+        leadership: Leadership,
+        files: FileClient,
+        scheduler: BuildScheduler,
+        publication_loop: PublicationLoop,
+    ) -> None:
+        self.status = BuildStatus()
+        self._config = config
+        self._leadership = leadership
+        self._etcd = leadership.etcd
+        self._files = files
+        self._scheduler = scheduler
+        self._publication_loop = publication_loop
+
+    async def run_build(self, reason: str, request_id: int) -> None:
+        """Build and publish a graph, and record the outcome in `status`."""
+        build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
+        logger.info("build started", build_id=build_id, reason=reason)
+        self.status = replace(self.status, state="building", build_id=build_id, started_at=time.time())
+        self._reset_progress()
+        try:
+            graph = await self._build_and_publish(build_id)
+        except Exception as error:
+            if not isinstance(error, BuildError):
+                error = BuildError(self.status.stage or CUT_STAGE, f"{type(error).__name__}: {error}")
+            logger.exception("build failed", build_id=build_id, stage=error.stage, cause=error.cause)
+            failure = BuildFailure(error.stage, error.cause[:2000], time.time(), request_id)
+            self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
+        else:
+            logger.info("build published", build_id=build_id, version=self._publication_loop.publication.last_version)
+            request_id = max(request_id, await self._find_fulfilled_request(graph))
+            self.status = replace(self.status, completed_request_id=request_id, failure_count=0, last_error=None)
+        finally:
+            self.status = replace(self.status, state="idle", stage=None)
+
+    async def delete_unused_builds(self) -> None:
+        """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
+        keep = {record.graph.build_id for record in self._publication_loop.publication.get_records()}
+        chunks = await self._etcd.range(MANIFESTS_PREFIX, prefix=True, keys_only=True)
+        unused = {item.key.removeprefix(MANIFESTS_PREFIX).partition("/")[0] for item in chunks.items} - keep
+        # The workers don't check the fence, so this write, even if it is empty, checks it for them.
+        if await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused]):
+            await self._scheduler.delete_builds(keep)
+
+    async def _build_and_publish(self, build_id: str) -> GraphSummary:
+        graphs = self._publication_loop.get_published_graphs()
+        published_offset = graphs[-1].log_offset if graphs else 0
+        if not graphs and await read_newest_offset(self._etcd) == 0:
+            raise BuildError(CUT_STAGE, "the log has no events")
+        cut_clock_time = read_clock()
+        graph_age = self._publication_loop.get_newest_age() or 0.0
+        budget = BuildBudget(self._config.build.freshness_deadline, graph_age, self.status.full_budget_seconds)
+        async with open_cut(self._config, self._etcd, self._files, self._leadership.fence, published_offset) as cut:
+            while (manifest := await self._run_stages(build_id, cut, budget, cut_clock_time)) is None:
+                logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
+                self._reset_progress()
+        self.status = replace(self.status, state="publishing", stage=PUBLICATION_STAGE, progress=1.0)
+        check_manifest(manifest, cut.row_count, self._config.serving.shards)
+        for put in encode_manifest(manifest):
+            await self._leadership.write([put])
+        graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
+        await self._publication_loop.publish_graph(graph, cut_clock_time)
+        self.status = replace(
+            self.status, full_budget_seconds=budget.estimate_full_seconds(read_clock() - cut_clock_time)
+        )
+        return graph
+
+    async def _run_stages(
+        self, build_id: str, cut: LogCut, budget: BuildBudget, cut_clock_time: float
+    ) -> Manifest | None:
+        """Return the manifest, or None if the stages must restart with the lowered `budget`."""
+        self.status = replace(self.status, budget_scale=budget.scale)
+        # The suffix keeps the files of an abandoned attempt apart, so that they are removed.
+        attempt_id = build_id if budget.scale == 1 else f"{build_id}-{budget.scale}"
+        build = partial(
+            build_graph,
+            source=cut,
+            config=self._config,
+            build_id=attempt_id,
+            log_offset=cut.log_offset,
+            cut_time_ms=cut.cut_time_ms,
+            shard_count=self._config.serving.shards,
+            budget_scale=budget.scale,
+        )
+        task = asyncio.create_task(self._scheduler.run_build(attempt_id, build, lambda stage: record_stage(stage)))
+
+        def record_stage(stage: StageProgress) -> None:
+            if not task.cancelling():
+                self._record_progress(stage)
+
+        try:
+            while not (await asyncio.wait([task], timeout=PROJECTION_INTERVAL))[0]:
+                must_restart = budget.observe_progress(read_clock() - cut_clock_time, self.status.progress)
+                self.status = replace(self.status, projected_seconds=budget.projected_seconds)
+                if must_restart:
+                    return None
+            return task.result()
+        finally:
+            task.cancel()
+
+    def _reset_progress(self) -> None:
+        self.status = replace(self.status, stage=CUT_STAGE, stages=[], progress=0.0, projected_seconds=None)
+
+    def _record_progress(self, latest: StageProgress) -> None:
+        stages = list({stage.name: stage for stage in [*self.status.stages, latest]}.values())
+        progress = sum(
+            STAGE_SHARES.get(stage.name, 0.0) * stage.finished_count / max(stage.task_count, 1) for stage in stages
+        )
+        self.status = replace(self.status, stage=latest.name, stages=stages, progress=min(progress, 1.0))
+
+    async def _find_fulfilled_request(self, graph: GraphSummary) -> int:
+        """Return the newest request's ID if no event was saved after the cut of `graph`, or else 0."""
+        try:
+            request = await self._etcd.get(BUILD_REQUEST_KEY)
+            return request.mod_revision if request and await read_newest_offset(self._etcd) <= graph.log_offset else 0
+        except UnavailableError:
+            return 0

@@ -1,0 +1,47 @@
+"""The controller role: it leads, or waits to."""
+
+import asyncio
+
+import structlog
+
+from coengage.build.dask_executor import start_scheduler
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.membership import Registration
+from coengage.controller.build_runner import BuildRunner
+from coengage.controller.coordinator import Coordinator
+from coengage.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
+from coengage.controller.publication import PublicationLoop
+from coengage.core.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.log.maintenance import run_maintenance
+
+logger = structlog.get_logger(__name__)
+
+
+async def run_node(config: Config) -> None:
+    async with EtcdClient(config) as etcd, FileClient(config) as files, asyncio.TaskGroup() as tasks:
+        tasks.create_task(Registration(etcd, config, "controller").run())
+        while True:
+            try:
+                async with acquire_leadership(etcd, config.node.name) as leadership:
+                    logger.info("leadership acquired")
+                    await _run_term(config, leadership, files)
+            except* (LeadershipLostError, UnavailableError) as errors:
+                logger.warning("not leading", cause=str(errors.exceptions[0]))
+            await asyncio.sleep(RENEWAL_INTERVAL)
+
+
+async def _run_term(config: Config, leadership: Leadership, files: FileClient) -> None:
+    publication_loop = PublicationLoop(leadership)
+
+    def get_retained_offset() -> int:
+        return min((graph.log_offset for graph in publication_loop.get_published_graphs()), default=0)
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(leadership.renew_lease())
+        tasks.create_task(publication_loop.run())
+        tasks.create_task(run_maintenance(config, leadership.etcd, files, leadership.fence, get_retained_offset))
+        async with start_scheduler(config, leadership.etcd, files) as scheduler:
+            runner = BuildRunner(config, leadership, files, scheduler, publication_loop)
+            await Coordinator(config, leadership, publication_loop, runner).run()
