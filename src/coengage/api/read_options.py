@@ -1,7 +1,19 @@
-"""How an input's columns and values map to events."""
+"""The accepted event inputs, and how their columns and values map to events."""
 
-from collections.abc import Mapping
+import os
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+
+class ArrowStream(Protocol):
+    """A pandas, Polars, PyArrow or DuckDB table."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+Location = str | os.PathLike[str]  # A file, a directory, a glob pattern or an s3:// URL.
+EventInput = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]] | Location | Iterable[Location]
 
 
 @dataclass(frozen=True)
@@ -15,4 +27,4 @@ class ReadOptions:
     event_type_map: Mapping[str, str] = field(default_factory=dict)
     """Renames the input's event types, such as {"VIEW": "click"}."""
     timestamp_format: str | None = None
-    """The unit of numbers ("s", "ms", "us" or "ns") or the strptime format of text. Inferred if None."""
+    """The unit of numbers ("s", "ms", "us", "ns" or "excel"), or a strptime format. Inferred if None."""

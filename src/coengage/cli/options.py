@@ -74,7 +74,7 @@ def pass_read_options(callback: Callback) -> Callback:
     @click.option(
         "--timestamp-format",
         metavar="FORMAT",
-        help="s, ms, us or ns for numbers, or a strptime format such as '%d/%m/%Y %H:%M'.  [default: inferred]",
+        help="s, ms, us, ns or excel for numbers, or a strptime format such as '%d/%m/%Y %H:%M'.  [default: inferred]",
     )
     @functools.wraps(callback)
     def call_with_read_options(**parameters: Any) -> None:

@@ -1,0 +1,1 @@
+"""Readers of event files and in-memory tables."""

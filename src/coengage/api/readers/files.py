@@ -1,0 +1,185 @@
+"""Readers of Parquet, delimited text and JSON files."""
+
+import csv
+import itertools
+import re
+import string
+from collections.abc import Iterator
+from urllib.parse import unquote
+
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as arrow_csv
+import pyarrow.parquet as pq
+
+from coengage.api.read_options import ReadOptions
+from coengage.api.readers.base import CHUNK_ROWS, ID_FIELDS, Reader, find_columns, match_columns
+from coengage.api.readers.memory import RecordReader, convert_records
+from coengage.api.readers.paths import SAMPLE_BYTES, InputFile
+from coengage.core.errors import InvalidInputError
+from coengage.core.events import InvalidEventError
+
+DELIMITERS = ",\t;| "
+MAX_TITLE_LINES = 50
+CSV_BLOCK_BYTES = 1 << 22
+
+
+class FileReader(Reader):
+    def __init__(self, file: InputFile) -> None:
+        self._file = file
+
+
+class ParquetReader(FileReader):
+    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
+        with self._file.open() as stream:
+            file = pq.ParquetFile(stream, pre_buffer=False, buffer_size=1 << 22)
+            names = file.schema_arrow.names
+            # Hive partitioning moves a column into the path, as in `event_type=like/part-0.parquet`.
+            pairs = re.findall(r"([^/=]+)=([^/]*)/", self._file.path)
+            partitions = {key: value for key, value in pairs if key not in names}
+            columns = match_columns([*names, *partitions], options)
+            for batch in file.iter_batches(CHUNK_ROWS, columns=list(set(columns.values()) - set(partitions))):
+                self._file.position += self._file.size * len(batch) // file.metadata.num_rows
+                arrays = [
+                    pa.repeat(unquote(partitions[name]), len(batch)) if name in partitions else batch[name]
+                    for name in columns.values()
+                ]
+                yield pa.table(arrays, list(columns))
+
+
+def decode_cells(cells: pa.Array, field: str) -> pa.Array:
+    """Decode UTF-8, and remove surrounding whitespace."""
+    try:
+        return pc.ascii_trim_whitespace(cells.cast(pa.string()))
+    except pa.ArrowInvalid:
+        values = cells.to_pylist()
+        index = next(index for index, value in enumerate(values) if value.decode(errors="ignore").encode() != value)
+        raise InvalidEventError(index, field, f"{values[index]!r:.100} is not UTF-8; save the file as UTF-8") from None
+
+
+class DelimitedReader(FileReader):
+    """Arrow parses the rows. It counts no lines, so the `csv` module reads the file again to locate an error."""
+
+    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
+        self._read_header(options)
+        columns = match_columns(self._names, options)
+        self._column_indexes = {field: self._names.index(name) for field, name in columns.items()}
+        try:
+            with self._file.open() as stream:
+                for batch in self._parse_rows(stream):
+                    self._file.position = stream.tell()
+                    yield self._decode_batch(batch)
+        except pa.ArrowInvalid:
+            for _ in self._scan_line_numbers():
+                pass
+            raise
+
+    def locate_row(self, row_index: int) -> str:
+        return f"line {next(itertools.islice(self._scan_line_numbers(), row_index, None))}"
+
+    def _read_header(self, options: ReadOptions) -> None:
+        """Choose the first line and delimiter that give both ID columns, or else the most columns."""
+        with self._file.open_text() as text:
+            lines = re.split(r"\r\n|\r|\n", text.read(SAMPLE_BYTES))[:MAX_TITLE_LINES]
+        best_score = (-1, 0)
+        for (line_index, line), delimiter in itertools.product(enumerate(lines), DELIMITERS):
+            names = [name.strip() for name in next(csv.reader([line], delimiter=delimiter))]
+            id_column_count = sum(bool(find_columns(names, field, options)) for field in ID_FIELDS)
+            score = (id_column_count, 0 if delimiter == " " else sum(map(bool, names)))
+            if score > best_score:
+                best_score = score
+                self._header_line_count, self._delimiter, self._names = line_index + 1, delimiter, names
+            if id_column_count == len(ID_FIELDS):
+                return
+
+    def _is_blank(self, line: str) -> bool:
+        return not line.strip(self._delimiter + ' \t\r\n"')
+
+    def _parse_rows(self, stream: pa.NativeFile) -> Iterator[pa.RecordBatch]:
+        included_names = [str(index) for index in set(self._column_indexes.values())]
+        read_options = arrow_csv.ReadOptions(
+            use_threads=False,
+            block_size=CSV_BLOCK_BYTES,
+            skip_rows=self._header_line_count - 1,
+            skip_rows_after_names=1,
+            column_names=[str(index) for index in range(len(self._names))],
+            encoding=self._file.encoding.removesuffix("-sig"),
+        )
+        parse_options = arrow_csv.ParseOptions(
+            delimiter=self._delimiter,
+            newlines_in_values=True,
+            invalid_row_handler=lambda row: "skip" if self._is_blank(row.text) else "error",
+        )
+        convert_options = arrow_csv.ConvertOptions(
+            column_types=dict.fromkeys(included_names, pa.binary()), include_columns=included_names
+        )
+        return arrow_csv.open_csv(self._file.decompress(stream), read_options, parse_options, convert_options)
+
+    def _decode_batch(self, batch: pa.RecordBatch) -> pa.Table:
+        """Turn empty cells into nulls, and drop the rows that have nothing else."""
+        arrays = {}
+        for field, index in self._column_indexes.items():
+            cells = decode_cells(batch[str(index)], field)
+            if self._names[index].startswith('"'):  # A quote after `, ` is literal text to the parser.
+                cells = pc.ascii_trim(cells, '"')
+            is_empty = pc.equal(cells, "")
+            arrays[field] = pc.if_else(is_empty, None, cells) if is_empty.true_count else cells
+        table = pa.table(arrays)
+        return table.filter(pc.coalesce(*table.columns).is_valid()) if table["user_id"].null_count else table
+
+    def _scan_line_numbers(self) -> Iterator[int]:
+        """Yield the first line of each row that `read_chunks` yields. Raise at a malformed row."""
+        with self._file.open_text() as text:
+            rows = csv.reader(itertools.islice(text, self._header_line_count, None), delimiter=self._delimiter)
+            line_number = self._header_line_count + 1
+            try:
+                for row in rows:
+                    if len(row) == len(self._names):
+                        if any(row[index].strip(string.whitespace) for index in self._column_indexes.values()):
+                            yield line_number
+                    elif not self._is_blank("".join(row)):
+                        raise csv.Error(f"expected {len(self._names)} columns, got {len(row)}: {row!s:.100}")
+                    line_number = self._header_line_count + rows.line_num + 1
+            except csv.Error as error:
+                raise InvalidInputError(f"line {line_number}: {error}") from error
+
+
+class JsonLinesReader(FileReader):
+    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
+        decode = msgspec.json.Decoder().decode
+        with self._file.open() as stream:
+            lines = itertools.filterfalse(str.isspace, self._file.decode(stream))
+            while chunk := list(itertools.islice(lines, CHUNK_ROWS // 4)):
+                self._file.position = stream.tell()
+                records: list[object] = []
+                try:
+                    records.extend(map(decode, chunk))
+                except (ValueError, RecursionError) as error:
+                    raise InvalidEventError(len(records), "", str(error)) from error
+                yield convert_records(records, options)
+
+    def locate_row(self, row_index: int) -> str:
+        with self._file.open_text() as text:
+            line_numbers = (number for number, line in enumerate(text, 1) if not line.isspace())
+            return f"line {next(itertools.islice(line_numbers, row_index, None))}"
+
+
+class JsonArrayReader(FileReader):
+    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
+        with self._file.open_text() as text:
+            return RecordReader(msgspec.json.decode(text.read())).read_chunks(options)
+
+
+def create_file_reader(file: InputFile) -> Reader:
+    """Choose the format by content, because exports are often misnamed."""
+    if file.sample.startswith(b"PAR1"):
+        return ParquetReader(file)
+    text = file.sample.decode(file.encoding, "replace").lstrip()
+    if not text:
+        return RecordReader([])
+    if "\0" in text[:16]:
+        raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV or JSON Lines")
+    if text.startswith("{"):
+        return JsonLinesReader(file)
+    return JsonArrayReader(file) if re.match(r"\[\s*[{\]]", text) else DelimitedReader(file)
