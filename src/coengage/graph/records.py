@@ -1,12 +1,16 @@
 """Edge-centric records: edges with everything that a reader needs to know about their endpoints."""
 
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists
+from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.graph.lists import concatenate_lists, get_entry_rows
+from coengage.graph.pagerank import NodeType, SourceNodes
+from coengage.graph.sorting import find_distinct
 
 
 class EdgeType(IntEnum):
@@ -31,3 +35,56 @@ class EdgeRecords(NamedTuple):
     source_rows: NDArray[np.uint32]
     target_rows: NDArray[np.uint32]
     nodes: NodeFeatures
+
+
+class Edges(NamedTuple):
+    """Directed edges. An endpoint is a node key: `NodeType << 32 | index`."""
+
+    sources: NDArray[np.int64]
+    targets: NDArray[np.int64]
+    weights: NDArray[np.float32]
+
+
+_EDGE_TYPE_BY_ITEM_COUNT = np.array([EdgeType.USER_USER, EdgeType.USER_ITEM, EdgeType.ITEM_ITEM], np.uint8)
+
+
+def _take_edges(
+    nodes: SourceNodes, target_type: NodeType, rows: NDArray[np.int64], entries: NDArray[np.int64]
+) -> Edges:
+    lists = nodes.edges[target_type]
+    sources = nodes.indexes[rows] + np.int64(nodes.node_type << 32)
+    return Edges(sources, lists.indexes[entries] + np.int64(target_type << 32), lists.weights[entries])
+
+
+def sample_edges(nodes: SourceNodes, target_type: NodeType, count: int, generator: np.random.Generator) -> Edges:
+    """Return all edges to `target_type`, or `count` of them: from uniform sources, preferring their heavy edges."""
+    offsets = nodes.edges[target_type].offsets
+    if offsets[-1] <= count:
+        return _take_edges(nodes, target_type, get_entry_rows(offsets), np.arange(offsets[-1]))
+    lengths = np.diff(offsets)
+    rows = generator.choice(np.flatnonzero(lengths), count)
+    positions = (generator.random(count) ** 2 * lengths[rows]).astype(np.int64)
+    return _take_edges(nodes, target_type, rows, offsets[rows] + positions)
+
+
+def concatenate_features(parts: Sequence[NodeFeatures]) -> NodeFeatures:
+    is_item, indexes, degrees, item_neighbors, user_neighbors = zip(*parts, strict=True)
+    columns = np.concatenate(is_item), np.concatenate(indexes), np.concatenate(degrees)
+    return NodeFeatures(*columns, concatenate_lists(item_neighbors), concatenate_lists(user_neighbors))
+
+
+def join_records(edges: Edges, fetch_features: Callable[[NodeType, NDArray[np.uint32]], NodeFeatures]) -> EdgeRecords:
+    """Attach the features of both endpoints to `edges`. `fetch_features` receives sorted, distinct indexes."""
+    keys, rows = find_distinct(np.concatenate([edges.sources, edges.targets]))
+    features = [fetch_features(node_type, keys[keys >> 32 == node_type].astype(np.uint32)) for node_type in NodeType]
+    source_rows, target_rows = np.split(rows.astype(np.uint32), 2)
+    edge_types = _EDGE_TYPE_BY_ITEM_COUNT[(edges.sources >> 32) + (edges.targets >> 32)]
+    return EdgeRecords(edge_types, edges.weights, source_rows, target_rows, concatenate_features(features))
+
+
+def concatenate_records(batches: Sequence[EdgeRecords]) -> EdgeRecords:
+    edge_types, weights, source_rows, target_rows, nodes = zip(*batches, strict=True)
+    first_rows = compute_offsets([len(features.indexes) for features in nodes])[:-1].astype(np.uint32)
+    shifts = np.repeat(first_rows, [len(column) for column in weights])
+    rows = np.concatenate(source_rows) + shifts, np.concatenate(target_rows) + shifts
+    return EdgeRecords(np.concatenate(edge_types), np.concatenate(weights), *rows, concatenate_features(nodes))

@@ -1,5 +1,7 @@
 """The [build] section."""
 
+from pydantic import ByteSize, Field
+
 from coengage.core.config.base import Duration, Section
 
 
@@ -8,7 +10,11 @@ class BuildConfig(Section):
     """Time between the log cuts of scheduled builds."""
     history_window: Duration | None = None
     """How far back a build reads, in acknowledgement time. Unlimited if unset."""
-    seed: int = 0
+    seed: int = Field(default=0, ge=0, lt=1 << 63)
     """Seed of all sampling and training."""
     encoder: str = "coengage.model.encoder:NeighborEncoder"
     """The encoder class, as "module:Class"."""
+    task_memory: ByteSize = Field(default=ByteSize(2 << 30), ge=1 << 20)
+    """Memory that one build task may use, such as "2GiB". A worker runs one task per thread."""
+    freshness_deadline: Duration = 4 * 3600.0
+    """Time within which a saved event must reach a published version. A build that would miss it gets lower budgets."""

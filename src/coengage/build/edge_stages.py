@@ -1,0 +1,217 @@
+"""The stages that sample U-I edges, join them into I-I and U-U edges, and run PageRank."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.build.executor import Store
+from coengage.build.index_stages import AggregateResult, IndexResult
+from coengage.build.plan import Plan
+from coengage.build.tables import (
+    concatenate_columns,
+    fetch_rows,
+    read_columns,
+    read_lists,
+    read_messages,
+    select_columns,
+    split_columns,
+    write_columns,
+    write_lists,
+    write_messages,
+)
+from coengage.core.files import FileReference
+from coengage.core.rows import Rows, compute_offsets
+from coengage.graph.aggregation import Histories
+from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
+from coengage.graph.pagerank import NodeType, SourceNodes, compute_item_list_scales, compute_pagerank, pack_transitions
+from coengage.graph.products import Operand, References
+from coengage.graph.records import sample_edges
+from coengage.graph.sampling import Engagements, ItemFeatures, sample_users
+from coengage.graph.sorting import sort_lexically
+
+_RECORDS_PER_EDGE_DIRECTION = 75_000
+
+
+def get_table_name(source_type: NodeType, target_type: NodeType, kind: str) -> str:
+    return f"{source_type.name}-{target_type.name}-{kind}".lower()
+
+
+def _open_operand(
+    store: Store, plan: Plan, files: Sequence[FileReference], row_counts: Sequence[int], column_type: NodeType
+) -> Operand:
+    fetch = partial(fetch_rows, store, files, compute_offsets(row_counts))
+    return Operand(fetch, plan.get_node_count(column_type), plan.block_size)
+
+
+def _read_degrees(store: Store, nodes: FileReference) -> NDArray[np.uint32]:
+    return store.read_arrays(nodes)["degrees"]
+
+
+class SampleInputs(NamedTuple):
+    plan: Plan
+    aggregates: Sequence[AggregateResult]
+    indexes: Sequence[IndexResult]
+
+
+class SampleResult(NamedTuple):
+    histories: FileReference
+    segments: FileReference
+    engagements: FileReference  # Their segments are relative to the partition.
+    window_references: FileReference
+    item_edges: FileReference
+    segment_count: int
+
+
+def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> ItemFeatures:
+    replies = read_messages(store, [result.features for result in inputs.indexes], partition, ItemFeatures)
+    first_windows = compute_offsets([result.window_count for result in inputs.indexes])
+    for sender, reply in enumerate(replies):
+        reply.indexes[:] += inputs.plan.get_first_index(NodeType.ITEM, sender)
+        reply.first_windows[:] += first_windows[sender]
+    return concatenate_columns(replies)
+
+
+def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> SampleResult:
+    plan = inputs.plan
+    features = _read_item_features(store, inputs, partition)
+    histories = read_columns(store, inputs.aggregates[partition].histories, Histories)
+    first_user = plan.get_first_index(NodeType.USER, partition)
+    sample = sample_users(histories, first_user, features, plan.sampling, plan.lists.cross_type_edges, plan.config.seed)
+    engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
+    messages = split_columns(engagements, np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM]))
+    return SampleResult(
+        write_columns(store, "histories", partition, histories._replace(items=features.indexes[histories.items])),
+        write_columns(store, "segments", partition, sample.segments),
+        write_messages(store, "engagements", partition, messages),
+        write_columns(store, "window-references", partition, sample.window_references),
+        write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
+        sample.segments.row_count,
+    )
+
+
+class GraphFiles(NamedTuple):
+    """The outgoing edges of one node type and partition. Lists are by the targets' NodeType."""
+
+    nodes: FileReference
+    edges: list[FileReference]
+    transitions: list[FileReference]
+
+
+def _write_edges(store: Store, nodes: SourceNodes, target_type: NodeType, partition: int) -> FileReference:
+    name = get_table_name(nodes.node_type, target_type, "edges")
+    return write_lists(store, name, partition, nodes.edges[target_type])
+
+
+def _write_transitions(store: Store, plan: Plan, nodes: SourceNodes, partition: int) -> list[FileReference]:
+    return [
+        write_columns(store, get_table_name(nodes.node_type, target_type, "transitions"), partition, rows)
+        for target_type, rows in zip(NodeType, pack_transitions(nodes, plan.lists), strict=True)
+    ]
+
+
+class ItemJoinInputs(NamedTuple):
+    plan: Plan
+    nodes: Sequence[FileReference]
+    samples: Sequence[SampleResult]
+
+
+class ItemJoinResult(NamedTuple):
+    graph: GraphFiles
+    windows: FileReference
+    window_count: int
+
+
+def _read_engagements(store: Store, samples: Sequence[SampleResult], partition: int) -> Engagements:
+    messages = read_messages(store, [sample.engagements for sample in samples], partition, Engagements)
+    first_segments = compute_offsets([sample.segment_count for sample in samples])
+    for sender, message in enumerate(messages):
+        message.segments[:] += first_segments[sender]
+    return concatenate_columns(messages)
+
+
+def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoinResult:
+    plan, node_files, samples = inputs
+    items, degrees = plan.get_indexes(NodeType.ITEM, partition), _read_degrees(store, node_files[partition])
+    windows, references, user_edges = group_engagements(
+        _read_engagements(store, samples, partition),
+        plan.get_first_index(NodeType.ITEM, partition),
+        degrees,
+        plan.ranking,
+        plan.sampling,
+        plan.lists.cross_type_edges,
+        plan.config.seed,
+    )
+    files, row_counts = [sample.segments for sample in samples], [sample.segment_count for sample in samples]
+    segments = _open_operand(store, plan, files, row_counts, NodeType.ITEM)
+    item_edges = compute_item_edges(items, degrees, references, segments, plan.ranking, plan.lists)
+    nodes = SourceNodes(NodeType.ITEM, items, degrees, (user_edges, item_edges))
+    edge_files = [_write_edges(store, nodes, target_type, partition) for target_type in NodeType]
+    graph = GraphFiles(node_files[partition], edge_files, _write_transitions(store, plan, nodes, partition))
+    return ItemJoinResult(graph, write_columns(store, "windows", partition, windows), windows.row_count)
+
+
+class UserJoinInputs(NamedTuple):
+    plan: Plan
+    nodes: Sequence[FileReference]
+    samples: Sequence[SampleResult]
+    item_joins: Sequence[ItemJoinResult]
+
+
+def join_users(store: Store, inputs: UserJoinInputs, partition: int) -> GraphFiles:
+    plan, node_file, sample = inputs.plan, inputs.nodes[partition], inputs.samples[partition]
+    files, row_counts = [join.windows for join in inputs.item_joins], [join.window_count for join in inputs.item_joins]
+    windows = _open_operand(store, plan, files, row_counts, NodeType.USER)
+    users = plan.get_indexes(NodeType.USER, partition)
+    references = read_columns(store, sample.window_references, References)
+    edges = compute_user_edges(users, references, windows, plan.lists), read_lists(store, sample.item_edges)
+    nodes = SourceNodes(NodeType.USER, users, _read_degrees(store, node_file), edges)
+    edge_files = [_write_edges(store, nodes, NodeType.USER, partition), sample.item_edges]
+    return GraphFiles(node_file, edge_files, _write_transitions(store, plan, nodes, partition))
+
+
+class PageRankInputs(NamedTuple):
+    plan: Plan
+    graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
+
+
+class PageRankResult(NamedTuple):
+    neighbors: list[list[FileReference]]  # By the sources' and the targets' NodeType.
+    degrees: list[FileReference]  # Row files, by NodeType.
+    item_list_scales: FileReference
+    sampled_edges: FileReference
+
+
+def _write_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, partition: int) -> list[FileReference]:
+    plan, files = inputs.plan, []
+    row_counts, user_count = np.diff(plan.boundaries).ravel().tolist(), plan.get_node_count(NodeType.USER)
+    for target_type in NodeType:
+        operand_files = [graph.transitions[target_type] for graphs in inputs.graphs for graph in graphs]
+        operand = _open_operand(store, plan, operand_files, row_counts, target_type)
+        lists = compute_pagerank(nodes, target_type, operand, user_count, plan.ranking.restart_probability, plan.lists)
+        files.append(write_lists(store, get_table_name(nodes.node_type, target_type, "neighbors"), partition, lists))
+    return files
+
+
+def rank_partition(store: Store, inputs: PageRankInputs, partition: int) -> PageRankResult:
+    plan = inputs.plan
+    generator = np.random.default_rng([plan.config.seed, partition])
+    record_count = -(-_RECORDS_PER_EDGE_DIRECTION // plan.partition_count)
+    neighbor_files, degree_files, sampled_edges = [], [], []
+    for node_type in NodeType:
+        graph = inputs.graphs[node_type][partition]
+        degrees, edges = _read_degrees(store, graph.nodes), [read_lists(store, file) for file in graph.edges]
+        nodes = SourceNodes(node_type, plan.get_indexes(node_type, partition), degrees, edges)
+        neighbor_files.append(_write_neighbors(store, inputs, nodes, partition))
+        degree_rows = Rows(np.arange(len(degrees) + 1) * degrees.itemsize, degrees.view(np.uint8))
+        degree_files.append(write_columns(store, f"{node_type.name.lower()}-degrees", partition, degree_rows))
+        sampled_edges += [sample_edges(nodes, target_type, record_count, generator) for target_type in NodeType]
+    scales = compute_item_list_scales(nodes, plan.ranking.restart_probability)
+    return PageRankResult(
+        neighbor_files,
+        degree_files,
+        store.write_arrays(f"item-list-scales/{partition}", {"scales": scales}),
+        write_messages(store, "sampled-edges", partition, [concatenate_columns(sampled_edges)]),
+    )

@@ -1,0 +1,181 @@
+"""Runs the stages of a build in order, and deletes each intermediate file after its last reader."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from coengage.build.edge_stages import (
+    GraphFiles,
+    ItemJoinInputs,
+    PageRankInputs,
+    SampleInputs,
+    UserJoinInputs,
+    join_items,
+    join_users,
+    rank_partition,
+    sample_partition,
+)
+from coengage.build.executor import Executor
+from coengage.build.index_stages import AggregateInputs, IndexInputs, aggregate_partition, index_items
+from coengage.build.model_stages import (
+    MAX_RECORD_TASKS,
+    RecordInputs,
+    TrainInputs,
+    TrainResult,
+    train_models,
+    write_records,
+)
+from coengage.build.plan import Plan, get_partition_count
+from coengage.build.serving_stages import (
+    CommonInputs,
+    EncodeInputs,
+    encode_partition,
+    get_cluster_boundaries,
+    write_cluster_lists,
+    write_common_file,
+)
+from coengage.core.config import Config
+from coengage.core.errors import InvalidInputError
+from coengage.core.events import EventSource
+from coengage.core.files import FileReference
+from coengage.core.manifest import Manifest
+from coengage.core.rows import compute_offsets
+from coengage.graph.aggregation import CHECKSUM_MODULUS
+from coengage.graph.budgets import get_list_budget, get_sampling_budget
+from coengage.graph.pagerank import NodeType
+from coengage.graph.products import NO_INDEX
+from coengage.retrieval.encoders import REPLICATED_ID_BYTES
+
+# Each stage's typical share of a large build's time.
+STAGE_SHARES = {
+    "aggregate": 0.15,
+    "index": 0.04,
+    "sample": 0.07,
+    "item-edges": 0.15,
+    "user-edges": 0.07,
+    "pagerank": 0.24,
+    "records": 0.01,
+    "train": 0.08,
+    "encode": 0.16,
+    "clusters": 0.02,
+    "common": 0.01,
+}
+STAGE_NAMES = tuple(STAGE_SHARES)
+
+
+class _ServingFiles(NamedTuple):
+    common: list[FileReference]
+    shards: list[list[FileReference]]
+    embeddings: list[FileReference]
+
+
+def _assign_indexes(executor: Executor, source: EventSource, config: Config, budget_scale: float) -> SampleInputs:
+    partition_count = get_partition_count(source.row_count, config.build)
+    inputs = AggregateInputs(source, partition_count, config.events.weights, config.ranking)
+    aggregates = executor.run_stage("aggregate", aggregate_partition, inputs, partition_count)
+    sampling = get_sampling_budget(sum(result.pair_count for result in aggregates), budget_scale)
+    indexes = executor.run_stage(
+        "index", index_items, IndexInputs(aggregates, config.ranking, sampling), partition_count
+    )
+    executor.store.delete_files([result.reports for result in aggregates])
+
+    user_boundaries = compute_offsets([result.user_count for result in aggregates])
+    item_boundaries = compute_offsets([result.item_count for result in indexes])
+    user_count, item_count = int(user_boundaries[-1]), int(item_boundaries[-1])
+    if max(user_count, item_count) >= NO_INDEX:
+        raise InvalidInputError(f"{user_count=} and {item_count=} must be below {NO_INDEX}: set build.history_window")
+    lists = get_list_budget(user_count + item_count, budget_scale)
+    newest_time = max(result.newest_time for result in aggregates)
+    plan = Plan(config.build, config.ranking, sampling, lists, newest_time, (user_boundaries, item_boundaries))
+    return SampleInputs(plan, aggregates, indexes)
+
+
+def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[GraphFiles]], list[FileReference]]:
+    """Return the graph's files by NodeType and partition, and the history files."""
+    plan, aggregates, indexes = inputs
+    task_count, delete_files = plan.partition_count, executor.store.delete_files
+    samples = executor.run_stage("sample", sample_partition, inputs, task_count)
+    delete_files([result.histories for result in aggregates] + [result.features for result in indexes])
+    item_inputs = ItemJoinInputs(plan, [result.nodes for result in indexes], samples)
+    item_joins = executor.run_stage("item-edges", join_items, item_inputs, task_count)
+    delete_files([file for sample in samples for file in (sample.segments, sample.engagements)])
+    user_inputs = UserJoinInputs(plan, [result.nodes for result in aggregates], samples, item_joins)
+    user_graphs = executor.run_stage("user-edges", join_users, user_inputs, task_count)
+    delete_files([sample.window_references for sample in samples] + [join.windows for join in item_joins])
+    return [user_graphs, [join.graph for join in item_joins]], [sample.histories for sample in samples]
+
+
+def _train_models(executor: Executor, inputs: RecordInputs) -> TrainResult:
+    records = executor.run_stage("records", write_records, inputs, min(inputs.plan.partition_count, MAX_RECORD_TASKS))
+    [models] = executor.run_stage("train", train_models, TrainInputs(inputs, records), 1)
+    executor.store.delete_files(
+        records + [file for rank in inputs.ranks for file in (*rank.degrees, rank.sampled_edges)]
+    )
+    return models
+
+
+def _write_serving_files(executor: Executor, inputs: EncodeInputs, popular: Sequence[FileReference]) -> _ServingFiles:
+    plan, models = inputs.plan, inputs.models
+    results = executor.run_stage("encode", encode_partition, inputs, plan.partition_count)
+    executor.store.delete_files([*inputs.histories, *(rank.item_list_scales for rank in inputs.ranks)])
+    users, items = [result[0] for result in results], [result[1] for result in results]
+    common_inputs = CommonInputs(plan, inputs.shard_count, models, users, items, popular)
+    task_count = len(get_cluster_boundaries(plan, models)) - 1
+    common_files = executor.run_stage("clusters", write_cluster_lists, common_inputs, task_count)
+    common_files += executor.run_stage("common", write_common_file, common_inputs, 1)
+    executor.store.delete_files(
+        [*popular, *(part.cluster_terms for part in users), *(part.hot_lists for part in items)]
+    )
+
+    sharded = [file for part in users for file in part.records] + [file for part in items for file in part.lists]
+    item_ids = [file for part in items for file in part.ids]
+    if sum(part.file.size for part in item_ids) <= REPLICATED_ID_BYTES:
+        common_files += [part.file for part in item_ids]
+    else:
+        sharded += item_ids
+    shard_files = [[part.file for part in sharded if part.shard == shard] for shard in range(inputs.shard_count)]
+    return _ServingFiles(common_files, shard_files, [part.embeddings for result in results for part in result])
+
+
+def build_graph(
+    executor: Executor,
+    source: EventSource,
+    config: Config,
+    *,
+    build_id: str,
+    log_offset: int,
+    cut_time_ms: int,
+    shard_count: int,
+    budget_scale: float = 1.0,
+) -> Manifest:
+    """Build the graph of all events in `source`. A `budget_scale` below 1 lowers sampling and PageRank budgets."""
+    indexed = _assign_indexes(executor, source, config, budget_scale)
+    plan = indexed.plan
+    graphs, histories = _build_edges(executor, indexed)
+    ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
+    all_graphs = [graph for typed_graphs in graphs for graph in typed_graphs]
+    executor.store.delete_files([file for graph in all_graphs for file in graph.transitions])
+    models = _train_models(executor, RecordInputs(plan, ranks))
+    nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
+    encode_inputs = EncodeInputs(plan, shard_count, nodes, histories, ranks, models)
+    serving = _write_serving_files(executor, encode_inputs, [result.popular for result in indexed.indexes])
+    return Manifest(
+        build_id=build_id,
+        log_offset=log_offset,
+        cut_time_ms=cut_time_ms,
+        event_count=sum(result.event_count for result in indexed.aggregates),
+        event_checksum=f"{sum(result.event_checksum for result in indexed.aggregates) % CHECKSUM_MODULUS:016x}",
+        user_count=plan.get_node_count(NodeType.USER),
+        item_count=plan.get_node_count(NodeType.ITEM),
+        event_weights=config.events.weights,
+        ranking=plan.ranking,
+        budget_scale=budget_scale,
+        common_files=serving.common,
+        shard_files=serving.shards,
+        export_files=[
+            *(file for graph in all_graphs for file in (graph.nodes, *graph.edges)),
+            *(file for rank in ranks for files in rank.neighbors for file in files),
+            *serving.embeddings,
+            models.encoder,
+            models.quantizer,
+        ],
+    )

@@ -1,0 +1,59 @@
+"""What all tasks of a build agree on: partitions, index ranges and budgets."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.config.build import BuildConfig
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.slots import SLOT_BITS
+from coengage.graph.budgets import ListBudget, SamplingBudget
+
+# Peak memory of a task, measured: see journal/build-partitions.md.
+_BYTES_PER_EVENT = 320
+_BYTES_PER_REFERENCE = 1500
+
+
+def get_partition_count(event_count: int, config: BuildConfig) -> int:
+    """Return a power of two. A shuffle costs partition_count^2 requests, so it grows as the square root of events."""
+    parallel_bits = min(round(math.log2(max(event_count / 12_000, 1)) / 2), SLOT_BITS)
+    memory_bits = math.ceil(math.log2(max(event_count * _BYTES_PER_EVENT / config.task_memory, 1)))
+    return 1 << min(max(parallel_bits, memory_bits), SLOT_BITS)
+
+
+def get_partitions(hashes: NDArray[np.uint64], partition_count: int) -> NDArray[np.int64]:
+    return (hashes >> 32).view(np.int64) * partition_count >> 32
+
+
+def find_partition_offsets(sorted_hashes: NDArray[np.uint64], partition_count: int) -> NDArray[np.int64]:
+    partitions = get_partitions(sorted_hashes, partition_count)
+    return np.searchsorted(partitions, np.arange(partition_count + 1))
+
+
+@dataclass(frozen=True)
+class Plan:
+    config: BuildConfig
+    ranking: RankingConfig
+    sampling: SamplingBudget
+    lists: ListBudget
+    newest_time: int
+    boundaries: tuple[NDArray[np.int64], ...]  # By NodeType: each partition's first index, then the node count.
+
+    @property
+    def partition_count(self) -> int:
+        return len(self.boundaries[0]) - 1
+
+    @property
+    def block_size(self) -> int:
+        return self.config.task_memory // _BYTES_PER_REFERENCE
+
+    def get_node_count(self, node_type: int) -> int:
+        return int(self.boundaries[node_type][-1])
+
+    def get_first_index(self, node_type: int, partition: int) -> int:
+        return int(self.boundaries[node_type][partition])
+
+    def get_indexes(self, node_type: int, partition: int) -> NDArray[np.uint32]:
+        return np.arange(*self.boundaries[node_type][partition : partition + 2]).astype(np.uint32)

@@ -1,0 +1,94 @@
+"""Typed access to a build's files: named tuples of arrays, shuffles, and rows that span partitions."""
+
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.build.executor import Store
+from coengage.core.array_file import Arrays, decode_arrays, encode_arrays
+from coengage.core.files import FileReference
+from coengage.core.rows import NeighborLists, Rows
+from coengage.graph.packing import concatenate_rows, pack_lists, unpack_lists
+from coengage.graph.sorting import Integers
+
+Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
+
+
+def flatten_columns(columns: NamedTuple, prefix: str = "") -> dict[str, NDArray[Any]]:
+    arrays: dict[str, NDArray[Any]] = {}
+    for name, value in columns._asdict().items():
+        arrays.update(
+            flatten_columns(value, f"{prefix}{name}.") if hasattr(value, "_fields") else {prefix + name: value}
+        )
+    return arrays
+
+
+def restore_columns(columns_type: type[Columns], arrays: Arrays, prefix: str = "") -> Columns:
+    return columns_type._make(
+        restore_columns(field_type, arrays, f"{prefix}{name}.")
+        if hasattr(field_type, "_fields")
+        else arrays[prefix + name]
+        for name, field_type in columns_type.__annotations__.items()
+    )
+
+
+def concatenate_columns(parts: Sequence[Columns]) -> Columns:
+    return parts[0]._make(map(np.concatenate, zip(*parts, strict=True)))
+
+
+def select_columns(columns: Columns, selection: slice | Integers) -> Columns:
+    return columns._make(column[selection] for column in columns)
+
+
+def split_columns(columns: Columns, offsets: Iterable[int]) -> list[Columns]:
+    return [select_columns(columns, slice(*bounds)) for bounds in pairwise(offsets)]
+
+
+def slice_ids(ids: Rows, start: int, end: int) -> Rows:
+    offsets = ids.offsets[start : end + 1]
+    return Rows(offsets - offsets[0], ids.data[offsets[0] : offsets[-1]])
+
+
+def write_columns(store: Store, name: str, partition: int, columns: NamedTuple) -> FileReference:
+    return store.write_arrays(f"{name}/{partition}", flatten_columns(columns))
+
+
+def read_columns(store: Store, file: FileReference, columns_type: type[Columns]) -> Columns:
+    """Return writable copies, because kernels are compiled anew for read-only arrays."""
+    return restore_columns(columns_type, {name: array.copy() for name, array in store.read_arrays(file).items()})
+
+
+def write_lists(store: Store, name: str, partition: int, lists: NeighborLists) -> FileReference:
+    return write_columns(store, name, partition, pack_lists(lists))
+
+
+def read_lists(store: Store, file: FileReference) -> NeighborLists:
+    return unpack_lists(Rows(**store.read_arrays(file)))
+
+
+def write_messages(store: Store, name: str, partition: int, messages: Iterable[NamedTuple]) -> FileReference:
+    """Write one side of a shuffle: message `i` is for the task with index `i`."""
+    buffers = [b"".join(encode_arrays(flatten_columns(message))) for message in messages]
+    return write_columns(store, name, partition, Rows.from_buffers(buffers))
+
+
+def read_messages(
+    store: Store, files: Sequence[FileReference], index: int, message_type: type[Columns]
+) -> list[Columns]:
+    """Return message `index` of each of `files`."""
+    replies = store.read_rows([(file, np.array([index])) for file in files])
+    return [restore_columns(message_type, decode_arrays(rows.data.copy().data)) for rows in replies]
+
+
+def fetch_rows(store: Store, files: Sequence[FileReference], boundaries: NDArray[np.int64], rows: Integers) -> Rows:
+    """Fetch the sorted `rows` of a table whose file `i` starts at row `boundaries[i]`."""
+    offsets = np.searchsorted(rows, boundaries)
+    requests = [
+        (file, (rows[start:end] - first_row).astype(np.uint32))
+        for file, first_row, (start, end) in zip(files, boundaries, pairwise(offsets), strict=False)
+        if end > start
+    ]
+    return concatenate_rows(store.read_rows(requests))

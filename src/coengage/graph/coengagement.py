@@ -1,0 +1,73 @@
+"""The items' side of the joins: I-I edges, I-U edges, and the engager windows that U-U reads."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths
+from coengage.graph.packing import pack_operand
+from coengage.graph.products import Operand, References, multiply_capped
+from coengage.graph.sampling import Engagements, count_windows, hash_engagements
+from coengage.graph.selection import select_top
+from coengage.graph.sorting import sort_lexically
+from coengage.graph.weights import compute_item_join_weights, compute_proximity, compute_user_join_factors
+
+
+class ItemSample(NamedTuple):
+    windows: Rows  # The U-U operand.
+    segment_references: References
+    user_edges: NeighborLists
+
+
+def group_engagements(
+    engagements: Engagements,
+    first_item: int,
+    degrees: NDArray[np.uint32],
+    ranking: RankingConfig,
+    budget: SamplingBudget,
+    edge_cap: int,
+    seed: int,
+) -> ItemSample:
+    """Group the `engagements` of consecutive items. Each item's engagements must be ordered by user."""
+    priorities, window_hashes = hash_engagements(engagements.users, engagements.items, seed)
+    rows = engagements.items.astype(np.int64) - first_item
+    window_counts = count_windows(degrees, budget)
+    first_windows = compute_offsets(window_counts)
+    windows = first_windows[rows] + window_hashes % window_counts[rows]
+    # Equal weights keep their order, so a random order within windows keeps low indexes from becoming hubs.
+    order = sort_lexically(windows << 12 | window_hashes >> 20)
+    rows, users, user_degrees = rows[order], engagements.users[order], engagements.user_degrees[order]
+    window_offsets = compute_offsets(np.bincount(windows, minlength=first_windows[-1]))
+    engagers = NeighborLists(window_offsets, users, compute_user_join_factors(user_degrees))
+
+    joined = np.flatnonzero((priorities[order] * degrees[rows] < budget.engager_count) & (user_degrees > 1))
+    item_degrees = degrees[rows[joined]]
+    weights = compute_item_join_weights(item_degrees, user_degrees[joined], ranking)
+    weights *= np.maximum(item_degrees / budget.engager_count, 1)  # The inverse sampling probability.
+    offsets = compute_offsets(np.bincount(rows[joined], minlength=len(degrees)))
+    return ItemSample(
+        pack_operand(engagers),
+        References(offsets, engagements.segments[order[joined]], weights, engagements.time_positions[order[joined]]),
+        select_top(engagers._replace(offsets=window_offsets[first_windows]), edge_cap),
+    )
+
+
+def compute_item_edges(
+    items: NDArray[np.uint32],
+    degrees: NDArray[np.uint32],
+    references: References,
+    segments: Operand,
+    ranking: RankingConfig,
+    budget: ListBudget,
+) -> NeighborLists:
+    caps = get_lengths(degrees, budget.min_item_edges, budget.max_item_edges)
+    return multiply_capped(references, segments, caps, excluded=items, proximity=compute_proximity(ranking))
+
+
+def compute_user_edges(
+    users: NDArray[np.uint32], references: References, windows: Operand, budget: ListBudget
+) -> NeighborLists:
+    return multiply_capped(references, windows, budget.user_edges, excluded=users)

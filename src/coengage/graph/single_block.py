@@ -1,0 +1,71 @@
+"""The typed graph of histories that fit in memory, from the same kernels as a partitioned build."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.graph.aggregation import Histories
+from coengage.graph.budgets import ListBudget, SamplingBudget
+from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
+from coengage.graph.lists import take_rows
+from coengage.graph.packing import concatenate_rows
+from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
+from coengage.graph.products import NO_INDEX, Operand
+from coengage.graph.sampling import ItemFeatures, count_windows, sample_users
+from coengage.graph.sorting import Integers
+from coengage.graph.weights import compute_item_statistics, compute_target_factors
+
+
+@dataclass(frozen=True)
+class TypedGraph:
+    nodes: Sequence[SourceNodes]  # By NodeType.
+    ranking: RankingConfig
+    budget: ListBudget
+
+    @cached_property
+    def transitions(self) -> list[Operand]:
+        """The PageRank operands, by target type."""
+        parts = [pack_transitions(nodes, self.budget) for nodes in self.nodes]
+        return [
+            Operand(concatenate_rows([part[target] for part in parts]).take, len(self.nodes[target].indexes))
+            for target in NodeType
+        ]
+
+    def select_nodes(self, node_type: NodeType, indexes: Integers) -> SourceNodes:
+        nodes = self.nodes[node_type]
+        edges = [take_rows(lists, indexes, NO_INDEX) for lists in nodes.edges]
+        return SourceNodes(node_type, nodes.indexes[indexes], nodes.degrees[indexes], edges)
+
+    def compute_neighbors(self, sources: SourceNodes, target_type: NodeType) -> NeighborLists:
+        user_count, restart_probability = len(self.nodes[NodeType.USER].indexes), self.ranking.restart_probability
+        transitions = self.transitions[target_type]
+        return compute_pagerank(sources, target_type, transitions, user_count, restart_probability, self.budget)
+
+
+def build_typed_graph(
+    histories: Histories, ranking: RankingConfig, sampling: SamplingBudget, budget: ListBudget, seed: int = 0
+) -> TypedGraph:
+    """Build all edges. Every user and every item index below the largest must occur in `histories`."""
+    statistics = compute_item_statistics(histories, histories.timestamps.max(initial=0), ranking)
+    user_degrees, item_degrees = np.diff(histories.offsets).astype(np.uint32), statistics.degrees
+    users, items = (np.arange(len(degrees), dtype=np.uint32) for degrees in (user_degrees, item_degrees))
+    target_factors = compute_target_factors(statistics, len(histories.items), ranking)
+    first_windows = compute_offsets(count_windows(item_degrees, sampling))[:-1]
+    features = ItemFeatures(items, item_degrees, target_factors, first_windows)
+
+    user_sample = sample_users(histories, 0, features, sampling, budget.cross_type_edges, seed)
+    item_sample = group_engagements(
+        user_sample.engagements, 0, item_degrees, ranking, sampling, budget.cross_type_edges, seed
+    )
+    segments, windows = Operand(user_sample.segments.take, len(items)), Operand(item_sample.windows.take, len(users))
+    item_edges = compute_item_edges(items, item_degrees, item_sample.segment_references, segments, ranking, budget)
+    user_edges = compute_user_edges(users, user_sample.window_references, windows, budget)
+    nodes = (
+        SourceNodes(NodeType.USER, users, user_degrees, (user_edges, user_sample.item_edges)),
+        SourceNodes(NodeType.ITEM, items, item_degrees, (item_sample.user_edges, item_edges)),
+    )
+    return TypedGraph(nodes, ranking, budget)

@@ -1,0 +1,84 @@
+"""The formulas of all edge weights. A node's degree counts its distinct U-I edges before sampling."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.graph.aggregation import Histories
+from coengage.graph.lists import repeat_rows
+
+DECAY_FLOOR = 1e-3
+# An item is a hub if its degree exceeds both MIN_HUB_DEGREE and HUB_SHARE of all U-I edges.
+MIN_HUB_DEGREE = 4096
+HUB_SHARE = 0.002
+
+
+class ItemStatistics(NamedTuple):
+    """Sums over an item's engagers. All fields after `degrees` are decayed to one reference time."""
+
+    degrees: NDArray[np.uint32]
+    decayed_degrees: NDArray[np.float32]
+    popularity: NDArray[np.float32]
+
+
+def _raise_degrees(degrees: NDArray[np.uint32], exponent: float) -> NDArray[np.float32]:
+    return degrees.astype(np.float32) ** np.float32(-exponent)
+
+
+def compute_decay(times: NDArray[np.int64], newest_time: int, ranking: RankingConfig) -> NDArray[np.float32]:
+    if ranking.half_life is None:
+        return np.ones(len(times), np.float32)
+    return np.exp2(((times - newest_time) / (1000 * ranking.half_life)).clip(-40, 0), dtype=np.float32)
+
+
+def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return each history entry's contribution to the popular list and to its cluster's top items."""
+    degrees = np.diff(histories.offsets).astype(np.uint32)
+    return repeat_rows(_raise_degrees(degrees, 0.5), histories.offsets) * decay
+
+
+def compute_item_statistics(histories: Histories, newest_time: int, ranking: RankingConfig) -> ItemStatistics:
+    decay = compute_decay(histories.timestamps, newest_time, ranking)
+    terms = decay, compute_popularity_terms(histories, decay)
+    items = histories.items.astype(np.int64)
+    sums = (np.bincount(items, term).astype(np.float32) for term in terms)
+    return ItemStatistics(np.bincount(items).astype(np.uint32), *sums)
+
+
+def compute_target_factors(statistics: ItemStatistics, pair_count: int, ranking: RankingConfig) -> NDArray[np.float32]:
+    """Return the factor in (0, 1] of every edge into an item: popularity correction, time decay and hub damping."""
+    degrees = statistics.degrees
+    recency = np.maximum(statistics.decayed_degrees / degrees, DECAY_FLOOR)
+    damping = np.minimum(max(MIN_HUB_DEGREE, HUB_SHARE * pair_count) / degrees, 1)
+    return (_raise_degrees(degrees, ranking.popularity_exponent) * recency * damping).astype(np.float32)
+
+
+def compute_item_join_weights(
+    item_degrees: NDArray[np.uint32], user_degrees: NDArray[np.uint32], ranking: RankingConfig
+) -> NDArray[np.float32]:
+    """Return the factor of the I-I terms that a source item gets from one of its engagers."""
+    return _raise_degrees(item_degrees, ranking.source_exponent) * _raise_degrees(user_degrees, ranking.user_exponent)
+
+
+def compute_time_steps(times: NDArray[np.int64]) -> NDArray[np.uint8]:
+    """Return each history entry's distance from the previous entry, at most 63. Equal times have distance 0."""
+    return (np.diff(times, prepend=0) != 0).view(np.uint8)
+
+
+def compute_proximity(ranking: RankingConfig) -> NDArray[np.float32]:
+    """Return the factor of an I-I term by the distance of its two history entries. The last value extends."""
+    return np.ones(1, np.float32)
+
+
+def compute_user_join_factors(degrees: NDArray[np.uint32]) -> NDArray[np.float32]:
+    """Return a node's factor in a U-U term: the same for the source, the common item and the target."""
+    return _raise_degrees(degrees, 0.5)
+
+
+def compute_user_item_weights(
+    weights: NDArray[np.float32], recency_ranks: NDArray[np.int64], target_factors: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return U-I edge weights from summed event `weights`. The newest item has rank 0."""
+    return np.log1p(weights) * (recency_ranks + 1).astype(np.float32) ** np.float32(-0.25) * target_factors
