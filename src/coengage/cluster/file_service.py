@@ -1,0 +1,153 @@
+"""The HTTP service for immutable files that storage nodes, workers and servers run."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from coengage.cluster.addresses import bind_port
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_protocol import BLOCK_SIZE, RangeQuery, RowQuery, iterate_chunks, receive_file
+from coengage.cluster.file_store import FileStore
+from coengage.cluster.peer_transport import PeerTransport
+from coengage.core.config import Config
+from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
+from coengage.core.files import FileReference, compute_file_checksum
+from coengage.core.rows import Buffer
+
+_MAX_QUERY_BYTES = 1 << 30
+
+
+class FileService:
+    """Listens on `config.node.address` inside `async with`. A role may add routes to `application` before that."""
+
+    def __init__(self, config: Config, directory: Path, mounts: Mapping[str, Path] | None = None) -> None:
+        self._config = config
+        self.store = FileStore(directory, config.node.reserved_disk_mib << 20, mounts or {})
+        self.application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_QUERY_BYTES)
+        self.application.add_routes(
+            [
+                web.put("/v1/files/{name:.+}", self._put_file),
+                web.get("/v1/files/{name:.+}", self._get_file),
+                web.get("/v1/files", self._list_files),
+                web.delete("/v1/files", self._delete_files),
+                web.post("/v1/ranges", self._read_ranges),
+                web.post("/v1/rows", self._read_rows),
+                web.put("/v1/replicas", self._replicate_file),
+                web.get("/v1/checksums/{name:.+}", self._get_checksum),
+            ]
+        )
+
+    async def __aenter__(self) -> Self:
+        async with contextlib.AsyncExitStack() as stack:
+            self._client = await stack.enter_async_context(FileClient(self._config))
+            runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.5, read_bufsize=1 << 20)
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            assert runner.server is not None
+            listener = bind_port(self._config.node.host, self._config.node.port)
+            stack.callback((await PeerTransport(self._config).listen(runner.server, listener)).close)
+            self._resources = stack.pop_all()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._resources.aclose()
+
+    async def _put_file(self, request: web.Request) -> web.Response:
+        file = FileReference(request.match_info["name"], request.content_length or 0, request.query["checksum"])
+        path = self.store.get_path(file.name)
+        self.store.check_free_space(file.name, file.size)
+        await receive_file(iterate_chunks(request.content), file, path, sync=request.query["sync"] == "1")
+        return _encode_response(None)
+
+    async def _get_file(self, request: web.Request) -> web.FileResponse:
+        return web.FileResponse(self.store.get_path(request.match_info["name"]), chunk_size=BLOCK_SIZE)
+
+    async def _list_files(self, request: web.Request) -> web.Response:
+        return _encode_response(await asyncio.to_thread(self.store.list_files, request.query.get("prefix", "")))
+
+    async def _delete_files(self, request: web.Request) -> web.Response:
+        await asyncio.to_thread(self.store.delete, *await _decode_request(request, tuple[list[str], str | None]))
+        return _encode_response(None)
+
+    async def _replicate_file(self, request: web.Request) -> web.Response:
+        file, sync = await _decode_request(request, tuple[FileReference, bool])
+        self.store.check_free_space(file.name, file.size)
+        await self._client.download(file, self.store.get_path(file.name), sync=sync)
+        return _encode_response(None)
+
+    async def _get_checksum(self, request: web.Request) -> web.Response:
+        path = self.store.get_path(request.match_info["name"])
+        return _encode_response(await asyncio.to_thread(compute_file_checksum, path))
+
+    async def _read_ranges(self, request: web.Request) -> web.Response:
+        queries = await _decode_request(request, list[RangeQuery])
+        body = await asyncio.to_thread(lambda: b"".join(self.store.read_range(*query) for query in queries))
+        return web.Response(body=body)
+
+    async def _read_rows(self, request: web.Request) -> web.StreamResponse:
+        queries = await _decode_request(request, list[RowQuery])
+        response = web.StreamResponse()
+        response.content_length, chunks = await asyncio.to_thread(_plan_row_response, self.store, queries)
+        with contextlib.suppress(ConnectionError):  # The client cancels the slower of two hedged requests.
+            await response.prepare(request)
+            while block := await asyncio.to_thread(_take_block, chunks):
+                for chunk in block:
+                    await response.write(chunk)
+        return response
+
+
+def _plan_row_response(store: FileStore, queries: Sequence[RowQuery]) -> tuple[int, Iterator[Buffer]]:
+    """Return the response's size and its chunks, which are gathered on demand so that memory stays bounded."""
+    selections = []
+    for name, checksum, index_buffer in queries:
+        rows = store.open_rows(name, checksum)
+        indexes = np.frombuffer(index_buffer, np.uint32).astype(np.int64)
+        if indexes.max(initial=-1) >= rows.row_count:
+            raise InvalidInputError(f"row index {indexes.max()} is outside {name} with row_count={rows.row_count}")
+        selections.append((rows, indexes, rows.offsets[1:][indexes] - rows.offsets[indexes]))
+    all_lengths = np.concatenate([lengths for _, _, lengths in selections]).astype(np.uint32)
+
+    def gather_chunks() -> Iterator[Buffer]:
+        yield all_lengths.view(np.uint8).data
+        for rows, indexes, lengths in selections:
+            for block_indexes in np.array_split(indexes, lengths.sum() // BLOCK_SIZE + 1):
+                yield rows.take(block_indexes).data.data
+
+    return all_lengths.nbytes + int(all_lengths.sum()), gather_chunks()
+
+
+def _take_block(chunks: Iterator[Buffer]) -> list[Buffer]:
+    block, size = [], 0
+    while size < BLOCK_SIZE // 2 and (chunk := next(chunks, None)) is not None:
+        block.append(chunk)
+        size += len(chunk)
+    return block
+
+
+async def _decode_request(request: web.Request, body_type: Any) -> Any:
+    return msgspec.msgpack.decode(await request.read(), type=body_type)
+
+
+def _encode_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(value))
+
+
+@web.middleware
+async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except FileNotFoundError as error:
+        return web.Response(status=404, text=str(error))
+    except (InvalidInputError, msgspec.DecodeError) as error:
+        return web.Response(status=400, text=str(error))
+    except CorruptFileError as error:
+        return web.Response(status=422, text=str(error))
+    except (CoengageError, OSError) as error:
+        return web.Response(status=503, text=str(error))

@@ -1,0 +1,100 @@
+"""A directory of immutable files. Methods block, and any thread may call them."""
+
+import contextlib
+import functools
+import os
+import re
+import shutil
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+
+from coengage.core.array_file import map_arrays
+from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
+from coengage.core.files import TEMPORARY_SUFFIX, compute_file_checksum, create_directory, write_atomically
+from coengage.core.rows import Buffer, Rows
+
+_COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
+_NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
+_MAPPED_FILE_LIMIT = 512
+_CHECKSUM_CACHE_SIZE = 16384
+
+
+class FileStore:
+    def __init__(self, directory: Path, reserved_bytes: int, mounts: Mapping[str, Path]) -> None:
+        """`mounts` maps the first component of a name to a directory outside `directory`."""
+        self._directory, self._reserved_bytes, self._mounts = directory, reserved_bytes, mounts
+        self._map_rows = functools.lru_cache(_MAPPED_FILE_LIMIT)(lambda path, _: Rows(**map_arrays(path)))
+        self._get_checksum = functools.lru_cache(_CHECKSUM_CACHE_SIZE)(lambda path, _: compute_file_checksum(path))
+        for root in (directory, *mounts.values()):
+            create_directory(root)
+            for path in root.rglob(f"*{TEMPORARY_SUFFIX}"):
+                path.unlink()
+
+    def get_path(self, name: str) -> Path:
+        if not _NAME_PATTERN.fullmatch(name):
+            raise InvalidInputError(f"invalid file name {name!r}")
+        mount, _, remainder = name.partition("/")
+        return self._mounts[mount] / remainder if mount in self._mounts else self._directory / name
+
+    def check_free_space(self, name: str, size: int) -> None:
+        """Raise UnavailableError if a file of `size` bytes would use the reserved space."""
+        free_bytes = shutil.disk_usage(self._mounts.get(name.partition("/")[0], self._directory)).free
+        if free_bytes - size < self._reserved_bytes:
+            raise UnavailableError(f"disk is full: {size=}, {free_bytes=}, reserved_bytes={self._reserved_bytes}")
+
+    def write(self, name: str, chunks: Sequence[Buffer], *, sync: bool) -> None:
+        self.check_free_space(name, sum(map(len, chunks)))
+        try:
+            write_atomically(self.get_path(name), chunks, sync=sync)
+        except OSError as error:
+            raise UnavailableError(f"cannot write {name}: {error}") from error
+
+    def read_range(self, name: str, start: int, end: int) -> bytes:
+        with self.get_path(name).open("rb") as file:
+            if not 0 <= start <= end <= (size := os.fstat(file.fileno()).st_size):
+                raise CorruptFileError(f"range {start}:{end} is outside {name} of {size=}")
+            file.seek(start)
+            return file.read(end - start)
+
+    def open_rows(self, name: str, checksum: str) -> Rows:
+        """Map a row file. Its checksum is verified on first use."""
+        path = self.get_path(name)
+        status = path.stat()
+        identity = (status.st_ino, status.st_mtime_ns, status.st_size)
+        if self._get_checksum(path, identity) != checksum:
+            raise CorruptFileError(f"{name} does not have {checksum=}")
+        return self._map_rows(path, identity)
+
+    def list_files(self, prefix: str = "") -> dict[str, int]:
+        """Return the size of each complete file whose name starts with `prefix`."""
+        sizes = {}
+        for name, path in self._walk_tree(prefix):
+            with contextlib.suppress(FileNotFoundError):
+                if not name.endswith(("/", TEMPORARY_SUFFIX)):
+                    sizes[name] = path.stat().st_size
+        return sizes
+
+    def delete(self, names: Iterable[str] = (), prefix: str | None = None) -> None:
+        """Remove the files in `names`, and the files and directories whose names start with `prefix`."""
+        for name in names:
+            self.get_path(name).unlink(missing_ok=True)
+        for name, path in self._walk_tree(prefix) if prefix is not None else ():
+            if name.endswith("/"):
+                with contextlib.suppress(OSError):  # A concurrent write keeps its directory.
+                    path.rmdir()
+            else:
+                path.unlink(missing_ok=True)
+        self._map_rows.cache_clear()  # A mapping would keep a deleted file's blocks allocated.
+
+    def _walk_tree(self, prefix: str) -> Iterator[tuple[str, Path]]:
+        """Yield the entries whose names start with `prefix`, children first. A directory's name ends with "/"."""
+        if parent := prefix.rpartition("/")[0]:
+            roots = {parent: self.get_path(parent)}
+        else:
+            roots = {"": self._directory, **self._mounts}
+        for root_name, root in roots.items():
+            for directory, directory_names, file_names in os.walk(root, topdown=False):
+                base = "".join(f"{part}/" for part in (root_name / Path(directory).relative_to(root)).parts)
+                for entry in (*file_names, *(f"{name}/" for name in directory_names)):
+                    if (base + entry).startswith(prefix):
+                        yield base + entry, Path(directory, entry)

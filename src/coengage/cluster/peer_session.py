@@ -1,0 +1,33 @@
+"""An aiohttp client session over authenticated peer connections."""
+
+import asyncio
+import functools
+from typing import Any
+
+import aiohttp
+from aiohttp.client_proto import ResponseHandler
+
+from coengage.cluster.peer_transport import PeerTransport
+from coengage.core.config import Config
+
+
+class _PeerConnector(aiohttp.BaseConnector):
+    def __init__(self, config: Config) -> None:
+        super().__init__(limit=0, keepalive_timeout=60)
+        self._peer_transport = PeerTransport(config)
+
+    async def _create_connection(self, req: Any, traces: Any, timeout: aiohttp.ClientTimeout) -> ResponseHandler:
+        create_protocol = functools.partial(ResponseHandler, asyncio.get_running_loop())
+        async with asyncio.timeout(timeout.sock_connect):
+            return await self._peer_transport.connect(create_protocol, req.url.host, req.url.port)
+
+
+def create_peer_session(config: Config, timeout: float) -> aiohttp.ClientSession:
+    """Return a session whose requests fail when connecting or a read takes more than `timeout` seconds."""
+    return aiohttp.ClientSession(
+        connector=_PeerConnector(config),
+        timeout=aiohttp.ClientTimeout(sock_connect=timeout, sock_read=timeout),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+        read_bufsize=1 << 20,
+    )

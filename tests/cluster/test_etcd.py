@@ -1,0 +1,104 @@
+import asyncio
+import socket
+
+import pytest
+
+from coengage.cluster.etcd import (
+    CompactedRevisionError,
+    Compare,
+    Delete,
+    EtcdClient,
+    LeaseExpiredError,
+    Put,
+    Range,
+    UnknownOutcomeError,
+)
+from coengage.cluster.membership import NODES_PREFIX, Registration, list_nodes
+from coengage.core.errors import UnavailableError
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture
+def paused_address(first_port):
+    """A storage node whose etcd port accepts connections and never answers."""
+    with socket.create_server(("127.0.0.1", first_port + 1)):
+        yield f"127.0.0.1:{first_port}"
+
+
+async def test_range_options(etcd):
+    revisions = [await etcd.put(key, key.encode() + b"\xff") for key in ("/a/1", "/a/2", "/a/é", "/a0")]
+    result = await etcd.range("/a/", prefix=True)
+    assert [item.key for item in result.items] == ["/a/1", "/a/2", "/a/é"]
+    assert (result.revision, result.items[0].value) == (revisions[-1], b"/a/1\xff")
+    limited = await etcd.range("/a/", prefix=True, limit=1, keys_only=True)
+    assert limited.more and [item.value for item in limited.items] == [b""]
+    assert len((await etcd.range("/a/", prefix=True, min_mod_revision=revisions[1])).items) == 2
+    await etcd.delete("/a/", prefix=True)
+    assert await etcd.get("/a/1") is None
+    assert len((await etcd.range("/a/1", end="/a/2", revision=revisions[-1])).items) == 1
+    await etcd.call("kv/compaction", {"revision": revisions[-1]}, "write")
+    with pytest.raises(CompactedRevisionError):
+        await etcd.range("/a/1", revision=revisions[0])
+
+
+async def test_txn_runs_the_branch_that_its_compares_select(etcd):
+    arguments = [Compare("/key", "create_revision", "==", 0)], [Put("/key", b"first")], [Range("/key")]
+    created, repeated = await etcd.txn(*arguments), await etcd.txn(*arguments)
+    assert created.succeeded and not repeated.succeeded
+    assert repeated.ranges[0].items[0].mod_revision == created.revision
+    compares = [
+        Compare("/key", "value", "==", b"first"),
+        Compare("/key", "version", "<", 2),
+        Compare("/key", "mod_revision", ">", created.revision - 1),
+        Compare("/key", "lease", "!=", 2**62 + 1),
+    ]
+    deleted = await etcd.txn(compares, [Delete("/key"), Range("/key")])
+    assert deleted.succeeded and deleted.ranges[0].items == []
+
+
+async def test_revoked_lease_deletes_its_keys(etcd):
+    lease = await etcd.grant_lease(60)
+    await etcd.put("/key", b"", lease=lease)
+    assert await etcd.renew_lease(lease) and (await etcd.get("/key")).lease == lease
+    await etcd.revoke_lease(lease)
+    assert await etcd.get("/key") is None and not await etcd.renew_lease(lease)
+    with pytest.raises(LeaseExpiredError):
+        await etcd.put("/key", b"", lease=lease)
+
+
+async def test_idempotent_write_is_hedged_past_a_paused_member(etcd_config, paused_address):
+    async with EtcdClient(etcd_config, [paused_address, *etcd_config.cluster.storage_nodes]) as client:
+        assert (await client.txn([], [Put("/key", b"1")], idempotent=True)).succeeded
+
+
+async def test_other_write_is_not_repeated_after_an_unknown_outcome(etcd_config, paused_address):
+    async with EtcdClient(etcd_config, [paused_address, *etcd_config.cluster.storage_nodes]) as client:
+        with pytest.raises(UnknownOutcomeError):
+            await client.txn([], [Put("/key", b"1")], timeout=1)
+        assert (await client.txn([Compare("/key", "version", "==", 0)], [Put("/key", b"2")])).succeeded
+
+
+async def test_refused_connection_is_a_known_outcome(etcd_config, first_port):
+    async with EtcdClient(etcd_config, [f"127.0.0.1:{first_port}"]) as client:
+        with pytest.raises(UnavailableError) as raised:
+            await client.txn([], [Put("/key", b"1")], timeout=0.04)
+    assert not isinstance(raised.value, UnknownOutcomeError)
+
+
+async def test_registration_follows_status_and_survives_lease_loss(etcd, etcd_config):
+    async def wait_for_status(status):
+        async def has_status():
+            return [node.status for node in await list_nodes(etcd, "worker")] == [status]
+
+        await wait_until_async(has_status, f"{status=}")
+
+    registration = Registration(etcd, etcd_config, "worker", {"task_count": 1})
+    task = asyncio.create_task(registration.run())
+    await wait_for_status({"task_count": 1})
+    assert await list_nodes(etcd, "server") == []
+    await etcd.revoke_lease((await etcd.get(NODES_PREFIX + etcd_config.node.name)).lease)
+    registration.set_status({"task_count": 2})
+    await wait_for_status({"task_count": 2})
+    task.cancel()
+    await asyncio.wait([task])
+    assert await list_nodes(etcd) == []

@@ -1,0 +1,48 @@
+"""Fixtures for one real etcd member."""
+
+import asyncio
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from coengage.cluster.etcd import Delete, EtcdClient
+from coengage.cluster.etcd_binary import find_etcd
+from coengage.cluster.etcd_process import create_etcd_environment
+from coengage.core.config import parse_config
+from tests.support.ports import reserve_ports
+
+
+def run_coroutine(coroutine):
+    """Run `coroutine` to completion, also when the calling thread has an event loop."""
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, coroutine).result()
+
+
+@pytest.fixture(scope="session")
+def session_etcd_config(tmp_path_factory):
+    with reserve_ports() as port:
+        node = {"port": port, "data_directory": tmp_path_factory.mktemp("etcd")}
+        cluster = {"storage_nodes": [f"127.0.0.1:{port}"]}
+        config = parse_config({"cluster": cluster, "node": node})
+        environment = create_etcd_environment(config, config.cluster.storage_nodes, is_new_cluster=True)
+        with subprocess.Popen([find_etcd(config)], env=environment) as process:
+            yield parse_config({"cluster": cluster})
+            process.kill()
+
+
+@pytest.fixture
+def etcd_config(session_etcd_config):
+    async def delete_all_keys():
+        async with EtcdClient(session_etcd_config) as client:
+            await client.get("/", timeout=60)
+            await client.txn([], [Delete("\0", end="\0")])
+
+    run_coroutine(delete_all_keys())
+    return session_etcd_config
+
+
+@pytest.fixture
+async def etcd(etcd_config):
+    async with EtcdClient(etcd_config) as client:
+        yield client
