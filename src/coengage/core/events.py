@@ -6,7 +6,11 @@ from typing import Protocol
 
 import pyarrow as pa
 
+from coengage.core.errors import InvalidInputError
+
 MAX_ID_BYTES = 256
+MAX_BODY_BYTES = 32 << 20
+MAX_BATCH_ROWS = 500_000
 DEFAULT_EVENT_TYPE = "click"
 UNKNOWN_TIMESTAMP = 0
 
@@ -25,6 +29,26 @@ LOGGED_EVENT_SCHEMA = pa.schema(
 DIRECTIVE_SCHEMA = pa.schema({"action": pa.uint8(), "id": pa.string(), "offset": pa.int64()})
 
 
+class InvalidEventError(InvalidInputError):
+    """An invalid value. `row` counts from 0, and is None if the whole column is invalid."""
+
+    def __init__(self, row: int | None, field: str, cause: str) -> None:
+        super().__init__(row, field, cause)
+        self.row, self.field, self.cause = row, field, cause
+
+    def __str__(self) -> str:
+        location = "" if self.row is None else f"row {self.row}, "
+        return f"{location}field {self.field}: {self.cause}"
+
+
+class BatchTooLargeError(InvalidInputError):
+    """A request exceeds a size limit (HTTP 413)."""
+
+
+class UnsupportedMediaTypeError(InvalidInputError):
+    """A request has an unsupported Content-Type (HTTP 415)."""
+
+
 class Action(IntEnum):
     """What a directive does. Directives are saved in the log, and every server reads all of them."""
 
@@ -38,7 +62,7 @@ class EventSource(Protocol):
 
     @property
     def row_count(self) -> int:
-        """The number of events, duplicates included."""
+        """An upper bound on the number of events, duplicates included."""
 
     def read_events(self, slots: range) -> Iterator[pa.Table]:
         """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA, without those of deleted users."""
