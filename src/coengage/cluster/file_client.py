@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.cluster.file_protocol import BLOCK_SIZE, decode_rows, receive_file
+from coengage.cluster.file_protocol import BLOCK_SIZE, decode_rows, iterate_chunks, receive_file
 from coengage.cluster.hedging import PeerError, Progress, run_hedged
 from coengage.cluster.peer_session import create_peer_session
 from coengage.core.config import Config
@@ -122,7 +122,7 @@ class FileClient:
 
         async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
             async with self._request("GET", address, f"files/{file.name}") as response:
-                await receive_file(_iterate_chunks(response, progress), file, path, sync=sync)
+                await receive_file(_track_chunks(response, progress), file, path, sync=sync)
             return [None]
 
         await self._fetch_all([file], fetch)
@@ -219,7 +219,7 @@ class FileClient:
         data = io.BytesIO(query) if len(query) > _MAX_INLINE_BYTES else query or None
         async with self._request(method, address, route, data=data) as response:
             body, position = np.empty(response.content_length or 0, np.uint8).data, 0
-            async for chunk in _iterate_chunks(response, progress):
+            async for chunk in _track_chunks(response, progress):
                 body[position : position + len(chunk)] = chunk
                 position += len(chunk)
             return body
@@ -238,8 +238,8 @@ class FileClient:
             raise PeerError(f"file service {address}: {str(error) or type(error).__name__}") from error
 
 
-async def _iterate_chunks(response: aiohttp.ClientResponse, progress: Progress) -> AsyncIterator[bytes]:
-    async for chunk, _ in response.content.iter_chunks():
+async def _track_chunks(response: aiohttp.ClientResponse, progress: Progress) -> AsyncIterator[bytes]:
+    async for chunk in iterate_chunks(response.content):
         progress.record()
         yield chunk
     progress.finish()  # The local checksum and fsync that follow are no reason to hedge.

@@ -93,8 +93,9 @@ class FileStore:
         else:
             roots = {"": self._directory, **self._mounts}
         for root_name, root in roots.items():
-            for directory, directory_names, file_names in os.walk(root, topdown=False):
+            for directory, _, file_names in os.walk(root, topdown=False):
                 base = "".join(f"{part}/" for part in (root_name / Path(directory).relative_to(root)).parts)
-                for entry in (*file_names, *(f"{name}/" for name in directory_names)):
+                is_mount_point = base[:-1] in ("", *self._mounts)
+                for entry in file_names if is_mount_point else (*file_names, ""):
                     if (base + entry).startswith(prefix):
                         yield base + entry, Path(directory, entry)
