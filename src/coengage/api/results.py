@@ -31,3 +31,17 @@ class Acknowledgement(Struct, frozen=True):
     accepted: int
     offset: int
     """A version holds the accepted events if its `log_offset` is at least this."""
+
+    def combine(self, other: "Acknowledgement") -> "Acknowledgement":
+        return Acknowledgement(self.accepted + other.accepted, max(self.offset, other.offset))
+
+
+class RecommendationBatch(Struct, frozen=True):
+    results: list[Recommendations]
+
+
+class ImportProgress(Struct, frozen=True):
+    accepted: int
+    read_bytes: int
+    total_bytes: int
+    """The size of all files, or 0 if the events are in memory."""

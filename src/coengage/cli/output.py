@@ -1,7 +1,7 @@
 """Results on stdout, and progress on stderr."""
 
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 import msgspec
@@ -12,6 +12,13 @@ if TYPE_CHECKING:
 
 def print_json(value: object) -> None:
     click.echo(msgspec.json.encode(value))
+
+
+def print_version(version: dict[str, Any], as_json: bool) -> None:
+    if as_json:
+        print_json(version)
+    else:
+        click.echo("Serving version {version}: {event_count:,} events, up to offset {log_offset}.".format_map(version))
 
 
 def format_cell(value: object) -> str:
@@ -33,11 +40,14 @@ def create_progress() -> "Progress":
     from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeElapsedColumn
 
     description_column = TextColumn("{task.description}", markup=False)
+    console = Console(stderr=True)
     return Progress(
         description_column,
         BarColumn(),
         TaskProgressColumn(),
         TimeElapsedColumn(),
-        console=Console(stderr=True),
+        console=console,
+        transient=True,
+        disable=not console.is_terminal,
         redirect_stdout=False,
     )

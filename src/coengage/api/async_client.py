@@ -1,0 +1,267 @@
+"""The asyncio client. `Client` runs the same code on a background thread."""
+
+import asyncio
+import numbers
+import os
+import time
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from coengage.api.client_connection import Endpoint, Request
+from coengage.api.client_failover import EndpointPool, get_body
+from coengage.api.concurrency import map_concurrently
+from coengage.api.read_options import EventInput, ReadOptions
+from coengage.api.results import (
+    Acknowledgement,
+    ImportProgress,
+    RecommendationBatch,
+    Recommendations,
+    SimilarItems,
+    SimilarUsers,
+)
+from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+
+Id = str | int | uuid.UUID
+Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
+
+DEFAULT_TIMEOUT_SECONDS = 10.0
+READ_HEDGE_SECONDS = 0.015
+WRITE_HEDGE_SECONDS = 0.5
+BULK_HEDGE_SECONDS = 3.0
+BACKFILL_TIMEOUT_SECONDS = 60.0
+ROLLBACK_TIMEOUT_SECONDS = 600.0
+BUILD_POLL_SECONDS = 0.2
+IDS_PER_REQUEST = 500
+CONCURRENT_BATCHES = 4
+
+
+def format_id(value: object) -> str:
+    if isinstance(value, str):
+        return value
+    if isinstance(value, numbers.Integral | uuid.UUID) and not isinstance(value, bool):
+        return str(value)
+    raise InvalidInputError(f"an ID must be a string or an integer, got {value!r}")
+
+
+def format_ids(values: Id | Iterable[Id]) -> list[str]:
+    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
+        return [format_id(values)]
+    return [str(format_id(value)) for value in values]
+
+
+def split_ids(values: Id | Iterable[Id]) -> list[list[str]]:
+    ids = format_ids(values)
+    return [ids[start : start + IDS_PER_REQUEST] for start in range(0, len(ids), IDS_PER_REQUEST)]
+
+
+def create_get_request(path: str, parameters: dict[str, Any]) -> Request:
+    pairs = [
+        f"{name}={quote(value, safe='') if isinstance(value, str) else str(value).lower()}"
+        for name, value in parameters.items()
+    ]
+    return Request("GET", f"{path}?{'&'.join(pairs)}")
+
+
+def create_post_request(path: str, parameters: dict[str, Any]) -> Request:
+    return Request("POST", path, msgspec.json.encode(parameters))
+
+
+class AsyncClient:
+    """A client of one cluster. The versions that it returns never decrease.
+
+    A call retries, fails over and hedges across `endpoints` for up to `timeout` seconds, and then raises
+    UnavailableError. A request that the cluster refuses raises InvalidInputError.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        api_key: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        urls = [endpoints] if isinstance(endpoints, str) else endpoints
+        self._pool = EndpointPool([Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls])
+        self._timeout = timeout
+        self._min_version = 0
+        self._median_read_seconds = READ_HEDGE_SECONDS / 2
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self._pool.close()
+        await asyncio.sleep(0)  # Transports release their sockets in a callback.
+
+    async def recommend(
+        self,
+        user_id: Id | None = None,
+        count: int = 200,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+        seed_items: Iterable[Id] | None = None,
+        exclude_items: Iterable[Id] | None = None,
+    ) -> Recommendations:
+        """Return candidates for a user, for `seed_items`, or for both."""
+        parameters: dict[str, Any] = {} if user_id is None else {"user_id": format_id(user_id)}
+        parameters |= self._create_parameters(count, sources, exclude_seen)
+        if seed_items is None and exclude_items is None:
+            return await self._read(create_get_request("/v1/recommendations", parameters), Recommendations)
+        for name, item_ids in (("seed_items", seed_items), ("exclude_items", exclude_items)):
+            if item_ids is not None:
+                parameters[name] = format_ids(item_ids)
+        return await self._read(create_post_request("/v1/recommendations", parameters), Recommendations)
+
+    async def recommend_batch(
+        self,
+        user_ids: Iterable[Id],
+        count: int = 200,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+    ) -> list[Recommendations]:
+        """Return candidates for each user, in order. A long call can span versions."""
+
+        async def request_batch(ids: list[str]) -> list[Recommendations]:
+            parameters = {"user_ids": ids} | self._create_parameters(count, sources, exclude_seen)
+            body = await self._send(create_post_request("/v1/recommendations/batch", parameters), BULK_HEDGE_SECONDS)
+            results = msgspec.json.decode(body, type=RecommendationBatch).results
+            self._observe_version(results[0].version)
+            return results
+
+        batches = await map_concurrently(request_batch, split_ids(user_ids), CONCURRENT_BATCHES)
+        return [result for batch in batches for result in batch]
+
+    async def get_similar_items(self, item_id: Id, count: int = 200) -> SimilarItems:
+        parameters = {"item_id": format_id(item_id)} | self._create_parameters(count)
+        return await self._read(create_get_request("/v1/similar-items", parameters), SimilarItems)
+
+    async def get_similar_users(self, user_id: Id, count: int = 200) -> SimilarUsers:
+        parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
+        return await self._read(create_get_request("/v1/similar-users", parameters), SimilarUsers)
+
+    async def explain(self, user_id: Id, count: int = 200) -> dict[str, Any]:
+        """Return a user's candidates with the seed items and the cluster behind each."""
+        parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
+        return self._decode_versioned(await self._send(create_get_request("/v1/explain", parameters)))
+
+    async def send_events(
+        self,
+        events: EventInput,
+        *,
+        backfill: bool = False,
+        on_progress: Callable[[ImportProgress], None] | None = None,
+        **read_options: Any,
+    ) -> Acknowledgement:
+        """Save events. Large inputs are split into batches, each of which is saved whole or not at all.
+
+        `read_options` are the fields of ReadOptions. Events without a timestamp get the current time, or with
+        `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
+        """
+        from coengage.api.importer import Importer  # An application that only reads never loads PyArrow.
+
+        timeout = max(self._timeout, BACKFILL_TIMEOUT_SECONDS) if backfill else self._timeout
+        hedge_delay = BULK_HEDGE_SECONDS if backfill else WRITE_HEDGE_SECONDS
+
+        async def get_event_types() -> list[str]:
+            return (await self.get_status())["event_types"]
+
+        importer = Importer(lambda request: self._send(request, hedge_delay, timeout), backfill, on_progress)
+        return await importer.send_events(events, ReadOptions(**read_options), get_event_types)
+
+    async def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Remove items from all responses, within a second and without a build."""
+        return await self._send_directives("/v1/items/hide", "item_ids", item_ids)
+
+    async def unhide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
+        return await self._send_directives("/v1/items/unhide", "item_ids", item_ids)
+
+    async def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Remove the users' events so far from responses, from later versions and from the log."""
+        return await self._send_directives("/v1/users/delete", "user_ids", user_ids)
+
+    async def get_status(self) -> dict[str, Any]:
+        return self._decode_versioned(await self._send(Request("GET", "/v1/status")))
+
+    async def build(self, on_progress: Callable[[dict[str, Any]], None] | None = None) -> dict[str, Any]:
+        """Return once a version that holds all events saved so far is served. `on_progress` receives each status."""
+        request_id = msgspec.json.decode(await self._send(Request("POST", "/v1/builds")))["request_id"]
+        while True:
+            status = await self.get_status()
+            if on_progress:
+                on_progress(status)
+            if status["version"] and status["build"]["completed_request_id"] >= request_id:
+                return {name: status[name] for name in ("version", "log_offset", "event_count")}
+            failure = status["build"]["last_error"]
+            if failure and failure["request_id"] >= request_id:
+                raise CoengageError(f"the build failed in stage {failure['stage']}: {failure['cause']}")
+            await asyncio.sleep(BUILD_POLL_SECONDS)
+
+    async def rollback(self) -> dict[str, Any]:
+        """Republish the previous version. This is never retried, because a second rollback undoes the first."""
+        endpoint = await self._find_responsive_endpoint()
+        response = endpoint.send(Request("POST", "/v1/rollback"))
+        await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
+        if response.cancel():
+            raise UnavailableError(f"no response from {endpoint.url}; check the status before you roll back again")
+        return self._decode_versioned(get_body(response, endpoint))
+
+    async def send_request(self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None) -> bytes:
+        """Call any idempotent route, and return the response body. `target` must be percent-encoded."""
+        return await self._send(Request(method, target, body), BULK_HEDGE_SECONDS, timeout)
+
+    def _create_parameters(
+        self, count: int, sources: str | Iterable[str] | None = None, exclude_seen: bool = True
+    ) -> dict[str, Any]:
+        parameters: dict[str, Any] = {"count": count}
+        if sources is not None:
+            parameters["sources"] = sources if isinstance(sources, str) else ",".join(sources)
+        if not exclude_seen:
+            parameters["exclude_seen"] = False
+        if self._min_version:
+            parameters["min_version"] = self._min_version
+        return parameters
+
+    def _observe_version(self, version: int) -> None:
+        self._min_version = max(self._min_version, version)
+
+    def _decode_versioned(self, body: bytes) -> dict[str, Any]:
+        result = msgspec.json.decode(body)
+        self._observe_version(result["version"] or 0)
+        return result
+
+    async def _send(
+        self, request: Request, hedge_delay: float = WRITE_HEDGE_SECONDS, timeout: float | None = None
+    ) -> bytes:
+        return (await self._pool.send(request, timeout or self._timeout, hedge_delay)).body
+
+    async def _read(self, request: Request, result_type: type[Versioned]) -> Versioned:
+        # Tracking the median keeps a distant client from hedging every request.
+        hedge_delay = max(READ_HEDGE_SECONDS, 2 * self._median_read_seconds)
+        body, attempt = await self._pool.send(request, self._timeout, hedge_delay)
+        is_slower = time.monotonic() - attempt.started_at > self._median_read_seconds
+        self._median_read_seconds *= 1.05 if is_slower else 1 / 1.05
+        result = msgspec.json.decode(body, type=result_type)
+        self._observe_version(result.version)
+        return result
+
+    async def _find_responsive_endpoint(self) -> Endpoint:
+        return (await self._pool.send(Request("GET", "/healthz"), self._timeout, READ_HEDGE_SECONDS)).attempt.endpoint
+
+    async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Directives are not hedged: a paused server could apply an abandoned `hide` after a later `unhide`."""
+        total = Acknowledgement(0, 0)
+        for batch in split_ids(ids):
+            request = create_post_request(path, {field: batch})
+            body, _ = await self._pool.send(request, self._timeout, first=await self._find_responsive_endpoint())
+            total = total.combine(msgspec.json.decode(body, type=Acknowledgement))
+        return total

@@ -1,0 +1,133 @@
+"""Load balancing, retries, failover and hedging across a cluster's servers."""
+
+import asyncio
+import math
+import random
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from coengage.api.client_connection import Endpoint, Request, Response
+from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+
+RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+AVOID_SECONDS = 1.0  # How long a server that failed or lost a hedge gets requests only if the others fail too.
+INITIAL_BACKOFF_SECONDS = 0.01
+MAX_BACKOFF_SECONDS = 1.0
+# A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
+BUSY_HEDGE_FACTOR = 10
+
+
+class Attempt(NamedTuple):
+    endpoint: Endpoint
+    started_at: float
+
+
+class Result(NamedTuple):
+    body: bytes
+    attempt: Attempt
+
+
+def describe_problem(response: Response) -> str:
+    try:
+        return str(msgspec.json.decode(response.body)["detail"])
+    except (ValueError, LookupError, TypeError):
+        return f"HTTP status {response.status}: {response.body[:200]!r}"
+
+
+def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
+    """Return a finished attempt's body. Only UnavailableError is worth a retry."""
+    try:
+        response = future.result()
+    except OSError as error:
+        raise UnavailableError(f"cannot reach {endpoint.url}: {error or type(error).__name__}") from error
+    if response.status < 300:
+        return response.body
+    if response.status in RETRYABLE_STATUSES:
+        raise UnavailableError(f"{endpoint.url} is unavailable: {describe_problem(response)}")
+    raise (InvalidInputError if response.status < 500 else CoengageError)(describe_problem(response))
+
+
+class EndpointPool:
+    def __init__(self, endpoints: Sequence[Endpoint]) -> None:
+        if not endpoints:
+            raise InvalidInputError("endpoints must hold at least one URL")
+        self._endpoints = endpoints
+        self._next_index = random.randrange(len(endpoints))
+
+    def close(self) -> None:
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    async def send(
+        self, request: Request, timeout: float, hedge_delay: float = math.inf, first: Endpoint | None = None
+    ) -> Result:
+        """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
+        attempts: dict[asyncio.Future[Response], Attempt] = {}
+        now = time.monotonic()
+        deadline = now + timeout
+        tried = [first or self._choose_endpoint((), now)]
+        attempts[tried[0].send(request)] = Attempt(tried[0], now)
+        next_attempt_at = now + hedge_delay
+        failures: list[UnavailableError] = []
+        try:
+            while now < deadline:
+                for future in await wait_for_attempts(list(attempts), min(next_attempt_at, deadline) - now):
+                    attempt = attempts.pop(future)
+                    try:
+                        return Result(get_body(future, attempt.endpoint), attempt)
+                    except UnavailableError as error:
+                        failures.append(error)
+                        next_attempt_at = time.monotonic() + self._handle_failure(attempt.endpoint, failures)
+                now = time.monotonic()
+                if not next_attempt_at <= now < deadline:
+                    continue
+                if attempts:
+                    next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay)
+                    if now < next_attempt_at:
+                        continue
+                    for attempt in attempts.values():
+                        attempt.endpoint.avoided_until = now + AVOID_SECONDS
+                    hedge_delay *= 2
+                tried.append(self._choose_endpoint(tried, now, [attempt.endpoint for attempt in attempts.values()]))
+                attempts[tried[-1].send(request)] = Attempt(tried[-1], now)
+                next_attempt_at = now + hedge_delay
+        finally:
+            for future in attempts:
+                future.cancel()
+        raise failures[-1] if failures else UnavailableError(f"no response from {tried[0].url} within {timeout=} s")
+
+    def _choose_endpoint(self, tried: Sequence[Endpoint], now: float, pending: Sequence[Endpoint] = ()) -> Endpoint:
+        """Rotate over the endpoints. Prefer those that this request has tried least, then those not avoided."""
+        self._next_index = (self._next_index + 1) % len(self._endpoints)
+        endpoint = self._endpoints[self._next_index]
+        if not tried and endpoint.avoided_until <= now:
+            return endpoint
+        return min(
+            self._endpoints,
+            key=lambda other: (other in pending, tried.count(other), max(other.avoided_until, now), random.random()),
+        )
+
+    def _handle_failure(self, endpoint: Endpoint, failures: Sequence[UnavailableError]) -> float:
+        """Return the seconds until the next attempt: none until every endpoint has failed once more."""
+        endpoint.avoided_until = time.monotonic() + AVOID_SECONDS
+        round_count, remainder = divmod(len(failures), len(self._endpoints))
+        if remainder:
+            return 0.0
+        if not any(other.received_at for other in self._endpoints):
+            raise failures[-1]  # No server has ever answered, so the URLs are probably wrong.
+        return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
+
+
+def get_hedge_time(attempt: Attempt, hedge_delay: float) -> float:
+    silent_since = max(attempt.started_at, attempt.endpoint.received_at)
+    return min(silent_since + hedge_delay, attempt.started_at + BUSY_HEDGE_FACTOR * hedge_delay)
+
+
+async def wait_for_attempts(futures: list[asyncio.Future[Response]], timeout: float) -> set[asyncio.Future[Response]]:
+    timeout += 0.001  # uvloop rounds timers to milliseconds, and waking early would spin.
+    if not futures:
+        return await asyncio.sleep(timeout, set())
+    return (await asyncio.wait(futures, timeout=timeout, return_when=asyncio.FIRST_COMPLETED))[0]

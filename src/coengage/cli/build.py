@@ -1,0 +1,45 @@
+"""`coengage build`."""
+
+from typing import Any
+
+import click
+
+from coengage.api.client import Client
+from coengage.cli.options import json_option, pass_client
+from coengage.cli.output import create_progress, print_version
+
+
+def describe_activity(status: dict[str, Any]) -> str:
+    build = status["build"]
+    if status["leader"] is None:
+        return "waiting for a controller"
+    if not any(node["role"] == "worker" for node in status["nodes"]):
+        return "waiting for a worker"
+    if build["state"] == "building":
+        return build["stage"] or "starting"
+    return "publishing" if build["state"] == "publishing" else ""
+
+
+def run_build(client: Client) -> dict[str, Any]:
+    """Build, with a line for each stage and a progress bar on stderr."""
+    last_activity = ""
+
+    def show_progress(status: dict[str, Any]) -> None:
+        nonlocal last_activity
+        if activity := describe_activity(status):
+            progress.update(task, description=activity, completed=status["build"]["progress"])
+            if activity != last_activity:
+                progress.console.out(f"{progress.tasks[0].elapsed:6.1f} s  {activity}", highlight=False)
+                last_activity = activity
+
+    with create_progress() as progress:
+        task = progress.add_task("starting", total=1)
+        return client.build(show_progress)
+
+
+@click.command()
+@pass_client
+@json_option
+def command(client: Client, as_json: bool) -> None:
+    """Build now, and return when a version that holds all events saved so far is being served."""
+    print_version(run_build(client), as_json)

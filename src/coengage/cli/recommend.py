@@ -1,0 +1,35 @@
+"""`coengage recommend`."""
+
+import click
+
+from coengage.api.client import Client
+from coengage.api.results import Recommendations
+from coengage.cli.options import json_option, pass_client
+from coengage.cli.output import print_json, print_table
+from coengage.retrieval.requests import DEFAULT_COUNT, SOURCE_BITS
+
+
+def print_recommendations(result: Recommendations) -> None:
+    flags = [", stale"] * result.stale + [", pool degraded"] * result.pool_degraded
+    click.echo(f"Version {result.version}{''.join(flags)}")
+    rows = [
+        (rank, item_id, f"{score:.4g}", ",".join(name for name, bit in SOURCE_BITS.items() if mask & bit))
+        for rank, (item_id, score, mask) in enumerate(zip(result.items, result.scores, result.sources, strict=True), 1)
+    ]
+    print_table(["rank", "item", "score", "sources"], rows)
+
+
+# Unknown options are arguments, so that an ID can be a negative number.
+@click.command(context_settings={"ignore_unknown_options": True})
+@click.argument("user_id")
+@click.option("--count", default=DEFAULT_COUNT, show_default=True, help="The number of candidates.")
+@click.option("--sources", help="Comma-separated u2i2i, u2u2i and fallback.  [default: all]")
+@pass_client
+@json_option
+def command(user_id: str, count: int, sources: str | None, client: Client, as_json: bool) -> None:
+    """Print the candidates for USER_ID, best first."""
+    result = client.recommend(user_id, count, sources=sources)
+    if as_json:
+        print_json(result)
+    else:
+        print_recommendations(result)

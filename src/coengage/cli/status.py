@@ -1,0 +1,37 @@
+"""`coengage status`."""
+
+import datetime
+from typing import Any
+
+import click
+
+from coengage.api.client import Client
+from coengage.cli.options import json_option, pass_client
+from coengage.cli.output import format_cell, print_json, print_table, print_version
+
+
+def print_status(status: dict[str, Any]) -> None:
+    if status["version"] is None:
+        click.echo("No version is published yet.")
+    else:
+        print_version(status, as_json=False)
+        age = datetime.timedelta(seconds=round(status["graph_age_seconds"]))
+        size = f"{status['user_count']:,} users, {status['item_count']:,} items"
+        click.echo(f"Graph: {size}, age {age}{', STALE' * status['stale']}")
+        click.echo(f"Pool:  {'DEGRADED' if status['pool_degraded'] else 'current'}")
+    build = status["build"]
+    progress = f", stage {build['stage']}, {build['progress']:.0%}" if build["state"] == "building" else ""
+    click.echo(f"Build: {build['state']}{progress}")
+    if failure := build["last_error"]:
+        click.echo(f"The last build failed in stage {failure['stage']}: {format_cell(failure['cause'])}")
+    click.echo()
+    columns = ["name", "role", "address", "state", "detail"]
+    print_table(columns, ([node[column] for column in columns] for node in status["nodes"]))
+
+
+@click.command()
+@pass_client
+@json_option
+def command(client: Client, as_json: bool) -> None:
+    """Print the served version, the build's state and the nodes."""
+    (print_json if as_json else print_status)(client.get_status())
