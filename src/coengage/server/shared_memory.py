@@ -1,0 +1,22 @@
+"""Anonymous shared memory, which the kernel frees with the last process that uses it, even after SIGKILL."""
+
+import mmap
+import os
+from pathlib import Path
+
+
+class SharedFile:
+    """A file in memory. The other processes of the node can open `path` until `close` is called."""
+
+    def __init__(self, name: str, size: int = 0) -> None:
+        self._descriptor = os.memfd_create(f"coengage-{name}")
+        os.ftruncate(self._descriptor, size)
+        self.path = Path(f"/proc/{os.getpid()}/fd/{self._descriptor}")
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def map_shared_file(path: Path) -> memoryview:
+    with path.open("r+b") as file:
+        return memoryview(mmap.mmap(file.fileno(), 0))
