@@ -101,7 +101,7 @@ def parse_query(query: bytes, parameter_type: type[Parameters]) -> Parameters:
         raise InvalidInputError(f"invalid query: {error}") from error
 
 
-def parse_body(body: bytes, parameter_type: type[Parameters]) -> Parameters:
+def parse_body(body: bytes | bytearray, parameter_type: type[Parameters]) -> Parameters:
     try:
         return msgspec.json.decode(body, type=parameter_type)
     except (UnicodeDecodeError, msgspec.DecodeError) as error:

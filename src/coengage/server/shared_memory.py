@@ -5,13 +5,18 @@ import os
 from pathlib import Path
 
 
+def get_descriptor_path(descriptor: int) -> Path:
+    """Return a path by which other processes of the same user reach an open file of this process."""
+    return Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+
+
 class SharedFile:
     """A file in memory. The other processes of the node can open `path` until `close` is called."""
 
     def __init__(self, name: str, size: int = 0) -> None:
         self._descriptor = os.memfd_create(f"coengage-{name}")
         os.ftruncate(self._descriptor, size)
-        self.path = Path(f"/proc/{os.getpid()}/fd/{self._descriptor}")
+        self.path = get_descriptor_path(self._descriptor)
 
     def close(self) -> None:
         os.close(self._descriptor)

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from pydantic import Field
+from pydantic import ByteSize, Field
 
 from coengage.core.config.base import Duration, Section
 from coengage.core.slots import SLOT_COUNT
@@ -21,3 +21,11 @@ class ServingConfig(Section):
     """How long an event keeps its user in the active pool."""
     pool_max_lag: Duration = 1.0
     """Lag behind the log after which responses report a degraded pool."""
+    live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20)
+    """Upper bound on a server's live state per version, such as "8GiB". Memory is used only as events arrive."""
+    max_batch_delay: Duration = 0.01
+    """The longest time that a request waits for others to share its batch. An unloaded server doesn't wait."""
+    max_connections: int = Field(default=10_000, ge=1)
+    """Client connections per request process. Further connections get 503."""
+    client_timeout: Duration = 10.0
+    """How long a client may stall while it sends a request or reads a response."""

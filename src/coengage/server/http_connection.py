@@ -1,0 +1,230 @@
+"""A client's connection: response order, flow control, timeouts and closing."""
+
+import asyncio
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from types import AsyncGeneratorType
+from typing import Protocol, cast
+
+from coengage.server.http_parser import HttpRequest, RequestParser
+from coengage.server.metrics import Counter, SharedMetrics
+from coengage.server.problems import HttpError, convert_error, encode_error_response
+from coengage.server.tasks import start_task
+
+MAX_PIPELINED_REQUESTS = 256
+MAX_BUFFERED_BODY_BYTES = 512 << 20  # Over all connections of a process.
+IDLE_TIMEOUT = 75.0
+MIN_BODY_BYTES_PER_SECOND = 16 << 10
+
+# A generator is started only when all earlier responses have been written.
+Response = bytes | AsyncGenerator[bytes, None]
+
+
+class RequestHandler(Protocol):
+    def admit_request(self, request: HttpRequest) -> int:
+        """Return the size limit of the body that follows the head, or raise HttpError."""
+
+    def handle_request(self, request: HttpRequest, connection: "HttpConnection", sequence: int) -> None:
+        """Arrange one call of `connection.send_response` with `sequence`."""
+
+
+class ConnectionGroup:
+    """The client connections of one process, and the limits that they share."""
+
+    def __init__(self, handler: RequestHandler, metrics: SharedMetrics, max_connections: int, timeout: float) -> None:
+        self.handler = handler
+        self.metrics = metrics
+        self.max_connections = max_connections
+        self.timeout = timeout
+        self.connections: set[HttpConnection] = set()
+        self.buffered_body_bytes = 0
+
+    async def enforce_timeouts(self) -> None:
+        """Time is counted in checks, so that a pause of this process is not attributed to its clients."""
+        interval = self.timeout / 10
+        while True:
+            await asyncio.sleep(interval)
+            for connection in list(self.connections):
+                connection.check_timeouts(interval)
+
+    async def drain_connections(self) -> None:
+        """Close each connection once it has no request in progress."""
+        while self.connections:
+            for connection in list(self.connections):
+                connection.close_between_requests()
+            await asyncio.sleep(0.01)
+
+
+class HttpConnection(asyncio.Protocol):
+    def __init__(self, group: ConnectionGroup) -> None:
+        self._group = group
+        self._parser: RequestParser | None = RequestParser(self)  # None once no further request is accepted.
+        self._request_count = self._response_count = 0
+        self._early_responses: dict[int, Response] = {}
+        self._body_limit = self._body_size = 0  # Of the request that is being received.
+        self._body_sizes: dict[int, int] = {}  # Of the unanswered requests, by sequence number.
+        self._is_continue_due = self._is_input_unread = self._is_reading_paused = False
+        self._write_resumed: asyncio.Future[None] | None = None  # Set while the client's window is full.
+        self._receiving_seconds = self._blocked_seconds = self._idle_seconds = 0.0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        group = self._group
+        group.connections.add(self)
+        group.metrics.increment(Counter.CONNECTIONS)
+        if len(group.connections) > group.max_connections:
+            self._refuse(HttpError(503, f"serving.max_connections={group.max_connections} is reached"))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._group.connections.discard(self)
+        self._parser = None
+        self._early_responses.clear()
+        self._group.buffered_body_bytes -= self._body_size + sum(self._body_sizes.values())
+        self.resume_writing()
+
+    def data_received(self, data: bytes) -> None:
+        if self._parser is None:
+            return
+        self._idle_seconds = 0.0
+        try:
+            self._parser.feed_data(data)
+        except Exception as error:
+            self._refuse(convert_error(error))
+        if self._request_count - self._response_count >= MAX_PIPELINED_REQUESTS:
+            self._update_reading()
+
+    def eof_received(self) -> bool:
+        self._parser, self._is_input_unread = None, False
+        return self._response_count < self._request_count and self._transport.can_write_eof()
+
+    def pause_writing(self) -> None:
+        self._write_resumed = asyncio.get_running_loop().create_future()
+        self._update_reading()
+
+    def resume_writing(self) -> None:
+        if self._write_resumed:
+            self._write_resumed.set_result(None)
+        self._write_resumed, self._blocked_seconds = None, 0.0
+        self._update_reading()
+
+    def receive_head(self, request: HttpRequest) -> None:
+        self._body_limit = self._group.handler.admit_request(request)
+        self._check_body_size(int(request.headers.get(b"content-length", b"").strip().lstrip(b"0") or 0))
+        if request.headers.get(b"expect", b"").lower() == b"100-continue":
+            self._is_continue_due = True
+            if self._response_count == self._request_count:
+                self._handle_completion()
+
+    def receive_body_chunk(self, request: HttpRequest, chunk: bytes) -> None:
+        self._check_body_size(self._body_size + len(chunk))
+        if self._group.buffered_body_bytes + len(chunk) > MAX_BUFFERED_BODY_BYTES:
+            raise HttpError(503, f"request bodies in progress exceed the limit of {MAX_BUFFERED_BODY_BYTES} bytes")
+        request.body += chunk
+        self._body_size += len(chunk)
+        self._group.buffered_body_bytes += len(chunk)
+
+    def receive_request(self, request: HttpRequest) -> None:
+        if self._parser is None:
+            return
+        if not request.keep_alive:
+            self._parser = None
+        if self._body_size:
+            self._body_sizes[self._request_count] = self._body_size
+        self._body_size, self._is_continue_due, self._receiving_seconds = 0, False, 0.0
+        self._request_count += 1
+        self._group.handler.handle_request(request, self, self._request_count - 1)
+
+    def send_response(self, sequence: int, response: Response) -> None:
+        """Write the response to the request with number `sequence`, after those to all earlier requests."""
+        if self._transport.is_closing():
+            return
+        if sequence != self._response_count:
+            self._early_responses[sequence] = response
+            return
+        next_response: Response | None = response
+        while isinstance(next_response, bytes) and not self._transport.is_closing():
+            self._transport.write(next_response)
+            if self._body_sizes:
+                self._group.buffered_body_bytes -= self._body_sizes.pop(self._response_count, 0)
+            self._response_count += 1
+            next_response = self._early_responses.pop(self._response_count, None)
+        if isinstance(next_response, AsyncGeneratorType):
+            start_task(self._stream_response(next_response))
+        elif self._response_count == self._request_count:
+            self._handle_completion()
+        if self._is_reading_paused:
+            self._update_reading()
+
+    def close_between_requests(self) -> None:
+        if self._parser and self._parser.is_idle:
+            self._parser = None
+            if self._response_count == self._request_count:
+                self._handle_completion()
+
+    def check_timeouts(self, elapsed: float) -> None:
+        timeout = self._group.timeout
+        if self._write_resumed:
+            self._blocked_seconds += elapsed
+            if self._blocked_seconds > timeout:
+                self._transport.abort()
+        elif self._response_count == self._request_count:
+            self._idle_seconds += elapsed
+            if self._parser and not self._parser.is_idle:
+                self._receiving_seconds += elapsed
+                overdue_seconds = self._receiving_seconds - self._body_size / MIN_BODY_BYTES_PER_SECOND
+                if max(overdue_seconds, self._idle_seconds) > timeout:
+                    self._refuse(
+                        HttpError(408, f"the request was not sent within serving.client_timeout={timeout:g} s")
+                    )
+            elif self._idle_seconds > (IDLE_TIMEOUT if self._parser else timeout):
+                self._transport.abort()
+
+    async def _stream_response(self, chunks: AsyncGenerator[bytes, None]) -> None:
+        try:
+            async with aclosing(chunks):
+                async for chunk in chunks:
+                    if self._write_resumed:
+                        await self._write_resumed
+                    if self._transport.is_closing():
+                        return
+                    self._transport.write(chunk)
+        except Exception:
+            self._transport.abort()  # The response is incomplete.
+            raise
+        self.send_response(self._response_count, b"")
+
+    def _handle_completion(self) -> None:
+        """Do what had to wait until every received request was answered."""
+        if self._transport.is_closing():
+            return
+        if self._parser is None:
+            if not self._is_input_unread:
+                self._transport.close()
+            elif self._transport.can_write_eof():
+                self._transport.write_eof()  # Closing would reset the connection and discard the refusal.
+        elif self._is_continue_due:
+            self._is_continue_due = False
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def _refuse(self, error: HttpError) -> None:
+        """Answer with `error`, and discard all further input."""
+        if self._parser is None:
+            return
+        self._parser, self._is_input_unread, self._idle_seconds = None, True, 0.0
+        self._request_count += 1
+        self._group.metrics.increment(error.status)
+        self.send_response(self._request_count - 1, encode_error_response(error, close=True))
+
+    def _check_body_size(self, size: int) -> None:
+        if size > self._body_limit:
+            raise HttpError(413, f"the request body exceeds the limit of {self._body_limit} bytes")
+
+    def _update_reading(self) -> None:
+        outstanding_count = self._request_count - self._response_count
+        must_pause = self._write_resumed is not None or outstanding_count >= MAX_PIPELINED_REQUESTS
+        if must_pause != self._is_reading_paused and not self._transport.is_closing():
+            self._is_reading_paused = must_pause
+            if must_pause:
+                self._transport.pause_reading()
+            else:
+                self._transport.resume_reading()

@@ -1,0 +1,61 @@
+"""Applies the log to the live state of one version."""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping
+
+import structlog
+
+from coengage.core.errors import UnavailableError
+from coengage.core.rows import Buffer
+from coengage.log.tailer import LogChunk
+from coengage.retrieval.live_writer import LiveWriter
+from coengage.retrieval.messages import Exchange
+from coengage.server.loaded_version import LoadedVersion
+from coengage.server.node_state import SteadyClock
+from coengage.server.shard_client import ShardClient
+from coengage.server.shard_service import GRAPH_READ
+
+_RETRY_DELAY = 0.25
+_logger = structlog.get_logger(__name__)
+
+
+def _advance_exchange(exchange: Exchange[None], replies: Mapping[int, Buffer] | None) -> Mapping[int, Buffer] | None:
+    """Return the messages of the next round, or None at the end."""
+    try:
+        return next(exchange) if replies is None else exchange.send(replies)
+    except StopIteration:
+        return None
+
+
+class LiveFeed:
+    def __init__(self, loaded: LoadedVersion, shards: ShardClient, clock: SteadyClock) -> None:
+        """The engine of `loaded` runs in other threads, so nothing else may use it."""
+        self._loaded = loaded
+        self._writer = LiveWriter(loaded.engine)
+        self._shards = shards
+        self._clock = clock
+        # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
+        self._previous_read_ms = 0
+
+    async def apply_chunk(self, chunk: LogChunk) -> None:
+        if chunk.directives.num_rows:
+            await self._run_until_applied(lambda: self._writer.apply_directives(chunk.directives))
+        if chunk.events.num_rows:
+            await self._run_until_applied(
+                lambda: self._writer.apply_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms)
+            )
+        if chunk.read_at is not None:
+            self._loaded.set_applied_time(chunk.read_at)
+            self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (time.monotonic() - chunk.read_at))
+
+    async def _run_until_applied(self, create_exchange: Callable[[], Exchange[None]]) -> None:
+        while True:
+            exchange, replies = create_exchange(), None
+            try:
+                while messages := await asyncio.to_thread(_advance_exchange, exchange, replies):
+                    replies, _ = await self._shards.read_shards(self._loaded.version, GRAPH_READ, messages)
+                return
+            except UnavailableError as error:
+                _logger.warning("cannot apply the log", version=self._loaded.version, error=str(error))
+                await asyncio.sleep(_RETRY_DELAY)

@@ -1,0 +1,66 @@
+"""One process's view of a graph version that its server has loaded."""
+
+import asyncio
+import math
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from coengage.core.config.serving import ServingConfig
+from coengage.core.manifest import Manifest
+from coengage.retrieval.engine import Engine
+from coengage.server.shared_memory import map_shared_file
+
+
+class VersionFiles(NamedTuple):
+    """What a process needs to open a version."""
+
+    version: int
+    manifest: Manifest
+    shard: int
+    directory: Path
+    live_path: Path
+    freshness_path: Path  # One float64: `time.monotonic` at the start of the last applied log read, or 0.
+
+
+class LoadedVersion:
+    def __init__(self, files: VersionFiles, config: ServingConfig) -> None:
+        self.version = files.version
+        self.manifest = files.manifest
+        self.shard = files.shard
+        self.engine = Engine(
+            files.manifest,
+            files.shard,
+            files.directory,
+            files.live_path,
+            pool_window=config.pool_window,
+            live_bytes=config.live_memory,
+        )
+        self._applied_at = map_shared_file(files.freshness_path).cast("d")
+        self._max_lag = config.pool_max_lag
+
+    def set_applied_time(self, applied_at: float) -> None:
+        self._applied_at[0] = applied_at
+
+    def is_replayed(self) -> bool:
+        return self._applied_at[0] > 0
+
+    def get_pool_lag(self) -> float:
+        """Return the seconds by which the live state may trail the log. It grows if the main process stops."""
+        return time.monotonic() - self._applied_at[0] if self.is_replayed() else math.inf
+
+    def is_lagging(self) -> bool:
+        return self.get_pool_lag() > self._max_lag
+
+
+async def open_version(files: VersionFiles, config: ServingConfig) -> LoadedVersion:
+    """Map a version's pages and compile its kernels, off the event loop."""
+    loaded = await asyncio.to_thread(LoadedVersion, files, config)
+    await asyncio.to_thread(loaded.engine.warm)
+    return loaded
+
+
+async def release_version(versions: dict[int, Any], version: int) -> None:
+    """Remove `version`, and unmap it off the event loop unless a request still uses it."""
+    references = [versions.pop(version, None)]
+    await asyncio.to_thread(references.clear)

@@ -1,0 +1,119 @@
+"""The main process of a server."""
+
+import asyncio
+import os
+import resource
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, closing, contextmanager
+from pathlib import Path
+
+import uvicorn
+
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_service import FileService
+from coengage.cluster.membership import Registration
+from coengage.core.config import Config
+from coengage.log.tailer import LogTailer
+from coengage.log.writer import LogWriter
+from coengage.server.app.application import create_app
+from coengage.server.graph_host import GraphHost
+from coengage.server.listener import open_listener
+from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
+from coengage.server.node_context import NodeContext
+from coengage.server.node_state import NodeState, SteadyClock
+from coengage.server.process_pool import ProcessPool
+from coengage.server.request_process import ProcessSettings, create_public_tls_context
+from coengage.server.retriever import Retriever
+from coengage.server.shard_client import ShardClient
+from coengage.server.shard_service import SHARD_PORT_OFFSET
+from coengage.server.shared_memory import SharedFile, get_descriptor_path
+from coengage.server.version_agent import VersionAgent
+from coengage.server.version_state import SharedServingState
+
+
+class _ApplicationServer(uvicorn.Server):
+    @contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        """Leave signals to the node, which drains its connections first."""
+        yield
+
+
+async def _serve_application(context: NodeContext, socket_path: str) -> None:
+    options = uvicorn.Config(
+        create_app(context),
+        uds=socket_path,
+        lifespan="off",
+        ws="none",
+        log_config=None,
+        access_log=False,
+        proxy_headers=False,
+        server_header=False,
+        timeout_keep_alive=86400,  # The proxy closes idle connections, so that none closes under a request.
+    )
+    await _ApplicationServer(options).serve()
+
+
+def _open_private_directory(directory: Path, stack: AsyncExitStack) -> Path:
+    """Return an alias of `directory` that is short enough for the 108-byte limit on a Unix socket's path."""
+    directory.mkdir(parents=True, exist_ok=True)
+    directory.chmod(0o700)  # The application behind the socket does not check API keys.
+    descriptor = os.open(directory, os.O_PATH)
+    stack.callback(os.close, descriptor)
+    return get_descriptor_path(descriptor)
+
+
+def _create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
+    node, process_count = config.node, config.serving.processes
+    create_public_tls_context(config.security)  # Reports an invalid certificate before any process starts.
+    state_file = stack.enter_context(closing(SharedFile("serving-state")))
+    metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 1))))
+    return ProcessSettings(
+        config,
+        NodeState(SteadyClock.start(), state_file.path, metrics_file.path),
+        str(_open_private_directory(node.data_directory / "run", stack) / "application.sock"),
+        open_listener(node.host, node.http_port, process_count, stack),
+        open_listener(node.host, node.port + SHARD_PORT_OFFSET, process_count, stack),
+    )
+
+
+async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
+    async with AsyncExitStack() as stack:
+        settings = _create_process_settings(config, stack)
+        node_state, directory = settings.node_state, config.node.data_directory / "files"
+        serving_state = SharedServingState(node_state.serving_state_path, create=True)
+        etcd = await stack.enter_async_context(EtcdClient(config))
+        files = await stack.enter_async_context(FileClient(config))
+        await stack.enter_async_context(FileService(config, directory))
+        log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
+        tailer = await stack.enter_async_context(LogTailer(config, etcd, files))
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+
+        metrics = SharedMetrics(node_state.metrics_path, config.serving.processes)
+        shards, pool = ShardClient(config, metrics), ProcessPool(settings)
+        host = GraphHost(config.serving, node_state.clock, pool, shards, tailer, tasks)
+        agent = VersionAgent(config, etcd, files, directory, host, serving_state)
+        retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
+        context = NodeContext(config, etcd, files, log_writer, retriever, metrics)
+        tasks.create_task(_serve_application(context, settings.application_socket_path))
+        tasks.create_task(pool.run(agent.confirm))
+        tasks.create_task(Registration(etcd, config, "server").run())
+        tasks.create_task(agent.run())
+
+        await stop_requested.wait()
+        await agent.leave()
+        await pool.drain()
+        raise asyncio.CancelledError  # Makes the task group cancel its tasks.
+
+
+async def run_node(config: Config) -> None:
+    """Run a server until cancelled, then finish the requests in progress."""
+    _, open_file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (open_file_limit, open_file_limit))
+    stop_requested = asyncio.Event()
+    server = asyncio.create_task(_run_server(config, stop_requested))
+    try:
+        await asyncio.shield(server)
+    finally:
+        stop_requested.set()
+        await server

@@ -1,0 +1,61 @@
+"""Forwards requests to the web application in the main process."""
+
+from collections.abc import AsyncGenerator
+
+import aiohttp
+from yarl import URL
+
+from coengage.server.http_parser import HttpRequest
+from coengage.server.problems import HttpError, encode_error_response
+
+_FORWARDED_HEADERS = (b"host", b"accept", b"content-type", b"content-encoding")
+_CONNECTION_HEADERS = (b"connection", b"transfer-encoding")
+
+
+def _encode_head(response: aiohttp.ClientResponse, is_chunked: bool, keep_alive: bool) -> bytes:
+    lines = [f"HTTP/1.1 {response.status} {response.reason}".encode()]
+    lines += [b"%b: %b" % header for header in response.raw_headers if header[0].lower() not in _CONNECTION_HEADERS]
+    if is_chunked:
+        lines.append(b"transfer-encoding: chunked")
+    if not keep_alive:
+        lines.append(b"connection: close")
+    return b"\r\n".join([*lines, b"", b""])
+
+
+class ApplicationProxy:
+    def __init__(self, socket_path: str) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.UnixConnector(socket_path, limit=0),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("accept", "accept-encoding", "content-type", "user-agent"),
+            auto_decompress=False,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def forward_request(self, request: HttpRequest) -> AsyncGenerator[bytes, None]:
+        """Yield the bytes of the application's response."""
+        query = request.query.decode("latin-1")
+        url = URL.build(scheme="http", host="localhost", path=request.path, query_string=query, encoded=True)
+        headers = {
+            name.decode(): value.decode("latin-1")
+            for name in _FORWARDED_HEADERS
+            if (value := request.headers.get(name))
+        }
+        try:
+            response = await self._session.request(
+                request.method, url, headers=headers, data=request.body or None, allow_redirects=False
+            )
+        except aiohttp.ClientError:
+            yield encode_error_response(HttpError(503, "the server's main process did not answer"))
+            return
+        async with response:
+            has_body = request.method != "HEAD" and response.status not in (204, 304)
+            is_chunked = has_body and response.content_length is None and request.keep_alive
+            head = _encode_head(response, is_chunked, request.keep_alive)
+            async for chunk in response.content.iter_any():
+                yield head + (b"%x\r\n%b\r\n" % (len(chunk), chunk) if is_chunked else chunk)
+                head = b""
+            yield head + (b"0\r\n\r\n" if is_chunked else b"")

@@ -1,0 +1,143 @@
+"""A request process: serves clients and peers until its control channel closes."""
+
+import asyncio
+import contextlib
+import gc
+import os
+import signal
+import socket
+import ssl
+import sys
+from typing import NamedTuple
+
+import uvloop
+
+from coengage.cluster.peer_transport import PeerTransport
+from coengage.core.config import Config
+from coengage.core.config.cluster import SecurityConfig
+from coengage.core.errors import InvalidInputError
+from coengage.core.logging import configure_logging
+from coengage.server.access import AccessPolicy
+from coengage.server.control_channel import ControlChannel
+from coengage.server.http_connection import ConnectionGroup, HttpConnection
+from coengage.server.listener import Acceptor, ListenerHandles
+from coengage.server.loaded_version import LoadedVersion, VersionFiles, open_version, release_version
+from coengage.server.metrics import SharedMetrics
+from coengage.server.node_state import NodeState
+from coengage.server.proxy import ApplicationProxy
+from coengage.server.retriever import Retriever
+from coengage.server.router import Router
+from coengage.server.shard_client import ShardClient
+from coengage.server.shard_service import ShardService
+from coengage.server.tasks import start_task
+from coengage.server.version_routes import ShardRoute
+
+_DRAIN_TIMEOUT = 3.0
+
+
+class ProcessSettings(NamedTuple):
+    config: Config
+    node_state: NodeState
+    application_socket_path: str
+    http_listener: ListenerHandles
+    shard_listener: ListenerHandles
+
+
+def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None:
+    if security.tls_certificate is None:
+        if security.tls_key:
+            raise InvalidInputError("security.tls_key is set without security.tls_certificate")
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(security.tls_certificate, security.tls_key)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot load security.tls_certificate={security.tls_certificate} with tls_key={security.tls_key}: {error}"
+        ) from error
+    return context
+
+
+class RequestProcess:
+    """The main process calls the public methods through the control channel, `configure` first."""
+
+    def __init__(self) -> None:
+        methods = (
+            self.configure,
+            self.set_routes,
+            self.load_version,
+            self.unload_version,
+            self.start_serving,
+            self.drain,
+        )
+        self.channel = ControlChannel({method.__name__: method for method in methods})
+        self._versions: dict[int, LoadedVersion] = {}
+        self._version_lock = asyncio.Lock()
+
+    async def configure(self, settings: ProcessSettings, process_index: int) -> None:
+        config = self._config = settings.config
+        configure_logging(config.node.name)
+        metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
+        self._shards = ShardClient(config, metrics)
+        retriever = Retriever(
+            config.serving, settings.node_state, self._versions, self._shards, lambda: self.channel.call("confirm")
+        )
+        proxy = ApplicationProxy(settings.application_socket_path)
+        router = Router(AccessPolicy(config.security.api_keys), retriever, proxy, metrics)
+        self._clients = ConnectionGroup(router, metrics, config.serving.max_connections, config.serving.client_timeout)
+        self._tls_context = create_public_tls_context(config.security)
+        self._peer_transport = PeerTransport(config)
+        self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
+        self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
+
+    async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        self._shards.set_routes(routes)
+
+    async def load_version(self, files: VersionFiles) -> None:
+        async with self._version_lock:
+            self._versions[files.version] = await open_version(files, self._config.serving)
+
+    async def unload_version(self, version: int) -> None:
+        async with self._version_lock:
+            await release_version(self._versions, version)
+
+    async def start_serving(self) -> None:
+        async with self._version_lock:  # A restarted process first loads the server's versions.
+            self._client_acceptor.start()
+            self._peer_acceptor.start()
+            start_task(self._clients.enforce_timeouts())
+
+    async def drain(self) -> None:
+        self._client_acceptor.stop()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._clients.drain_connections(), _DRAIN_TIMEOUT)
+
+    async def _serve_client(self, connection: socket.socket) -> None:
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: HttpConnection(self._clients),
+            connection,
+            ssl=self._tls_context,
+            ssl_handshake_timeout=self._clients.timeout if self._tls_context else None,
+        )
+
+    async def _serve_peer(self, connection: socket.socket) -> None:
+        await self._peer_transport.accept(lambda: ShardService(self._versions), connection)
+
+
+async def _run_process(control_socket: socket.socket) -> None:
+    channel = RequestProcess().channel
+    await channel.attach_socket(control_socket)
+    await channel.closed.wait()
+    os._exit(0)  # An orderly exit would wait for a thread that is loading a version.
+
+
+def main() -> None:
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates the shutdown.
+    sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
+    gc.freeze()  # A collection that scans the imported modules takes longer than the latency budget.
+    uvloop.run(_run_process(socket.socket(fileno=int(sys.argv[1]))))
+
+
+if __name__ == "__main__":
+    main()

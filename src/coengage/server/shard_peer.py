@@ -1,0 +1,111 @@
+"""A persistent connection to another server's shard port, and that server's health."""
+
+import asyncio
+import itertools
+import math
+import time
+from collections.abc import Callable
+from typing import TypeAlias
+
+from coengage.cluster.peer_transport import PeerTransport
+from coengage.core.rows import Buffer
+from coengage.server.frames import FrameProtocol
+from coengage.server.shard_service import FRESH, PING, REFUSED, SHARD_PORT_OFFSET
+from coengage.server.tasks import start_task
+
+# Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
+ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
+
+HEDGE_DELAY = 0.02
+_CONNECT_TIMEOUT = 2.0
+_SILENCE_TIMEOUT = 5.0  # A new connection recovers from a partition sooner than TCP's retransmission does.
+_AVOIDANCE_SECONDS = 0.25
+
+
+class _Connection(FrameProtocol):
+    def __init__(self, peer: "ShardPeer") -> None:
+        super().__init__()
+        self._peer = peer
+
+    def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
+        self._peer.receive_reply(call_id, kind, payload)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if self._peer.connection is self:
+            self._peer.fail_calls()
+
+
+class ShardPeer:
+    def __init__(self, address: str, transport: PeerTransport) -> None:
+        """`address` is the "host:port" of the peer's file service."""
+        self._host, _, port = address.rpartition(":")
+        self._port = int(port) + SHARD_PORT_OFFSET
+        self._transport = transport
+        self.connection: _Connection | None = None
+        self._is_connecting = False
+        self._call_ids = itertools.count()
+        self._calls: dict[int, tuple[int, ReplyCallback]] = {}
+        self._unsent_frames: list[tuple[int, int, int, int, Buffer]] = []
+        self._silent_since = 0.0  # Meaningful only while calls are outstanding.
+        self._avoided_until = 0.0
+
+    def check_health(self, now: float) -> bool:
+        """Return whether a prompt, fresh reply is likely. Reconnect in the background if necessary."""
+        if self.connection is None:
+            if not self._is_connecting and now >= self._avoided_until:
+                self.send_read(0, 0, PING, b"", lambda *_: None)
+            return False
+        if self.is_responsive(now):
+            return now >= self._avoided_until
+        if now - self._silent_since > _SILENCE_TIMEOUT:
+            self.close()
+        return False
+
+    def is_responsive(self, now: float) -> bool:
+        return self.connection is not None and (not self._calls or now - self._silent_since < HEDGE_DELAY)
+
+    def send_read(self, version: int, shard: int, kind: int, message: Buffer, callback: ReplyCallback) -> None:
+        if not self._calls:
+            self._silent_since = time.monotonic()
+        call_id = next(self._call_ids)
+        self._calls[call_id] = shard, callback
+        if self.connection:
+            self.connection.send_frame(call_id, version, shard, kind, message)
+            return
+        self._unsent_frames.append((call_id, version, shard, kind, message))
+        if not self._is_connecting:
+            self._is_connecting = True
+            self._avoided_until = math.inf  # Until its first reply: a paused server still accepts connections.
+            start_task(self._connect())
+
+    def receive_reply(self, call_id: int, kind: int, payload: Buffer) -> None:
+        self._silent_since = time.monotonic()
+        self._avoided_until = 0.0 if kind == FRESH else self._silent_since + _AVOIDANCE_SECONDS
+        shard, callback = self._calls.pop(call_id)
+        callback(shard, kind, payload)
+
+    def fail_calls(self) -> None:
+        calls, self._calls = self._calls, {}
+        self.connection = None
+        self._unsent_frames.clear()
+        self._avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
+        for shard, callback in calls.values():
+            callback(shard, REFUSED, b"")
+
+    def close(self) -> None:
+        if self.connection:
+            self.connection.transport.abort()
+
+    async def _connect(self) -> None:
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT):
+                self.connection = await self._transport.connect(lambda: _Connection(self), self._host, self._port)
+        except OSError:
+            self.connection = None
+        self._is_connecting = False
+        if self.connection is None or self.connection.transport.is_closing():
+            self.fail_calls()
+            return
+        for frame in self._unsent_frames:
+            self.connection.send_frame(*frame)
+        self._unsent_frames.clear()
