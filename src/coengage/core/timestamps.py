@@ -84,7 +84,7 @@ def _convert_value(value: object, row: int) -> int | None:
     elif isinstance(value, date):
         milliseconds = _convert_date(value)
     elif isinstance(value, numbers.Real) and not isinstance(value, bool) and abs(value) != math.inf:
-        milliseconds = math.floor(value)
+        milliseconds = int(value // 1)
     if milliseconds is None or not MIN_TIMESTAMP <= milliseconds <= MAX_TIMESTAMP:
         raise InvalidEventError(row, "timestamp", f"{_EXPECTED}, got {reprlib.repr(value)}")
     return milliseconds

@@ -1,0 +1,32 @@
+"""The choice between committing at once and waiting for more batches."""
+
+import math
+
+_RESEND_TIME = 0.03  # A client that waited for an acknowledgement sends its next batch within this time.
+_INITIAL_BACKOFF, _MAX_BACKOFF, _BACKOFF_FACTOR = 16, 256, 4
+
+
+class CommitPacer:
+    """Spaces commits by `interval` for as long as that makes them larger. Times are monotonic seconds.
+
+    Waiting gains nothing if every client is itself waiting for an acknowledgement. After a wait
+    during which no further batch arrived, an exponentially growing number of commits is immediate.
+    """
+
+    def __init__(self, interval: float) -> None:
+        self._interval = interval
+        self._last_commit_time = -math.inf
+        self._backoff = self._immediate_count = _INITIAL_BACKOFF
+
+    def get_delay(self, now: float) -> float:
+        return 0.0 if self._immediate_count else max(0.0, self._last_commit_time + self._interval - now)
+
+    def record_commit(self, wait_start: float, last_arrival_time: float, now: float) -> None:
+        """Record that a commit starts at `now`, and could have started at `wait_start`."""
+        self._last_commit_time = now
+        if self._immediate_count:
+            self._immediate_count -= 1
+        elif last_arrival_time > wait_start + _RESEND_TIME:
+            self._backoff = 0
+        elif now > wait_start + 2 * _RESEND_TIME:
+            self._backoff = self._immediate_count = min(max(1, self._backoff * _BACKOFF_FACTOR), _MAX_BACKOFF)

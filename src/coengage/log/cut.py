@@ -1,0 +1,99 @@
+"""Log cuts: the fixed input of a build."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass
+from typing import ClassVar
+
+import pyarrow as pa
+
+from coengage.cluster.etcd import Compare, Delete, EtcdClient, Put, Range
+from coengage.cluster.file_client import FileClient
+from coengage.core.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.core.timestamps import get_time_ms
+from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
+from coengage.log.directives import remove_deleted
+from coengage.log.reader import SegmentReader, Window
+from coengage.log.segment import Segment
+
+_HEDGE_DELAY = 1.0
+_UNPIN_TIMEOUT = 1.0
+
+
+@dataclass(frozen=True)
+class LogCut:
+    """An EventSource: the events of the history window up to `log_offset`."""
+
+    # A worker sets this to its own configuration, because its credentials differ from those in `config`.
+    process_config: ClassVar[Config | None] = None
+
+    config: Config
+    log_offset: int
+    cut_time_ms: int
+    window: Window
+    event_segments: list[Segment]
+    directive_segments: list[Segment]
+
+    @property
+    def row_count(self) -> int:
+        return sum(segment.row_count for segment in self.event_segments)
+
+    def read_events(self, slots: range) -> Iterator[pa.Table]:
+        with contextlib.closing(asyncio.new_event_loop()) as loop:
+            files = loop.run_until_complete(self._create_client())
+            try:
+                reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
+                deletions = loop.run_until_complete(reader.read_deletions(self.directive_segments))
+                for group in reader.group_segments(self.event_segments):
+                    rows = self.window.select_rows(loop.run_until_complete(reader.read_group(group)))
+                    if events := remove_deleted(rows, deletions).drop_columns("slot"):
+                        yield events
+            finally:
+                loop.run_until_complete(files.close())
+
+    async def _create_client(self) -> FileClient:
+        return FileClient(self.process_config or self.config, hedge_delay=_HEDGE_DELAY)
+
+
+async def read_newest_offset(etcd: EtcdClient) -> int:
+    """Return the offset of the newest commit of events or user deletions, or 0."""
+    item = await etcd.get(NEWEST_KEY)
+    return item.mod_revision if item else 0
+
+
+@contextlib.asynccontextmanager
+async def open_cut(
+    config: Config, etcd: EtcdClient, fence: Compare, published_log_offset: int
+) -> AsyncIterator[LogCut]:
+    """Cut the log at its newest offset. The cut's files are kept until exit, or until the next cut is opened."""
+    previous_pin = await etcd.get(PIN_KEY)
+    # All files are pinned first, so that none is collected between reading the catalog and pinning its names.
+    pin_revision = await _replace_pin(etcd, fence, previous_pin.mod_revision if previous_pin else 0, [])
+    try:
+        cut_time_ms = get_time_ms()
+        catalog = await read_catalog(etcd)
+        window = Window(0)
+        if config.build.history_window:
+            window = Window(published_log_offset, cut_time_ms - config.build.history_window * 1000)
+        event_segments = window.select_segments(catalog.event_segments)
+        pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + catalog.directive_segments)
+        yield LogCut(config, catalog.revision, cut_time_ms, window, event_segments, catalog.directive_segments)
+    finally:
+        with contextlib.suppress(UnavailableError):
+            is_own_pin = Compare(PIN_KEY, "mod_revision", "==", pin_revision)
+            await etcd.txn([is_own_pin], [Delete(PIN_KEY)], idempotent=True, timeout=_UNPIN_TIMEOUT)
+
+
+async def _replace_pin(etcd: EtcdClient, fence: Compare, revision: int, segments: list[Segment]) -> int:
+    """Replace the pin of `revision`, so that a delayed duplicate of this write has no effect."""
+    value = "\n".join(segment.name for segment in segments).encode()
+    conditions = [fence, Compare(PIN_KEY, "mod_revision", "==", revision)]
+    result = await etcd.txn(conditions, [Put(PIN_KEY, value)], idempotent=True)
+    if result.succeeded:
+        return result.revision
+    result = await etcd.txn([fence, Compare(PIN_KEY, "value", "==", value)], [Range(PIN_KEY)])  # An earlier attempt?
+    if not result.succeeded:
+        raise UnavailableError("cannot pin the log cut: this controller is no longer the leader")
+    return result.ranges[0].items[0].mod_revision

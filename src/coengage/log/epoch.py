@@ -1,0 +1,82 @@
+"""Epochs, which make commits idempotent and garbage collection safe.
+
+A file name contains its epoch's ID and the mod_revision of the epoch's key. The file can be committed
+only while the key has that revision, and the commit changes it. So a transaction applies at most once,
+and an uncommitted file can be deleted as soon as the key has changed or is gone.
+"""
+
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range
+from coengage.core.errors import UnavailableError
+from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
+from coengage.log.segment import Segment
+
+
+class CommitRejectedError(UnavailableError):
+    """The epoch has ended, or another condition of the commit no longer holds."""
+
+
+@dataclass
+class Epoch:
+    epoch_id: str
+    revision: int
+
+    @property
+    def key(self) -> str:
+        return EPOCHS_PREFIX + self.epoch_id
+
+    @property
+    def recent_prefix(self) -> str:
+        return f"{RECENT_PREFIX}{self.epoch_id}/"
+
+    @property
+    def unchanged_condition(self) -> Compare:
+        return Compare(self.key, "mod_revision", "==", self.revision)
+
+    @property
+    def end_operations(self) -> list[Operation]:
+        return [Delete(self.key), Delete(self.recent_prefix, prefix=True)]
+
+    def get_next_name(self, directory: str) -> str:
+        return f"{directory}/{self.revision:012d}-{self.epoch_id}"
+
+    async def commit_segment(
+        self, etcd: EtcdClient, segment: Segment, operations: Sequence[Operation], conditions: Sequence[Compare] = ()
+    ) -> int:
+        """Store `segment` and apply `operations`. Return the revision of the one attempt that did so."""
+        name = segment.name.encode()
+        puts = [Put(self.key, name), Put(SEGMENTS_PREFIX + segment.name, msgspec.msgpack.encode(segment))]
+        result = await etcd.txn(
+            [self.unchanged_condition, *conditions], [*puts, *operations], [Range(self.key)], idempotent=True
+        )
+        if result.succeeded:
+            self.revision = result.revision
+        elif (items := result.ranges[0].items) and items[0].value == name:
+            self.revision = items[0].mod_revision
+        else:
+            raise CommitRejectedError(f"the commit of segment {segment.name} was rejected")
+        return self.revision
+
+
+async def start_epoch(etcd: EtcdClient, previous: Epoch | None = None) -> Epoch:
+    """Start an epoch and end `previous`, so that none of its delayed commits can follow a commit of the new one."""
+    epoch = Epoch(secrets.token_hex(8), revision=0)
+    operations = [Put(epoch.key, b""), *(previous.end_operations if previous else ())]
+    result = await etcd.txn([epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True)
+    epoch.revision = result.revision if result.succeeded else result.ranges[0].items[0].mod_revision
+    return epoch
+
+
+async def end_epoch(etcd: EtcdClient, epoch: Epoch) -> None:
+    """End `epoch`, unless it has committed since `epoch.revision`."""
+    await etcd.txn([epoch.unchanged_condition], epoch.end_operations, idempotent=True)
+
+
+async def list_epochs(etcd: EtcdClient) -> list[Epoch]:
+    result = await etcd.range(EPOCHS_PREFIX, prefix=True, keys_only=True)
+    return [Epoch(item.key.removeprefix(EPOCHS_PREFIX), item.mod_revision) for item in result.items]

@@ -1,0 +1,113 @@
+"""The schedule of the leading controller's log maintenance."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+import msgspec
+import structlog
+
+from coengage.cluster.etcd import Compare, EtcdClient, Put
+from coengage.cluster.file_client import FileClient
+from coengage.core.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.log.catalog import Catalog
+from coengage.log.compaction import Compactor
+from coengage.log.garbage import GarbageCollector
+from coengage.log.repair import NodeRepairer, find_missing_segments
+from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.status import STATUS_KEY, LogStatus
+
+PASS_INTERVAL = 5.0
+MAX_UNMERGED_PASSES = 12  # A segment is merged after this many passes, however small the result.
+_LISTING_TIMEOUT = 3.0
+
+logger = structlog.get_logger(__name__)
+
+
+async def run_maintenance(
+    config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, get_retained_offset: Callable[[], int]
+) -> NoReturn:
+    """Compact, collect and repair until cancelled.
+
+    `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
+    """
+    async with asyncio.TaskGroup() as tasks:
+        maintenance = _Maintenance(config, etcd, files, fence, tasks)
+        while True:
+            await _log_failure(maintenance.run_pass(get_retained_offset()))
+            await asyncio.sleep(PASS_INTERVAL)
+
+
+async def _log_failure(step: Awaitable[None]) -> None:
+    try:
+        await step
+    except UnavailableError as error:
+        logger.warning("log maintenance failed", error=str(error))
+
+
+class _Maintenance:
+    """A pass reads the listings and the catalog once. Compaction and repairs continue across passes."""
+
+    def __init__(
+        self, config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, tasks: asyncio.TaskGroup
+    ) -> None:
+        self._etcd, self._files, self._fence, self._tasks = etcd, files, fence, tasks
+        self._addresses = config.cluster.storage_nodes
+        self._collector = GarbageCollector(etcd, files)
+        self._compactor = Compactor(config, etcd, fence)
+        self._repairers = {address: NodeRepairer(files, self._addresses, address) for address in self._addresses}
+        self._repair_tasks: dict[str, asyncio.Task[None]] = {}
+        self._compaction_task: asyncio.Task[None] | None = None
+        self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
+        self._previous_names: set[str] | None = None
+        self._status: LogStatus | None = None
+
+    async def run_pass(self, retained_offset: int) -> None:
+        is_compacting = self._compaction_task and not self._compaction_task.done()
+        results = zip(self._addresses, await asyncio.gather(*map(self._list_segments, self._addresses)), strict=True)
+        listings = {address: listing for address, listing in results if listing is not None}
+        catalog = await self._collector.collect_garbage(listings)
+        if not is_compacting:
+            # Segments that are newer than the previous pass stay unmerged, because tailers are reading them.
+            compaction = self._compactor.compact_log(
+                catalog,
+                list(listings),
+                retained_offset=retained_offset,
+                settled_offset=self._past_revisions[-1],
+                overdue_offset=self._past_revisions[0],
+            )
+            self._compaction_task = self._tasks.create_task(_log_failure(compaction))
+        self._past_revisions.append(catalog.revision)
+        await self._publish_status(catalog, self._start_repairs(catalog, listings))
+
+    async def _list_segments(self, address: str) -> dict[str, int] | None:
+        try:
+            sizes = await asyncio.wait_for(self._files.list_files(address), _LISTING_TIMEOUT)
+        except (UnavailableError, TimeoutError):
+            return None
+        prefixes = (f"{WRITTEN_DIRECTORY}/", f"{MERGED_DIRECTORY}/")
+        return {name: size for name, size in sizes.items() if name.startswith(prefixes)}
+
+    def _start_repairs(self, catalog: Catalog, listings: dict[str, dict[str, int]]) -> dict[str, int]:
+        """Return the number of segments that each listed node lacks."""
+        # A segment that is new in this catalog may have been written after the listing.
+        previous_names, self._previous_names = self._previous_names, {segment.name for segment in catalog.segments}
+        segments = [segment for segment in catalog.segments if previous_names is None or segment.name in previous_names]
+        for address, listing in listings.items():
+            if address not in self._repair_tasks or self._repair_tasks[address].done():
+                repair = self._repairers[address].repair_copies(segments, listing)
+                self._repair_tasks[address] = self._tasks.create_task(repair)
+        return {address: len(find_missing_segments(segments, listing)) for address, listing in listings.items()}
+
+    async def _publish_status(self, catalog: Catalog, missing_counts: dict[str, int]) -> None:
+        status = LogStatus(
+            segment_count=len(catalog.segments),
+            row_count=sum(segment.row_count for segment in catalog.event_segments),
+            byte_count=sum(segment.size for segment in catalog.segments),
+            missing_segment_counts={address: missing_counts.get(address) for address in self._addresses},
+        )
+        if status != self._status:
+            await self._etcd.txn([self._fence], [Put(STATUS_KEY, msgspec.json.encode(status))], idempotent=True)
+            self._status = status

@@ -1,0 +1,24 @@
+"""The log's size and redundancy, as the leading controller last saw them."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from coengage.cluster.etcd import EtcdClient
+
+STATUS_KEY = "/log/status"
+
+
+@dataclass(frozen=True)
+class LogStatus:
+    segment_count: int
+    row_count: int
+    byte_count: int  # Of one copy.
+    missing_segment_counts: dict[str, int | None]  # By storage node address. None: it did not answer.
+    format_version: Literal[1] = 1
+
+
+async def read_log_status(etcd: EtcdClient) -> LogStatus | None:
+    item = await etcd.get(STATUS_KEY)
+    return msgspec.json.decode(item.value, type=LogStatus) if item else None
