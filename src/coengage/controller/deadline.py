@@ -30,6 +30,7 @@ class BuildBudget:
         remaining_seconds = min(freshness_deadline - graph_age, freshness_deadline / 2)
         self._allowed_seconds = max(remaining_seconds, freshness_deadline / 16)
         self._restart_time = 0.0
+        self._assumed_seconds = full_budget_seconds or 0.0
         self.scale = choose_budget_scale(full_budget_seconds, self._allowed_seconds) if full_budget_seconds else 1.0
         self.projected_seconds: float | None = None
 
@@ -44,9 +45,11 @@ class BuildBudget:
         scale = choose_budget_scale(full_budget_seconds, self._allowed_seconds - now)
         if now + full_budget_seconds * get_relative_duration(scale) >= self.projected_seconds:
             return False
-        self.scale, self._restart_time = scale, now
+        self.scale, self._restart_time, self._assumed_seconds = scale, now, full_budget_seconds
         return True
 
     def estimate_full_seconds(self, finish_time: float) -> float:
         """Return how long this build would take with its full budget, given that it ends at `finish_time`."""
-        return (finish_time - self._restart_time) / get_relative_duration(self.scale)
+        seconds = (finish_time - self._restart_time) / get_relative_duration(self.scale)
+        # A lowered budget rises in steps. Otherwise a wrong FIXED_TIME_SHARE would restart every build.
+        return seconds if self.scale == 1 else max(seconds, (seconds + self._assumed_seconds) / 2)
