@@ -17,6 +17,7 @@ from coengage.server.version_lease import VersionLease
 FAULT_SECONDS = 25
 MAX_FAULT_DURATION = 12
 RECOVERY_TIMEOUT = 60
+PROCESS_FAULTS = ["paused_until", "requests_lost_until", "replies_lost_until", "reports_lost_until", "slow_until"]
 
 
 def create_graph(build_id, shard_count, cut_time_ms=0):
@@ -33,6 +34,7 @@ class Process:
     paused_until: float = 0
     requests_lost_until: float = 0
     replies_lost_until: float = 0
+    reports_lost_until: float = 0
     slow_until: float = 0
     lease: VersionLease | None = None
     holdings: dict = field(default_factory=dict)
@@ -113,7 +115,7 @@ class Simulation:
                     if record and server.name in record.assignments:
                         self.advance_holding(server, record.version, record.assignments[server.name])
                 report = ServerReport(server.name, "", dict(server.holdings), server.lease.acknowledged_version)
-                if snapshot.reports.get(server.instance) != report:
+                if snapshot.reports.get(server.instance) != report and self.now >= server.reports_lost_until:
                     yield lambda report=report: self.put_report(server.instance, report)
             yield self.random.random()
 
@@ -211,7 +213,7 @@ class Simulation:
         self.counts["faults"] += 1
         end_time = self.now + self.random.uniform(0, MAX_FAULT_DURATION)
         if kind == "process":
-            attribute = self.random.choice(["paused_until", "requests_lost_until", "replies_lost_until", "slow_until"])
+            attribute = self.random.choice(PROCESS_FAULTS)
             setattr(self.random.choice([*self.servers, self.leader]), attribute, end_time)
         elif kind == "leader":
             self.start_leader()

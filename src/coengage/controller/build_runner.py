@@ -12,7 +12,6 @@ from coengage.build.dask_executor import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.progress import BuildError, StageProgress
 from coengage.cluster.etcd import Delete
-from coengage.cluster.file_client import FileClient
 from coengage.controller.ages import read_clock
 from coengage.controller.deadline import BuildBudget
 from coengage.controller.leadership import Leadership
@@ -47,7 +46,6 @@ class BuildRunner:
         self,
         config: Config,
         leadership: Leadership,
-        files: FileClient,
         scheduler: BuildScheduler,
         publication_loop: PublicationLoop,
     ) -> None:
@@ -55,7 +53,6 @@ class BuildRunner:
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
-        self._files = files
         self._scheduler = scheduler
         self._publication_loop = publication_loop
 
@@ -97,7 +94,7 @@ class BuildRunner:
         cut_clock_time = read_clock()
         graph_age = self._publication_loop.get_newest_age() or 0.0
         budget = BuildBudget(self._config.build.freshness_deadline, graph_age, self.status.full_budget_seconds)
-        async with open_cut(self._config, self._etcd, self._files, self._leadership.fence, published_offset) as cut:
+        async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
             while (manifest := await self._run_stages(build_id, cut, budget, cut_clock_time)) is None:
                 logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
                 self._reset_progress()

@@ -43,5 +43,5 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
         tasks.create_task(publication_loop.run())
         tasks.create_task(run_maintenance(config, leadership.etcd, files, leadership.fence, get_retained_offset))
         async with start_scheduler(config, leadership.etcd, files) as scheduler:
-            runner = BuildRunner(config, leadership, files, scheduler, publication_loop)
+            runner = BuildRunner(config, leadership, scheduler, publication_loop)
             await Coordinator(config, leadership, publication_loop, runner).run()

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from coengage.controller.ages import read_clock
-from coengage.core.files import write_atomically
 
 _FIELDS = struct.Struct("<qddd")
 
@@ -39,7 +38,7 @@ class SharedServingState:
         self._state = ServingState()
         self._encoded = _encode_state(self._state)
         if create:
-            write_atomically(path, [self._encoded], sync=False)
+            path.write_bytes(self._encoded)
         with path.open("r+b") as file:
             self._memory = mmap.mmap(file.fileno(), 0)
 
