@@ -15,7 +15,8 @@ from coengage.api.client_connection import Endpoint, Request
 from coengage.api.client_failover import EndpointPool, get_body
 from coengage.api.concurrency import map_concurrently
 from coengage.api.read_options import EventInput, ReadOptions
-from coengage.api.results import (
+from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+from coengage.core.results import (
     Acknowledgement,
     ImportProgress,
     RecommendationBatch,
@@ -23,7 +24,6 @@ from coengage.api.results import (
     SimilarItems,
     SimilarUsers,
 )
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 
 Id = str | int | uuid.UUID
 Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)

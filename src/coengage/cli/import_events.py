@@ -7,10 +7,10 @@ import click
 
 from coengage.api.client import Client
 from coengage.api.read_options import ReadOptions
-from coengage.api.results import ImportProgress
 from coengage.cli.options import json_option, pass_client, pass_read_options
 from coengage.cli.output import create_progress, print_json
 from coengage.core.errors import CoengageError
+from coengage.core.results import ImportProgress
 
 LOG_INTERVAL_SECONDS = 10
 

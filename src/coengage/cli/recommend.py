@@ -3,9 +3,9 @@
 import click
 
 from coengage.api.client import Client
-from coengage.api.results import Recommendations
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_json, print_table
+from coengage.core.results import Recommendations
 from coengage.retrieval.requests import DEFAULT_COUNT, SOURCE_BITS
 
 

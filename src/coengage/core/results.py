@@ -1,4 +1,4 @@
-"""What the clients and `Recommender` return. `scores` and `sources` are parallel to the IDs, best first."""
+"""What the HTTP API, the clients and `Recommender` return. `scores` and `sources` are parallel to the IDs."""
 
 from msgspec import Struct
 

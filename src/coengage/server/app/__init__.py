@@ -1,0 +1,1 @@
+"""The routes that are off the hot path, and the status page."""

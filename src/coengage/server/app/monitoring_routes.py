@@ -1,0 +1,75 @@
+"""Status, health, metrics and the status page."""
+
+import asyncio
+import base64
+import contextlib
+import hashlib
+from importlib import resources
+
+from fastapi import FastAPI, Response
+from fastapi.responses import HTMLResponse, PlainTextResponse
+from msgspec import Struct
+from prometheus_client import generate_latest
+
+from coengage.core.errors import UnavailableError
+from coengage.server.app.openapi import create_json_response, describe_operation
+from coengage.server.app.prometheus import ServerCollector
+from coengage.server.app.status import Status, read_cluster_status
+from coengage.server.context import ServerContext
+
+METRICS_ETCD_TIMEOUT_SECONDS = 2.5
+
+
+class Health(Struct):
+    status: str = "ok"
+
+
+def render_status_page() -> tuple[str, dict[str, str]]:
+    """Return the page with its style and script inlined, and headers that allow nothing else to run."""
+    directory = resources.files(__package__) / "static"
+    page = (directory / "status.html").read_text(encoding="utf-8")
+    policy = "default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'"
+    for tag, name in (("style", "status.css"), ("script", "status.js")):
+        source = (directory / name).read_text(encoding="utf-8")
+        page = page.replace(f"<{tag}></{tag}>", f"<{tag}>{source}</{tag}>")
+        policy += f"; {tag}-src 'sha256-{base64.b64encode(hashlib.sha256(source.encode()).digest()).decode()}'"
+    return page, {"Content-Security-Policy": policy}
+
+
+def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
+    page, page_headers = render_status_page()
+
+    @app.get("/v1/status", openapi_extra=describe_operation(Status))
+    async def get_status() -> Response:
+        """Return the current version, the running or last build, and the nodes."""
+        return create_json_response(await read_cluster_status(context))
+
+    @app.head("/healthz", include_in_schema=False)
+    @app.get("/healthz", openapi_extra=describe_operation(Health))
+    async def check_liveness() -> Response:
+        """Succeed if this server is running."""
+        return create_json_response(Health())
+
+    @app.head("/readyz", include_in_schema=False)
+    @app.get("/readyz", openapi_extra=describe_operation(Health))
+    async def check_readiness() -> Response:
+        """Succeed if this server can answer from the current version."""
+        await context.check_ready()
+        return create_json_response(Health())
+
+    @app.get("/metrics", response_class=PlainTextResponse, openapi_extra=describe_operation({"text/plain": str}))
+    async def get_metrics() -> Response:
+        """Return this server's Prometheus metrics."""
+        status, is_ready = None, False
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            status = await asyncio.wait_for(read_cluster_status(context), METRICS_ETCD_TIMEOUT_SECONDS)
+        with contextlib.suppress(UnavailableError):
+            await context.check_ready()
+            is_ready = True
+        # The default registry holds the ingest metrics, and the CPU and memory of this process.
+        body = generate_latest(ServerCollector(context, status, is_ready)) + generate_latest()
+        return Response(body, media_type="text/plain; version=0.0.4")
+
+    @app.get("/", include_in_schema=False)
+    async def get_status_page() -> Response:
+        return HTMLResponse(page, headers=page_headers)

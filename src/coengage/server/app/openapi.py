@@ -1,0 +1,89 @@
+"""The OpenAPI document, generated from the msgspec types that also parse requests and encode responses."""
+
+import functools
+from collections.abc import Mapping, Sequence
+from http import HTTPStatus
+from typing import Any
+
+import msgspec
+from fastapi import FastAPI, Response
+
+from coengage.core.event_decoding import JSON_MEDIA_TYPE
+from coengage.server.access import get_required_scopes
+from coengage.server.problems import PROBLEM_MEDIA_TYPE
+
+Schema = dict[str, Any]
+
+
+class Problem(msgspec.Struct):
+    """An error, as in RFC 9457. A 503 response has a Retry-After header."""
+
+    type: str
+    title: str
+    status: int
+    detail: str
+
+
+def create_json_response(value: object, status: int = 200) -> Response:
+    return Response(msgspec.json.encode(value), status, media_type=JSON_MEDIA_TYPE)
+
+
+def describe_operation(
+    response: type | Mapping[str, type],
+    *,
+    query: type | None = None,
+    body: type | Mapping[str, Any] | None = None,
+    status: int = 200,
+    error_statuses: Sequence[int] = (),
+) -> Schema:
+    """Return an OpenAPI operation. `response` and `body` are a JSON type, or a type for each media type."""
+    components: Schema = {}
+
+    def get_schema(value_type: Any) -> Schema:
+        if value_type is bytes:
+            return {"type": "string", "format": "binary"}
+        (schema,), schemas = msgspec.json.schema_components([value_type], ref_template="#/components/schemas/{name}")
+        components.update(schemas)
+        return schema
+
+    def describe_content(types: type | Mapping[str, Any]) -> Schema:
+        types = types if isinstance(types, Mapping) else {JSON_MEDIA_TYPE: types}
+        return {media_type: {"schema": get_schema(value_type)} for media_type, value_type in types.items()}
+
+    contents = {status: response} | {code: {PROBLEM_MEDIA_TYPE: Problem} for code in (400, *error_statuses, 503)}
+    responses = {
+        str(code): {"description": HTTPStatus(code).phrase, "content": describe_content(types)}
+        for code, types in contents.items()
+    }
+    responses["4XX"] = responses["400"] | {
+        "description": "An API key is missing or lacks a scope, or a limit is exceeded"
+    }
+    operation: Schema = {"responses": responses, "x-schemas": components}
+    if body:
+        operation["requestBody"] = {"required": True, "content": describe_content(body)}
+    if query:
+        get_schema(query)
+        query_schema = components.pop(query.__name__)
+        operation["parameters"] = [
+            {"name": name, "in": "query", "required": name in query_schema["required"], "schema": schema}
+            for name, schema in query_schema["properties"].items()
+        ]
+    return operation
+
+
+def add_openapi_route(app: FastAPI, other_paths: Schema) -> None:
+    @functools.cache
+    def create_document() -> Schema:
+        document = app.openapi()
+        document["paths"] = other_paths | document["paths"]
+        schemas: Schema = {}
+        for path, operations in document["paths"].items():
+            for operation in operations.values():
+                schemas |= operation.pop("x-schemas")
+                operation["security"] = [{"apiKey": [scope]} for scope in sorted(get_required_scopes(path) or ())]
+        scheme = {"type": "http", "scheme": "bearer", "description": "Required if security.api_keys is set."}
+        return document | {"components": {"schemas": schemas, "securitySchemes": {"apiKey": scheme}}}
+
+    @app.get("/openapi.json", include_in_schema=False)
+    async def get_document() -> Response:
+        return create_json_response(create_document())

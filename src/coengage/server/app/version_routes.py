@@ -1,0 +1,78 @@
+"""The routes that build, roll back and export versions."""
+
+from fastapi import FastAPI, HTTPException, Request, Response
+from msgspec import Struct
+
+from coengage.controller.commands import read_status, request_build, roll_back
+from coengage.controller.store import read_manifest
+from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.files import FileReference
+from coengage.server.app.openapi import create_json_response, describe_operation
+from coengage.server.context import ServerContext
+
+FILE_MEDIA_TYPE = "application/octet-stream"
+
+
+class BuildRequest(Struct):
+    """The build is being served once `build.completed_request_id` in the status reaches `request_id`."""
+
+    request_id: int
+
+
+class PublishedVersion(Struct):
+    version: int
+    log_offset: int
+    event_count: int
+
+
+def add_version_routes(app: FastAPI, context: ServerContext) -> None:
+    exported_files: dict[str, FileReference] = {}
+
+    @app.post("/v1/builds", status_code=202, openapi_extra=describe_operation(BuildRequest, status=202))
+    async def start_build() -> Response:
+        """Request a version that holds every event acknowledged so far."""
+        return create_json_response(BuildRequest(await request_build(context.etcd)), 202)
+
+    @app.post("/v1/rollback", openapi_extra=describe_operation(PublishedVersion, error_statuses=[409]))
+    async def roll_back_version() -> Response:
+        """Republish the previous graph under a new version. This is not idempotent."""
+        try:
+            record = await roll_back(context.etcd)
+        except UnavailableError:
+            raise
+        except CoengageError as error:
+            raise HTTPException(409, str(error)) from error
+        return create_json_response(PublishedVersion(record.version, record.graph.log_offset, record.graph.event_count))
+
+    @app.get("/v1/export", openapi_extra=describe_operation(dict))
+    async def get_manifest() -> Response:
+        """Return the current version's manifest, which lists its files."""
+        current = (await read_status(context.etcd)).current
+        if current is None:
+            raise UnavailableError("no version is published yet")
+        manifest = await read_manifest(context.etcd, current.graph.build_id)
+        return create_json_response(manifest.model_dump(mode="json"))
+
+    async def list_exported_files() -> dict[str, FileReference]:
+        """Include the previous version, so that an export survives a publication."""
+        status = await read_status(context.etcd)
+        files = {}
+        for record in filter(None, (status.previous, status.current)):
+            manifest = await read_manifest(context.etcd, record.graph.build_id)
+            for group in (manifest.common_files, manifest.export_files, *manifest.shard_files):
+                files |= {file.name: file for file in group}
+        return files
+
+    operation = describe_operation({FILE_MEDIA_TYPE: bytes}, error_statuses=[404])
+    operation["parameters"] = [{"name": "name", "in": "path", "required": True, "schema": {"type": "string"}}]
+
+    @app.get("/v1/export/files/{name:path}", response_class=Response, openapi_extra=operation)
+    async def get_exported_file(request: Request) -> Response:
+        """Return a file that the manifest lists."""
+        nonlocal exported_files
+        name = request.path_params["name"]
+        if name not in exported_files:
+            exported_files = await list_exported_files()
+        if name not in exported_files:
+            raise HTTPException(404, "neither the current nor the previous version has this file")
+        return Response(await context.files.get(exported_files[name]), media_type=FILE_MEDIA_TYPE)
