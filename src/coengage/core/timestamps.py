@@ -2,13 +2,13 @@
 
 import contextlib
 import math
-import numbers
 import re
 import reprlib
 import time
 from collections.abc import Iterable
 from datetime import UTC, date, datetime, timedelta
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -17,6 +17,7 @@ from coengage.core.events import InvalidEventError
 MIN_TIMESTAMP = -62_135_596_800_000  # The start of year 1.
 MAX_TIMESTAMP = 253_402_300_799_999  # The end of year 9999.
 
+_NUMBER_TYPES = (int, float, np.integer, np.floating)
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MILLISECOND = timedelta(milliseconds=1)
 _LEAP_SECOND_PATTERN = re.compile(r"(?<=\d\d:\d\d:)60")
@@ -79,12 +80,12 @@ def _convert_value(value: object, row: int) -> int | None:
         with contextlib.suppress(ValueError):
             parsed = datetime.fromisoformat(_LEAP_SECOND_PATTERN.sub("59", value.upper()))
             milliseconds = _convert_date(parsed) if parsed.tzinfo else None
-    elif value is None or (isinstance(value, numbers.Real | date) and value != value):  # NaN or pandas.NaT
+    elif value is None or (isinstance(value, (*_NUMBER_TYPES, date)) and value != value):  # NaN or pandas.NaT
         return None
     elif isinstance(value, date):
         milliseconds = _convert_date(value)
-    elif isinstance(value, numbers.Real) and not isinstance(value, bool) and abs(value) != math.inf:
-        milliseconds = int(value // 1)
+    elif isinstance(value, _NUMBER_TYPES) and not isinstance(value, bool) and abs(value) != math.inf:
+        milliseconds = math.floor(value)
     if milliseconds is None or not MIN_TIMESTAMP <= milliseconds <= MAX_TIMESTAMP:
         raise InvalidEventError(row, "timestamp", f"{_EXPECTED}, got {reprlib.repr(value)}")
     return milliseconds
