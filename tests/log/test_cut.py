@@ -1,0 +1,61 @@
+import asyncio
+
+import pytest
+from coengage.cli.node_files import override_config
+
+from coengage.core.errors import UnavailableError
+from coengage.core.slots import get_shard_slots
+from coengage.log import cut as cut_module
+from coengage.log.catalog import read_catalog
+from coengage.log.cut import open_cut
+from tests.support.event_log import LEADER_KEY, read_cut
+from tests.support.waiting import wait_until_async
+
+
+async def test_cut_is_unchanged_by_later_writes_and_compaction(log, monkeypatch):
+    async def compact_after_reading(etcd):
+        catalog = await read_catalog(etcd)
+        await log.compact_log()
+        await log.collect_garbage()
+        return catalog
+
+    monkeypatch.setattr("coengage.log.catalog._PAGE_SIZE", 2)
+    monkeypatch.setattr(cut_module, "read_catalog", compact_after_reading)
+    for row_count in (2000, 3, 600):
+        await log.append_events(row_count, backfill=row_count == 3)
+    await log.delete_user("user-1")
+    offset = await log.append_events(2, user_id="user-1")
+    expected_rows = {slots: log.get_expected_rows(slots) for slots in (get_shard_slots(index, 5) for index in range(5))}
+    async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+        assert offset <= cut.log_offset < await log.append_events(100)
+        await log.delete_user("user-2")
+        await log.compact_log()
+        await log.collect_garbage()
+        assert {slots: await read_cut(cut, slots) for slots in expected_rows} == expected_rows
+    await wait_until_async(log.has_only_committed_files, "removal of the unpinned files")
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_history_window_never_starts_after_the_published_cut(log):
+    offsets = [await log.append_events(50) for _ in range(3)]
+    await log.compact_log()
+    await asyncio.sleep(0.01)
+    for window, published_offset, after_offset in [
+        ("1ms", 0, 0),
+        ("1ms", offsets[0], offsets[0]),
+        ("1h", offsets[2], 0),
+    ]:
+        config = override_config(log.config, build={"history_window": window})
+        async with open_cut(config, log.etcd, log.fence, published_offset) as cut:
+            assert await read_cut(cut) == log.get_expected_rows(after_offset=after_offset)
+
+
+async def test_former_leader_can_neither_cut_nor_compact(log):
+    await log.append_events(10)
+    segments = (await read_catalog(log.etcd)).segments
+    await log.etcd.put(LEADER_KEY, b"successor")
+    with pytest.raises(UnavailableError, match="no longer the leader"):
+        await log.read_all_rows()
+    await log.compact_log()
+    assert (await read_catalog(log.etcd)).segments == segments
+    await wait_until_async(log.has_only_committed_files, "removal of the rejected merges")

@@ -1,0 +1,126 @@
+import asyncio
+import shutil
+
+import pytest
+from coengage.cli.node_files import override_config
+
+from coengage.core.errors import UnavailableError
+from coengage.core.events import Action
+from coengage.log import maintenance, merge
+from coengage.log.catalog import read_catalog
+from coengage.log.compaction import PURGED_KEY, Compactor
+from coengage.log.reader import SegmentReader
+from coengage.log.status import read_log_status
+from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture(autouse=True)
+def shorten_passes(monkeypatch):
+    monkeypatch.setattr(maintenance, "PASS_INTERVAL", 0.02)
+
+
+def start_maintenance(log):
+    return run_in_background(maintenance.run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: 0))
+
+
+def corrupt_file(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+async def read_stored_rows(log):
+    segments = (await read_catalog(log.etcd)).event_segments
+    rows = await SegmentReader(log.files, log.addresses, ALL_SLOTS).read_rows(segments)
+    return sorted(tuple(row.values()) for row in rows.to_pylist())
+
+
+@pytest.mark.parametrize("block_width", [1, 16, 256])
+async def test_merge_keeps_every_column(log, monkeypatch, block_width):
+    monkeypatch.setattr(merge, "_SINGLE_STEP_BYTES", 0)
+    monkeypatch.setattr(merge, "choose_block_width", lambda _: block_width)
+    await log.append_events(600, event_types=("view", "click"))
+    await log.append_events(10, backfill=True, event_types=("save",))
+    rows = await read_stored_rows(log)
+    await log.compact_log()
+    assert [segment.is_merged for segment in (await read_catalog(log.etcd)).segments] == [True]
+    assert await read_stored_rows(log) == rows
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_deleted_users_are_removed_from_the_files(log):
+    for row_count, user_id in [(1000, None), (100, "user-1"), (10, "user-2")]:
+        await log.append_events(row_count, user_id=user_id)
+        await log.compact_log()
+    unaffected_segment = (await read_catalog(log.etcd)).event_segments[-1]
+    await log.append_events(3, user_id="user-1")
+    await log.delete_user("user-1")
+    later_offset = await log.append_events(1, user_id="user-1")
+    async with start_maintenance(log):
+        await wait_until_async(lambda: log.etcd.get(PURGED_KEY), "the end of the purge")
+    assert [row[4] for row in await read_stored_rows(log) if row[0] == "user-1"] == [later_offset]
+    assert unaffected_segment in (await read_catalog(log.etcd)).event_segments
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+@pytest.mark.parametrize(
+    ("retention", "history_window", "pool_window", "is_expired"),
+    [
+        ("1ms", "1ms", "1ms", True),
+        ("1h", "1ms", "1ms", False),
+        ("1ms", "1h", "1ms", False),
+        ("1ms", "1ms", "1h", False),
+    ],
+)
+async def test_retention_keeps_what_is_still_needed(log, retention, history_window, pool_window, is_expired):
+    sections = {"build": {"history_window": history_window}, "serving": {"pool_window": pool_window}}
+    config = override_config(log.config, log={"retention": retention}, **sections)
+    log.compactor = Compactor(config, log.etcd, log.fence)
+    await log.writer.append_directives(Action.HIDE_ITEM, ["item"])
+    published_offset = await log.append_events(10)
+    await log.append_events(10)
+    await asyncio.sleep(0.01)
+    await log.compact_log(published_offset)
+    assert await log.read_all_rows() == log.get_expected_rows(after_offset=published_offset if is_expired else 0)
+    assert len((await read_catalog(log.etcd)).directive_segments) == 1
+
+
+async def test_corrupt_copies_are_never_read_and_are_repaired(log):
+    await log.append_events(1000)
+    await log.compact_log()
+    await wait_until_async(log.has_only_committed_files, "all copies")
+    paths = sorted(log.config.log.merged_directory.glob("*/*"))
+    content = paths[0].read_bytes()
+    for path in paths:
+        corrupt_file(path)
+    with pytest.raises(UnavailableError, match="checksum"):
+        await log.read_all_rows()
+    paths[2].write_bytes(content)
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+    async def are_copies_intact():
+        return all(path.read_bytes() == content for path in paths)
+
+    async with start_maintenance(log):
+        await wait_until_async(are_copies_intact, "the repair")
+
+
+async def test_log_survives_the_loss_of_each_disk_in_turn(storage_cluster):
+    async with open_log(storage_cluster.config) as log, start_maintenance(log):
+
+        async def is_fully_replicated():
+            names = {segment.name for segment in (await read_catalog(log.etcd)).segments}
+            status = await read_log_status(log.etcd)
+            has_all_files = all(names <= listing.keys() for listing in (await log.list_files()).values())
+            return has_all_files and status and set(status.missing_segment_counts.values()) == {0}
+
+        for index in range(3):
+            await log.append_events(100)
+            storage_cluster.kill_node(index)
+            shutil.rmtree(storage_cluster.get_data_directory(index) / "files")
+            await log.append_events(100)
+            storage_cluster.start_node(index)
+            await asyncio.to_thread(storage_cluster.wait_until_ready)
+            await wait_until_async(is_fully_replicated, "the repair")
+        assert await log.read_all_rows() == log.get_expected_rows()

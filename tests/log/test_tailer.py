@@ -1,0 +1,144 @@
+import asyncio
+import contextlib
+import math
+import time
+
+import pytest
+from coengage.cli.node_files import override_config
+
+from coengage.core.errors import UnavailableError
+from coengage.core.events import Action
+from coengage.core.slots import get_shard_slots
+from coengage.log import tailer as tailer_module
+from coengage.log.tailer import LogTailer
+from coengage.log.writer import LogWriter
+from tests.support.event_log import ALL_SLOTS, convert_to_tuples, run_in_background
+from tests.support.waiting import wait_until_async
+
+
+class Consumer:
+    def __init__(self, subscription):
+        self.subscription = subscription
+        self.rows, self.directives = [], []
+
+    async def apply_chunk(self, chunk):
+        assert max(len(chunk.events), len(chunk.directives)) <= tailer_module.MAX_CHUNK_ROWS
+        for directive in chunk.directives.to_pylist():
+            self.directives.append((directive["action"], directive["id"]))
+            if directive["action"] == Action.DELETE_USER:
+                self.rows = [row for row in self.rows if row[0] != directive["id"]]
+        self.rows += convert_to_tuples(chunk.events)
+
+    async def wait_for_rows(self):
+        """Return the rows once everything that was acknowledged before this call is applied."""
+        start_time = time.monotonic()
+
+        async def is_applied():
+            return self.subscription.applied_at >= start_time
+
+        await wait_until_async(is_applied, "a complete read of the log")
+        offsets = [row[4] for row in self.rows]
+        assert offsets == sorted(offsets)
+        return sorted(self.rows)
+
+
+@contextlib.asynccontextmanager
+async def run_consumer(tailer, slots=ALL_SLOTS, log_offset=0):
+    consumer = Consumer(tailer.subscribe(slots, log_offset))
+    async with run_in_background(consumer.subscription.run(consumer.apply_chunk)):
+        yield consumer
+
+
+@pytest.fixture
+async def tailer(log, monkeypatch):
+    monkeypatch.setattr(tailer_module, "MAX_CHUNK_ROWS", 500)
+    async with LogTailer(log.config, log.etcd, log.files) as log_tailer:
+        yield log_tailer
+
+
+async def test_every_event_is_delivered_once_during_compaction(log, tailer):
+    async def write_batches(delay):
+        async with LogWriter(log.config, log.etcd, log.files) as writer:
+            for index in range(25):
+                await log.append_events(700 if index % 5 == 0 else 20, backfill=index % 7 == 0, writer=writer)
+                if index % 10 == 5:
+                    await log.delete_user(f"user-{index}")
+                await asyncio.sleep(delay)
+
+    async def compact_continuously():
+        while True:
+            await log.compact_log()
+            await log.collect_garbage()
+
+    slots = get_shard_slots(1, 3)
+    async with run_consumer(tailer, slots) as first_consumer, run_in_background(compact_continuously()):
+        await write_batches(0)
+        async with run_consumer(tailer) as second_consumer:
+            await asyncio.gather(write_batches(0.01), write_batches(0.08))
+            assert await first_consumer.wait_for_rows() == log.get_expected_rows(slots, include_backfill=False)
+            assert await second_consumer.wait_for_rows() == log.get_expected_rows(include_backfill=False)
+
+
+async def test_compaction_between_a_poll_and_its_read(log, tailer, monkeypatch):
+    read_ranges = log.files.read_ranges
+
+    async def compact_before_reading(*arguments):
+        monkeypatch.setattr(log.files, "read_ranges", read_ranges)
+        await log.compact_log()
+        await wait_until_async(log.has_only_committed_files, "removal of the polled segment")
+        return await read_ranges(*arguments)
+
+    await log.append_events(600)
+    async with run_consumer(tailer) as consumer:
+        await consumer.wait_for_rows()
+        monkeypatch.setattr(log.files, "read_ranges", compact_before_reading)
+        await log.append_events(600)
+        assert await consumer.wait_for_rows() == log.get_expected_rows()
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+async def test_replay_starts_at_the_earlier_of_log_offset_and_pool_window(log, tailer, is_compacted):
+    await log.writer.append_directives(Action.HIDE_ITEM, ["a", "b", "user-1"])
+    await log.writer.append_directives(Action.UNHIDE_ITEM, ["a"])
+    log_offset = await log.append_events(600)
+    await log.append_events(5, user_id="user-1")
+    await log.delete_user("user-1")
+    await log.append_events(5, user_id="user-1")
+    if is_compacted:
+        await log.compact_log()
+    await asyncio.sleep(0.01)
+    short_window_config = override_config(log.config, serving={"pool_window": "1ms"})
+    async with (
+        LogTailer(short_window_config, log.etcd, log.files) as short_window_tailer,
+        run_consumer(short_window_tailer, log_offset=log_offset) as offset_consumer,
+        run_consumer(tailer, log_offset=log_offset) as window_consumer,
+    ):
+        assert await offset_consumer.wait_for_rows() == log.get_expected_rows(after_offset=log_offset)
+        assert await window_consumer.wait_for_rows() == log.get_expected_rows()
+    assert offset_consumer.directives == [
+        (Action.HIDE_ITEM, "b"),
+        (Action.HIDE_ITEM, "user-1"),
+        (Action.UNHIDE_ITEM, "a"),
+        (Action.DELETE_USER, "user-1"),
+    ]
+
+
+@pytest.mark.parametrize(("client_name", "method_name"), [("etcd", "range"), ("files", "read_ranges")])
+async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, monkeypatch, client_name, method_name):
+    failures = asyncio.Queue()
+
+    async def fail_read(*_, **__):
+        failures.put_nowait(None)
+        raise UnavailableError("timeout")
+
+    async with run_consumer(tailer) as consumer:
+        assert consumer.subscription.applied_at == -math.inf
+        assert await consumer.wait_for_rows() == await consumer.wait_for_rows() == []
+        with monkeypatch.context() as patch:
+            patch.setattr(getattr(log, client_name), method_name, fail_read)
+            await log.append_events(10)
+            acknowledgement_time = time.monotonic()
+            for _ in range(3):
+                await failures.get()
+            assert consumer.subscription.applied_at < acknowledgement_time
+        assert await consumer.wait_for_rows() == log.get_expected_rows()

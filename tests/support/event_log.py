@@ -1,0 +1,110 @@
+"""A log on real storage nodes, beside a plain record of what it acknowledged."""
+
+import asyncio
+import contextlib
+import pickle
+import random
+
+import pyarrow as pa
+
+from coengage.cluster.etcd import Compare, EtcdClient
+from coengage.cluster.file_client import FileClient
+from coengage.core.event_decoding import convert_records
+from coengage.core.events import LOGGED_EVENT_SCHEMA, Action
+from coengage.core.ids import get_slots, hash_ids
+from coengage.core.slots import SLOT_COUNT
+from coengage.log.catalog import read_catalog
+from coengage.log.compaction import Compactor
+from coengage.log.cut import open_cut
+from coengage.log.garbage import GarbageCollector
+from coengage.log.writer import LogWriter
+
+ALL_SLOTS = range(SLOT_COUNT)
+LEADER_KEY = "/log/test-leader"
+
+
+def convert_to_tuples(events):
+    assert events.schema == LOGGED_EVENT_SCHEMA
+    return list(zip(*events.drop_columns("acknowledged_at").to_pydict().values(), strict=True))
+
+
+async def read_cut(cut, slots=ALL_SLOTS):
+    tables = await asyncio.to_thread(lambda: list(pickle.loads(pickle.dumps(cut)).read_events(slots)))
+    return sorted(row for table in tables for row in convert_to_tuples(table))
+
+
+@contextlib.asynccontextmanager
+async def run_in_background(coroutine):
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(coroutine)
+        yield
+        task.cancel()
+
+
+@contextlib.asynccontextmanager
+async def open_log(config):
+    async with EtcdClient(config) as etcd, FileClient(config) as files, LogWriter(config, etcd, files) as writer:
+        await etcd.put(LEADER_KEY, b"leader")
+        yield RecordedLog(config, etcd, files, writer)
+
+
+class RecordedLog:
+    def __init__(self, config, etcd, files, writer):
+        self.config, self.etcd, self.files, self.writer = config, etcd, files, writer
+        self.addresses = config.cluster.storage_nodes
+        self.fence = Compare(LEADER_KEY, "value", "==", b"leader")
+        self.compactor = Compactor(config, etcd, self.fence)
+        self._rows = []  # (user_id, item_id, event_type, timestamp, offset, backfill)
+        self._deletion_offsets = {}
+        self._generator = random.Random(0)
+
+    def generate_events(self, row_count, user_id=None, event_types=("share", "click", "like")):
+        records = [
+            {
+                "user_id": user_id or f"user-{self._generator.randrange(300)}",
+                "item_id": f"é{self._generator.randrange(1000)}",
+                "event_type": self._generator.choice(event_types),
+                "timestamp": self._generator.randrange(10**12),
+            }
+            for _ in range(row_count)
+        ]
+        return convert_records(records, None, 0)
+
+    async def append_events(self, row_count, *, backfill=False, writer=None, **options):
+        events = self.generate_events(row_count, **options)
+        offset = await (writer or self.writer).append_events(events, backfill=backfill)
+        self._rows += [(*event.values(), offset, backfill) for event in events.to_pylist()]
+        return offset
+
+    async def delete_user(self, user_id):
+        self._deletion_offsets[user_id] = await self.writer.append_directives(Action.DELETE_USER, [user_id])
+
+    def get_expected_rows(self, slots=ALL_SLOTS, *, after_offset=0, include_backfill=True):
+        row_slots = get_slots(hash_ids(pa.array([row[0] for row in self._rows], pa.string()))).tolist()
+        return sorted(
+            row
+            for row, slot in zip(self._rows, row_slots, strict=True)
+            if slot in slots
+            and row[4] > max(after_offset, self._deletion_offsets.get(row[0], 0))
+            and (include_backfill or not row[5])
+        )
+
+    async def read_all_rows(self):
+        async with open_cut(self.config, self.etcd, self.fence, 0) as cut:
+            return await read_cut(cut)
+
+    async def compact_log(self, retained_offset=0):
+        catalog = await read_catalog(self.etcd)
+        offsets = {"settled_offset": catalog.revision, "overdue_offset": catalog.revision}
+        await self.compactor.compact_log(catalog, self.addresses, retained_offset=retained_offset, **offsets)
+
+    async def list_files(self):
+        return {address: await self.files.list_files(address) for address in self.addresses}
+
+    async def collect_garbage(self):
+        return await GarbageCollector(self.etcd, self.files).collect_garbage(await self.list_files())
+
+    async def has_only_committed_files(self):
+        """Collect garbage, and return whether every node then has exactly the catalog's files."""
+        names = {segment.name for segment in (await self.collect_garbage()).segments}
+        return all(listing.keys() == names for listing in (await self.list_files()).values())
