@@ -83,12 +83,15 @@ def read_messages(
     return [restore_columns(message_type, decode_arrays(rows.data.copy().data)) for rows in replies]
 
 
+def split_rows(rows: Integers, boundaries: NDArray[np.int64]) -> list[tuple[int, NDArray[np.uint32]]]:
+    """Group sorted `rows` by part, relative to the part's start. Part `i` starts at row `boundaries[i]`."""
+    ranges = enumerate(pairwise(np.searchsorted(rows, boundaries)))
+    return [
+        (part, (rows[start:end] - boundaries[part]).astype(np.uint32)) for part, (start, end) in ranges if end > start
+    ]
+
+
 def fetch_rows(store: Store, files: Sequence[FileReference], boundaries: NDArray[np.int64], rows: Integers) -> Rows:
     """Fetch the sorted `rows` of a table whose file `i` starts at row `boundaries[i]`."""
-    offsets = np.searchsorted(rows, boundaries)
-    requests = [
-        (file, (rows[start:end] - first_row).astype(np.uint32))
-        for file, first_row, (start, end) in zip(files, boundaries, pairwise(offsets), strict=False)
-        if end > start
-    ]
+    requests = [(files[part], part_rows) for part, part_rows in split_rows(rows, boundaries)]
     return concatenate_rows(store.read_rows(requests))

@@ -15,6 +15,9 @@ from coengage.graph.selection import select_top
 from coengage.graph.sorting import sort_lexically
 from coengage.graph.weights import compute_item_join_weights, compute_proximity, compute_user_join_factors
 
+# The few users that a larger item could link to would enter the PageRank lists of all of its engagers.
+_MAX_DEGREE_WITH_USER_EDGES = 2048
+
 
 class ItemSample(NamedTuple):
     windows: Rows  # The U-U operand.
@@ -48,10 +51,11 @@ def group_engagements(
     weights = compute_item_join_weights(item_degrees, user_degrees[joined], ranking)
     weights *= np.maximum(item_degrees / budget.engager_count, 1)  # The inverse sampling probability.
     offsets = compute_offsets(np.bincount(rows[joined], minlength=len(degrees)))
+    edge_caps = np.where(degrees > _MAX_DEGREE_WITH_USER_EDGES, 0, edge_cap)
     return ItemSample(
         pack_operand(engagers),
         References(offsets, engagements.segments[order[joined]], weights, engagements.time_positions[order[joined]]),
-        select_top(engagers._replace(offsets=window_offsets[first_windows]), edge_cap),
+        select_top(engagers._replace(offsets=window_offsets[first_windows]), edge_caps),
     )
 
 

@@ -57,7 +57,9 @@ def hash_engagements(
 
 
 def _get_pool_sizes(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
-    return np.minimum(degrees, np.maximum(degrees // _MAX_SAMPLING_INTERVAL, budget.engager_count))
+    """Return the expected engagers in all of an item's windows. A fixed count would turn them into hubs."""
+    geometric_means = np.sqrt(degrees * float(budget.engager_count)).astype(np.uint32)
+    return np.minimum(degrees, np.maximum(degrees // _MAX_SAMPLING_INTERVAL, geometric_means))
 
 
 def count_windows(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:

@@ -1,0 +1,148 @@
+"""Converts a build's export files to Parquet, in batches of bounded size."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path, PurePosixPath
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from coengage.build.edge_stages import get_table_name
+from coengage.build.index_stages import Nodes
+from coengage.build.serving_stages import Embeddings
+from coengage.build.tables import restore_columns, select_columns, split_rows
+from coengage.core.array_file import Arrays, map_arrays
+from coengage.core.manifest import Manifest
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.graph.lists import get_entry_rows, truncate_rows
+from coengage.graph.packing import concatenate_rows, unpack_lists
+from coengage.graph.pagerank import NodeType
+from coengage.graph.sorting import find_distinct
+from coengage.model.quantizer import NO_CODE, Quantizer
+
+Indexes = NDArray[np.int64]  # Sorted and distinct.
+Batch = dict[str, pa.Array]
+
+_NODE_BATCH_SIZE = 8192
+_EDGE_BATCH_SIZE = 32_768
+
+
+class GraphExport:
+    """Reads the export files of `manifest`, each of which is at `directory / file.name`."""
+
+    def __init__(self, manifest: Manifest, directory: Path, record_neighbor_count: int) -> None:
+        self._record_neighbor_count = record_neighbor_count
+        self._paths: dict[str, list[Path]] = defaultdict(list)  # By table and partition.
+        for file in manifest.export_files:
+            self._paths[PurePosixPath(file.name).parent.name].append(directory / file.name)
+        self.partition_count = len(self._paths["user-nodes"])
+        self._boundaries = [
+            compute_offsets([len(self._map_nodes(node_type, part).degrees) for part in range(self.partition_count)])
+            for node_type in NodeType
+        ]
+
+    def write_partition(self, table: str, partition: int, output_directory: Path) -> None:
+        """Write `<output_directory>/<table>/part-<partition>.parquet`, unless the partition has no rows."""
+        generators: dict[str, Callable[[NodeType, Indexes], Iterator[Batch]]] = {
+            "edges": self._generate_edges,
+            "records": self._generate_records,
+            "neighbors": self._generate_neighbors,
+            "embeddings": self._generate_embeddings,
+            "codes": self._generate_codes,
+        }
+        batches = (
+            pa.table(batch)
+            for node_type, indexes in self._split_partition(partition)
+            for batch in generators[table](node_type, indexes)
+        )
+        path = output_directory / table / f"part-{partition:05}.parquet"
+        path.parent.mkdir(exist_ok=True)
+        if (first_batch := next(batches, None)) is not None:
+            # Without the Arrow schema, readers get strings instead of dictionaries.
+            with pq.ParquetWriter(path, first_batch.schema, store_schema=False) as writer:
+                writer.write_table(first_batch)
+                for batch in batches:
+                    writer.write_table(batch)
+
+    def _split_partition(self, partition: int) -> Iterator[tuple[NodeType, Indexes]]:
+        for node_type in NodeType:
+            first_index, end_index = self._boundaries[node_type][partition : partition + 2]
+            for start in range(first_index, end_index, _NODE_BATCH_SIZE):
+                yield node_type, np.arange(start, min(start + _NODE_BATCH_SIZE, end_index))
+
+    def _map_file(self, table: str, partition: int) -> Arrays:
+        return map_arrays(self._paths[table.lower()][partition])
+
+    def _map_nodes(self, node_type: NodeType, partition: int) -> Nodes:
+        return restore_columns(Nodes, self._map_file(f"{node_type.name}-nodes", partition))
+
+    def _read_nodes(self, node_type: NodeType, indexes: Indexes) -> Batch:
+        ids, degrees = [], [np.empty(0, np.uint32)]
+        for partition, rows in split_rows(indexes, self._boundaries[node_type]):
+            nodes = self._map_nodes(node_type, partition)
+            ids.append(nodes.ids.take(rows))
+            degrees.append(nodes.degrees[rows])
+        return {
+            "type": pa.repeat(node_type.name.lower(), len(indexes)),
+            "id": concatenate_rows(ids).to_arrow().cast(pa.string()),
+            "degree": pa.array(np.concatenate(degrees)),
+        }
+
+    def _read_lists(self, node_type: NodeType, indexes: Indexes, target_type: NodeType, kind: str) -> NeighborLists:
+        table, parts = get_table_name(node_type, target_type, kind), split_rows(indexes, self._boundaries[node_type])
+        return unpack_lists(concatenate_rows([Rows(**self._map_file(table, part)).take(rows) for part, rows in parts]))
+
+    def _read_features(self, node_type: NodeType, indexes: Indexes, max_length: int | None) -> Batch:
+        batch = self._read_nodes(node_type, indexes)
+        for target_type in NodeType:
+            lists = self._read_lists(node_type, indexes, target_type, "neighbors")
+            offsets, targets, scores = lists if max_length is None else truncate_rows(lists, max_length)
+            distinct_targets, positions = find_distinct(targets.astype(np.int64))
+            ids = pa.DictionaryArray.from_arrays(positions, self._read_nodes(target_type, distinct_targets)["id"])
+            batch[f"{target_type.name.lower()}_neighbors"] = pa.LargeListArray.from_arrays(offsets, ids)
+            batch[f"{target_type.name.lower()}_scores"] = pa.LargeListArray.from_arrays(offsets, scores)
+        return batch
+
+    def _join_edges(
+        self, node_type: NodeType, indexes: Indexes, read_endpoints: Callable[[NodeType, Indexes], Batch]
+    ) -> Iterator[Batch]:
+        for target_type in NodeType:
+            offsets, targets, weights = self._read_lists(node_type, indexes, target_type, "edges")
+            sides = ("source", node_type, indexes[get_entry_rows(offsets)]), ("target", target_type, targets)
+            for start in range(0, len(targets), _EDGE_BATCH_SIZE):
+                batch, edges = {}, slice(start, start + _EDGE_BATCH_SIZE)
+                for side, side_type, endpoints in sides:
+                    distinct_endpoints, positions = find_distinct(endpoints[edges].astype(np.int64))
+                    for name, column in read_endpoints(side_type, distinct_endpoints).items():
+                        batch[f"{side}_{name}"] = column.take(positions)
+                yield batch | {"weight": pa.array(weights[edges])}
+
+    def _generate_edges(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
+        return self._join_edges(node_type, indexes, self._read_nodes)
+
+    def _generate_records(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
+        return self._join_edges(
+            node_type, indexes, partial(self._read_features, max_length=self._record_neighbor_count)
+        )
+
+    def _generate_neighbors(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
+        yield self._read_features(node_type, indexes, None)
+
+    def _read_embeddings(self, node_type: NodeType, indexes: Indexes) -> Embeddings:
+        [(partition, rows)] = split_rows(indexes, self._boundaries[node_type])
+        return select_columns(Embeddings(**self._map_file(f"{node_type.name}-embeddings", partition)), rows)
+
+    def _generate_embeddings(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
+        vectors = self._read_embeddings(node_type, indexes).vectors
+        column = pa.FixedSizeListArray.from_arrays(vectors.astype(np.float32).ravel(), vectors.shape[1])
+        yield self._read_nodes(node_type, indexes) | {"embedding": column}
+
+    def _generate_codes(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
+        codes = self._read_embeddings(node_type, indexes).codes
+        first_level, second_level = np.divmod(codes, Quantizer(**self._map_file("quantizer", 0)).branch_count)
+        columns = {"code": codes, "first_level": first_level, "second_level": second_level}
+        nullable_columns = {name: pa.array(column, mask=codes == NO_CODE) for name, column in columns.items()}
+        yield self._read_nodes(node_type, indexes) | nullable_columns

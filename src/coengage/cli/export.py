@@ -1,0 +1,83 @@
+"""The `export` command."""
+
+import os
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from urllib.parse import quote
+
+import click
+
+from coengage.api.client import Client
+from coengage.build.export import GraphExport
+from coengage.cli.options import json_option, pass_client
+from coengage.cli.output import create_progress, print_json, print_table
+from coengage.core.errors import CorruptFileError, InvalidInputError
+from coengage.core.files import FileReference, compute_checksum, write_atomically
+from coengage.core.manifest import Manifest
+
+TABLES = ("edges", "records", "neighbors", "embeddings", "codes")
+_MAX_THREADS = 8  # Each holds a few hundred MB.
+
+
+def _download_file(client: Client, directory: Path, file: FileReference) -> None:
+    path = (directory / file.name).resolve()
+    if not path.is_relative_to(directory.resolve()):
+        raise CorruptFileError(f"the manifest lists an invalid file name {file.name!r}")
+    data = client.send_request("GET", f"/v1/export/files/{quote(file.name)}")
+    if compute_checksum([data]) != file.checksum:
+        raise CorruptFileError(f"downloaded file {file.name} does not match checksum={file.checksum}")
+    write_atomically(path, [data], sync=False)
+
+
+def _write_tables(
+    client: Client, manifest: Manifest, tables: list[str], record_neighbor_count: int, directory: Path
+) -> None:
+    files, file_directory = manifest.export_files, directory / "files"
+    with create_progress() as progress, ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREADS)) as pool:
+        downloads = pool.map(partial(_download_file, client, file_directory), files)
+        list(progress.track(downloads, len(files), description="download"))
+        export = GraphExport(manifest, file_directory, record_neighbor_count)
+        partitions = range(export.partition_count)
+        for table in tables:
+            writes = pool.map(partial(export.write_partition, table, output_directory=directory), partitions)
+            list(progress.track(writes, len(partitions), description=table))
+
+
+@click.command()
+@click.option(
+    "--output-directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default="export",
+    show_default=True,
+    help="Receives one directory of Parquet files per table.",
+)
+@click.option("--table", "tables", type=click.Choice(TABLES), multiple=True, help="A table to write. Default: all.")
+@click.option(
+    "--record-neighbors",
+    type=click.IntRange(1, 500),
+    default=10,
+    show_default=True,
+    help="PageRank neighbors of each type per endpoint of a record. The neighbors table has the whole lists.",
+)
+@json_option
+@pass_client
+def command(
+    client: Client, output_directory: Path, tables: tuple[str, ...], record_neighbors: int, as_json: bool
+) -> None:
+    """Write the current version's edges, edge-centric records, neighbors, embeddings and codes as Parquet."""
+    paths = {table: output_directory / table for table in tables or TABLES}
+    for path in paths.values():
+        if path.exists():
+            raise InvalidInputError(f"{path} already exists: remove it or choose another --output-directory")
+    manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory) as directory:
+        _write_tables(client, manifest, list(paths), record_neighbors, Path(directory))
+        for table, path in paths.items():
+            Path(directory, table).rename(path)
+    if as_json:
+        print_json({"log_offset": manifest.log_offset, "tables": {table: str(path) for table, path in paths.items()}})
+    else:
+        print_table(["table", "directory"], paths.items())

@@ -1,0 +1,57 @@
+import duckdb
+import numpy as np
+import pytest
+
+from coengage.build.export import GraphExport
+from coengage.build.local_build import build_locally
+from coengage.cli.export import TABLES
+from coengage.core.config import Config
+from tests.support.graph_reference import create_topic_events
+
+
+@pytest.fixture(scope="module")
+def database(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("export")
+    events = create_topic_events(300, 60, 30_000)
+    export = GraphExport(build_locally(events, Config(), directory), directory, record_neighbor_count=5)
+    assert export.partition_count > 1
+    with duckdb.connect() as connection:
+        connection.register("events", events)
+        for table in TABLES:
+            for partition in range(export.partition_count):
+                export.write_partition(table, partition, directory)
+            connection.read_parquet(str(directory / table / "*.parquet")).create_view(table)
+        yield connection
+
+
+def query_rows(database, query):
+    return sorted(database.sql(query).fetchall())
+
+
+def test_user_item_edges_are_the_distinct_pairs(database):
+    actual = "SELECT source_id, target_id FROM edges WHERE source_type = 'user' AND target_type = 'item'"
+    assert query_rows(database, actual) == query_rows(database, "SELECT DISTINCT user_id, item_id FROM events")
+    assert len(query_rows(database, "SELECT DISTINCT source_type, target_type FROM edges WHERE weight > 0")) == 4
+
+
+@pytest.mark.parametrize("table", ["neighbors", "embeddings", "codes"])
+def test_node_tables_have_each_node_with_its_degree(database, table):
+    expected = """SELECT 'user', user_id, count(DISTINCT item_id) FROM events GROUP BY user_id
+        UNION ALL SELECT 'item', item_id, count(DISTINCT user_id) FROM events GROUP BY item_id"""
+    assert query_rows(database, f"SELECT type, id, degree FROM {table}") == query_rows(database, expected)
+
+
+@pytest.mark.parametrize("side", ["source", "target"])
+def test_records_are_the_join_of_edges_and_neighbors(database, side):
+    edge = "source_type, source_id, target_type, target_id, weight"
+    actual = f"SELECT {edge}, {side}_item_neighbors, {side}_user_neighbors, {side}_item_scores FROM records"
+    expected = f"""SELECT {edge}, item_neighbors[:5], user_neighbors[:5], item_scores[:5]
+        FROM edges JOIN neighbors ON type = {side}_type AND id = {side}_id"""
+    assert query_rows(database, actual) == query_rows(database, expected)
+
+
+def test_embeddings_have_unit_length_and_codes_have_levels(database):
+    vectors = [vector for (vector,) in query_rows(database, "SELECT embedding FROM embeddings")]
+    np.testing.assert_allclose(np.linalg.norm(vectors, axis=1), 1, atol=0.01)
+    codes = query_rows(database, "SELECT DISTINCT code FROM codes")
+    assert len(codes) == len(query_rows(database, "SELECT DISTINCT first_level, second_level FROM codes")) > 1

@@ -1,0 +1,75 @@
+from collections import Counter
+from itertools import pairwise
+
+import numpy as np
+import pyarrow as pa
+from hypothesis import given
+from hypothesis import strategies as st
+
+from coengage.build.memory_source import MemoryEventSource
+from coengage.core.ids import hash_ids
+from coengage.core.slots import SLOT_COUNT
+from coengage.graph import aggregation
+from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, create_events
+
+EVENT_WEIGHTS = {"click": 1.5, "purchase": 4.0}
+IDS = st.sampled_from(["7", "007", "é", "a:1", "a", "a\0", "9007199254740993", "x" * 256])
+TIMESTAMPS = st.sampled_from([-5, 0, 1, 1_700_000_000_000, ACKNOWLEDGED_AT + 1])
+EVENTS = st.lists(st.tuples(IDS, IDS, st.sampled_from(["click", "purchase", "removed"]), TIMESTAMPS), max_size=60)
+
+
+def aggregate_rows(rows):
+    return aggregate_table(create_events(*([row[column] for row in rows] for column in range(4))), EVENT_WEIGHTS)
+
+
+def decode_ids(vocabulary):
+    return [value.decode() for value in vocabulary.ids.to_arrow().to_pylist()]
+
+
+@given(EVENTS)
+def test_aggregate_agrees_with_dictionaries(rows):
+    weights, times = Counter(), Counter()
+    for user, item, event_type, timestamp in set(rows):
+        weights[user, item] += EVENT_WEIGHTS.get(event_type, 1)
+        times[user, item] = max(times[user, item], min(timestamp, ACKNOWLEDGED_AT))
+
+    users, items, histories, event_count, _ = aggregate_rows(rows)
+
+    actual = []
+    for user, (start, end) in zip(decode_ids(users), pairwise(histories.offsets), strict=True):
+        assert np.all(np.diff(histories.timestamps[start:end]) <= 0)
+        for entry in range(start, end):
+            item = decode_ids(items)[histories.items[entry]]
+            actual.append(((user, item), histories.weights[entry], histories.timestamps[entry]))
+    assert sorted(actual) == sorted((pair, weights[pair], times[pair]) for pair in weights)
+    assert event_count == len(set(rows))
+
+
+@given(EVENTS)
+def test_checksum_depends_only_on_the_set_of_events(rows):
+    checksum = aggregate_rows(rows).event_checksum
+    assert aggregate_rows(rows[::-1] + rows[:3]).event_checksum == checksum
+    changes = [("u", "i", "click", 1), ("i", "u", "click", 1), ("u", "i", "like", 1), ("u", "i", "click", 2)]
+    assert len({checksum, *(aggregate_rows([*rows, row]).event_checksum for row in changes)}) == 5
+
+
+@given(st.lists(IDS))
+def test_indexes_are_ranks_by_hash(ids):
+    vocabulary, indexes = aggregation.encode_ids(pa.chunked_array([ids], pa.string()))
+    assert decode_ids(vocabulary) == sorted(set(ids), key=lambda value: hash_ids(pa.array([value]))[0])
+    assert [decode_ids(vocabulary)[index] for index in indexes] == ids
+
+
+def test_ids_with_equal_hashes_stay_distinct_and_are_ordered_by_bytes(monkeypatch):
+    monkeypatch.setattr(aggregation, "hash_ids", lambda ids: np.array(list(map(len, ids.to_pylist())), np.uint64))
+    vocabulary, indexes = aggregation.encode_ids(pa.chunked_array([["c", "aa", "a", "c", "b"]]))
+    assert decode_ids(vocabulary) == ["a", "b", "c", "aa"]
+    assert indexes.tolist() == [2, 3, 0, 2, 1]
+
+
+def test_a_retry_does_not_make_a_future_event_newer():
+    events = create_events(["u"], ["i"], timestamps=[9000])
+    tables = [
+        table for time in (2000, 1000) for table in MemoryEventSource(events, time).read_events(range(SLOT_COUNT))
+    ]
+    assert aggregation.aggregate_events(pa.concat_tables(tables), {}).histories.timestamps.tolist() == [1000]

@@ -1,0 +1,100 @@
+from collections import Counter
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from coengage.core.rows import compute_offsets
+from coengage.graph.lists import sum_rows, take_rows
+from coengage.graph.packing import pack_lists, pack_operand, unpack_lists
+from coengage.graph.products import NO_INDEX, Operand, References, multiply_capped
+from coengage.graph.selection import select_top
+from coengage.graph.sorting import find_distinct, sort_lexically
+from tests.support.graph_reference import convert_to_rows, create_lists
+
+# The large indexes collide in the hash table, and exceed what float32 and int32 represent.
+INDEXES = st.integers(0, 12) | st.sampled_from([4095, 8191, 2**24 + 1, 2**31 + 1, 2**32 - 2])
+POWERS_OF_TWO = st.integers(-6, 0).map(lambda exponent: 2.0**exponent)
+STORED_WEIGHTS = st.builds(lambda digits, exponent: digits * 2.0**exponent, st.integers(1, 511), st.integers(-20, 0))
+
+
+def generate_rows(indexes, weights, min_size=0):
+    return st.lists(st.lists(st.tuples(indexes, weights), max_size=20), min_size=min_size, max_size=6)
+
+
+@given(st.lists(st.tuples(st.integers(0, 2), st.integers(0, 2**64 - 1) | st.just(2**63), st.integers(0, 1))))
+def test_sort_lexically_is_a_stable_sort(rows):
+    keys = np.array(rows, np.uint64).reshape(-1, 3).T
+    assert sort_lexically(*keys).tolist() == sorted(range(len(rows)), key=rows.__getitem__)
+
+
+@given(st.lists(st.integers(0, 5) | st.integers(0, 2**63 - 1)))
+def test_find_distinct_inverts(keys):
+    distinct_keys, indexes = find_distinct(np.array(keys, np.int64))
+    assert distinct_keys.tolist() == sorted(set(keys))
+    assert distinct_keys[indexes].tolist() == keys
+
+
+@given(generate_rows(INDEXES, STORED_WEIGHTS | POWERS_OF_TWO), st.integers(0, 25))
+def test_select_top_is_a_truncated_stable_sort(rows, cap):
+    expected = [sorted(row, key=lambda entry: -entry[1])[:cap] for row in rows]
+    assert convert_to_rows(select_top(create_lists(rows), cap)) == expected
+
+
+@given(generate_rows(INDEXES, STORED_WEIGHTS))
+def test_stored_lists_round_trip(rows):
+    assert convert_to_rows(unpack_lists(pack_lists(create_lists(rows)))) == rows
+
+
+@given(generate_rows(INDEXES, POWERS_OF_TWO, min_size=3), st.lists(st.integers(0, 2)), st.integers(0, 5))
+def test_rows_are_taken_and_summed(rows, selection, max_length):
+    lists = create_lists(rows)
+    actual = take_rows(lists, np.array(selection, np.int64), max_length)
+    assert convert_to_rows(actual) == [rows[row][:max_length] for row in selection]
+    assert sum_rows(lists.weights, lists.offsets).tolist() == [sum(weight for _, weight in row) for row in rows]
+
+
+@given(
+    left=generate_rows(st.integers(0, 3), POWERS_OF_TWO),
+    right=generate_rows(INDEXES, POWERS_OF_TWO, min_size=4),
+    addend=generate_rows(INDEXES, POWERS_OF_TWO, min_size=6),
+    cap=st.integers(0, 20),
+    excluded=INDEXES,
+    block_size=st.integers(1, 100),
+    is_timed=st.booleans(),
+)
+def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, block_size, is_timed):
+    proximity = np.array([1, 0.5, 0.25], np.float32) if is_timed else None
+    time_steps = np.array([position % 2 for row in right for position in range(len(row))], np.uint8)
+    operand = Operand(pack_operand(create_lists(right), time_steps if is_timed else None).take, NO_INDEX, block_size)
+    offsets, rows, weights = create_lists(left)
+    references = References(offsets, rows.astype(np.int64), weights, time_positions=rows.astype(np.uint16))
+    addend = addend[: len(left)]
+
+    product = multiply_capped(
+        references, operand, cap, excluded=excluded, addend=create_lists(addend), proximity=proximity
+    )
+
+    for actual, left_row, addend_row in zip(convert_to_rows(product), left, addend, strict=True):
+        sums = Counter()
+        for index, weight in addend_row:
+            sums[index] += weight
+        for row, row_weight in left_row:
+            for position, (index, weight) in enumerate(right[row]):
+                factor = 0.5 ** min(abs((position + 1) // 2 - row), 2) if is_timed else 1
+                sums[index] += row_weight * weight * factor
+        del sums[excluded]
+        assert dict(actual) == pytest.approx({index: sums[index] for index, _ in actual}, rel=0.004)
+        assert list(dict(actual).values()) == pytest.approx([weight for _, weight in sums.most_common(cap)], rel=0.004)
+
+
+def test_operand_weights_have_a_bounded_relative_error():
+    weights = np.geomspace(1e-9, 1, 1000)
+    operand = Operand(pack_operand(create_lists([[(0, weight)] for weight in weights])).take, column_count=1)
+    references = References(np.arange(1001), np.arange(1000), np.ones(1000, np.float32))
+    np.testing.assert_allclose(multiply_capped(references, operand, 1).weights, weights, rtol=0.047)
+
+
+def test_offsets_exceed_32_bits():
+    assert compute_offsets(np.array([2**31, 10, 2**31], np.uint32)).tolist() == [0, 2**31, 2**31 + 10, 2**32 + 10]

@@ -1,0 +1,139 @@
+from collections import Counter, defaultdict
+from itertools import pairwise, permutations
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.rows import compute_offsets
+from coengage.graph import weights
+from coengage.graph.budgets import (
+    LARGE_LISTS,
+    LARGE_SAMPLING,
+    SMALL_LISTS,
+    SMALL_SAMPLING,
+    get_list_budget,
+    get_sampling_budget,
+)
+from coengage.graph.packing import TIMED_OPERAND_ENTRY
+from coengage.graph.pagerank import NodeType
+from coengage.graph.sampling import ItemFeatures, count_windows, sample_users
+from coengage.graph.single_block import build_typed_graph
+from tests.support.graph_reference import (
+    aggregate_table,
+    compute_exact_pagerank,
+    convert_to_rows,
+    create_events,
+    create_topic_events,
+    create_transition_matrix,
+    measure_pagerank_accuracy,
+)
+
+RANKING = RankingConfig()
+USER, ITEM = NodeType
+
+
+@given(st.lists(st.tuples(st.integers(0, 8), st.integers(0, 8), st.integers(0, 3)), min_size=1, max_size=60))
+def test_unsampled_joins_agree_with_nested_loops(rows):
+    users, items, timestamps = zip(*rows, strict=True)
+    histories = aggregate_table(create_events(users, items, timestamps=timestamps)).histories
+    graph = build_typed_graph(histories, RANKING, SMALL_SAMPLING, SMALL_LISTS)
+    user_degrees, item_degrees = np.diff(histories.offsets), np.bincount(histories.items)
+    statistics = weights.compute_item_statistics(histories, max(timestamps), RANKING)
+    target_factors = weights.compute_target_factors(statistics, len(histories.items), RANKING)
+    positions = np.cumsum(weights.compute_time_steps(histories.timestamps), dtype=int)
+    proximity = weights.compute_proximity(RANKING)
+
+    expected = {USER: defaultdict(Counter), ITEM: defaultdict(Counter)}
+    engagers = defaultdict(list)
+    for user, (start, end) in enumerate(pairwise(histories.offsets)):
+        for item in histories.items[start:end]:
+            engagers[item].append(user)
+        for first, second in permutations(range(start, end), 2):
+            source, target = histories.items[[first, second]]
+            [weight] = weights.compute_item_join_weights(item_degrees[[source]], user_degrees[[user]], RANKING)
+            distance = min(abs(positions[first] - positions[second]), len(proximity) - 1)
+            expected[ITEM][source][target] += weight * proximity[distance] * target_factors[target]
+    for item, item_users in engagers.items():
+        for source, target in permutations(item_users, 2):
+            degrees = np.array([user_degrees[source], item_degrees[item], user_degrees[target]])
+            expected[USER][source][target] += weights.compute_user_join_factors(degrees).prod()
+
+    for node_type in NodeType:
+        for source, row in enumerate(convert_to_rows(graph.nodes[node_type].edges[node_type])):
+            assert dict(row) == pytest.approx(expected[node_type][source], rel=0.05)
+
+
+@pytest.mark.parametrize("node_type", NodeType)
+def test_pagerank_captures_98_percent_of_the_exact_top_50(node_type):
+    histories = aggregate_table(create_topic_events(3000, 4000, 60_000, topic_count=20)).histories
+    graph = build_typed_graph(histories, RANKING, SMALL_SAMPLING, SMALL_LISTS)
+    indexes = np.arange(100)
+    sources = indexes + node_type * len(graph.nodes[USER].indexes)
+    exact_scores = compute_exact_pagerank(create_transition_matrix(graph), sources, RANKING.restart_probability)
+    assert min(measure_pagerank_accuracy(graph, node_type, indexes, exact_scores).values()) >= 0.98
+
+
+def sample_histories(histories, budget):
+    degrees = np.bincount(histories.items).astype(np.uint32)
+    first_windows = compute_offsets(count_windows(degrees, budget))[:-1]
+    indexes = np.arange(len(degrees), dtype=np.uint32)
+    features = ItemFeatures(indexes, degrees, np.ones(len(degrees), np.float32), first_windows)
+    return sample_users(histories, 0, features, budget, edge_cap=32, seed=0)
+
+
+@pytest.mark.parametrize(("degree", "expected_lengths"), [(10, [10]), (11, [6, 5]), (31, [10, 10, 10])])
+def test_a_history_is_capped_and_split_evenly(degree, expected_lengths):
+    histories = aggregate_table(create_events([0] * degree, range(degree), timestamps=range(degree))).histories
+    segments = sample_histories(histories, LARGE_SAMPLING._replace(history_length=30, segment_length=10)).segments
+    assert (np.diff(segments.offsets) // TIMED_OPERAND_ENTRY.itemsize).tolist() == expected_lengths
+    assert segments.data.view(TIMED_OPERAND_ENTRY)["index"].tolist() == histories.items[:30].tolist()
+
+
+def create_viral_events(user_count):
+    """All users engage with one viral item and two of 10,000 others, and a bot with all of those."""
+    other_items = np.random.default_rng(0).integers(10_000, size=2 * user_count)
+    tables = [
+        create_events(np.arange(user_count), ["viral"] * user_count),
+        create_events(np.arange(2 * user_count) // 2, other_items),
+        create_events(["bot"] * 10_000, np.arange(10_000)),
+    ]
+    return pa.concat_tables(tables)
+
+
+def test_a_viral_item_and_a_bot_are_sampled_before_the_shuffle():
+    histories = aggregate_table(create_viral_events(150_000)).histories
+    sample = sample_histories(histories, LARGE_SAMPLING)
+    assert LARGE_SAMPLING.engager_count < np.bincount(sample.engagements.items).max() < 150_000 / 50
+    assert np.bincount(sample.engagements.users).max() == LARGE_SAMPLING.history_length
+    assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * TIMED_OPERAND_ENTRY.itemsize
+    assert np.diff(sample.window_references.offsets).max() == LARGE_SAMPLING.window_count
+
+
+def test_a_viral_item_keeps_useful_lists_and_creates_no_user_hubs():
+    tables = [
+        create_viral_events(50_000),
+        create_events(np.arange(2500), ["related"] * 2500),
+        create_events(np.arange(50_000, 150_000), ["viral"] * 100_000),
+    ]
+    aggregate = aggregate_table(pa.concat_tables(tables))
+    item_ids = aggregate.items.ids.to_arrow().to_pylist()
+    graph = build_typed_graph(aggregate.histories, RANKING, LARGE_SAMPLING, LARGE_LISTS)
+
+    viral_list = graph.compute_neighbors(graph.select_nodes(ITEM, np.array([item_ids.index(b"viral")])), ITEM)
+    assert item_ids[viral_list.indexes[0]] == b"related"
+    assert len(viral_list.indexes) == LARGE_LISTS.max_item_neighbors
+    user_lists = graph.compute_neighbors(graph.nodes[USER], USER)
+    assert np.diff(user_lists.offsets).min() >= 10
+    assert np.bincount(user_lists.indexes).max() <= 0.02 * 150_000
+
+
+def test_budgets_shrink_with_size_and_scale():
+    assert (get_sampling_budget(0), get_list_budget(0)) == (SMALL_SAMPLING, SMALL_LISTS)
+    assert (get_sampling_budget(10**10), get_list_budget(10**10)) == (LARGE_SAMPLING, LARGE_LISTS)
+    assert get_sampling_budget(0, scale=0.25).segment_length == SMALL_SAMPLING.segment_length / 4
+    assert get_list_budget(0, scale=0.25).item_beam == SMALL_LISTS.item_beam / 2
+    assert min(*get_sampling_budget(10**10, scale=1e-6), *get_list_budget(10**10, scale=1e-6)) >= 1
