@@ -1,0 +1,47 @@
+"""Settings that the Dask scheduler and its workers share."""
+
+from typing import Any
+
+import dask.config
+from distributed import Security
+
+from coengage.cluster.security import get_tls_files
+from coengage.core.config import Config
+
+SCHEDULER_KEY = "/build/v1/scheduler"  # Holds the address of the leading controller's scheduler.
+
+
+def configure_dask(config: Config) -> dict[str, Any]:
+    """Set Dask's global configuration, and return the arguments with which this node's Dask server listens."""
+    dask.config.set(
+        {
+            # Dask's HTTP server can't be disabled and doesn't authenticate, so it gets no routes.
+            "distributed.scheduler.http.routes": [],
+            "distributed.worker.http.routes": [],
+            "distributed.scheduler.work-stealing": False,
+            "distributed.scheduler.active-memory-manager.start": False,
+            "distributed.scheduler.worker-ttl": "30s",
+            "distributed.comm.timeouts.connect": "5s",
+            "distributed.worker.profile.enabled": False,
+            "distributed.admin.tick.interval": "500ms",
+            "distributed.admin.system-monitor.interval": "5s",
+        }
+    )
+    tls_files = get_tls_files(config)
+    security = Security(require_encryption=False)
+    if tls_files:
+        roles = "client", "scheduler", "worker"
+        security = Security(
+            require_encryption=True,
+            tls_ca_file=str(tls_files.authority),
+            **{f"tls_{role}_cert": str(tls_files.certificate) for role in roles},
+            **{f"tls_{role}_key": str(tls_files.key) for role in roles},
+        )
+    return {
+        "host": config.node.host,  # Without it, Dask probes the route to a public address.
+        "port": config.node.port + 1,
+        "protocol": "tls" if tls_files else "tcp",
+        "security": security,
+        "dashboard": False,
+        "dashboard_address": f"127.0.0.1:{config.node.port + 2}",
+    }

@@ -1,0 +1,130 @@
+"""A build's files on the workers' file services, with two copies of each."""
+
+import asyncio
+from collections.abc import Coroutine, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import xxhash
+
+from coengage.build.executor import Result, RowRequest, encode_output
+from coengage.build.local_executor import LocalStore
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_store import FileStore
+from coengage.core.array_file import Arrays
+from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference, compute_file_checksum
+from coengage.core.rows import Buffer, Rows
+
+COPY_COUNT = 2
+_HEDGE_DELAY = 1.0
+_MIN_BYTES_PER_SECOND = 30e6  # A slower upload is hedged to another worker.
+_DELETE_TIMEOUT = 1.0
+
+
+@dataclass
+class FileExchange:
+    """One process's access to build files. Its methods run on `loop`."""
+
+    client: FileClient
+    disk: FileStore
+    address: str | None  # Of the file service that serves `disk`, if any.
+    loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
+    _local_copies: dict[str, asyncio.Task[None]] = field(default_factory=dict)
+    _build_id: str = ""
+
+    async def upload_copies(
+        self, file: FileReference, chunks: Sequence[Buffer], peers: Sequence[str], count: int
+    ) -> list[str]:
+        """Return the first `count` of `peers` that stored the file, or fewer if all others failed."""
+        remaining_peers = list(peers)
+        uploads: dict[asyncio.Task[None], str] = {}
+        holders: list[str] = []
+        try:
+            while len(holders) < count and (remaining_peers or uploads):
+                if remaining_peers:
+                    peer = remaining_peers.pop(0)
+                    uploads[asyncio.create_task(self.client.put(peer, file, chunks, sync=False))] = peer
+                timeout = _HEDGE_DELAY + file.size / _MIN_BYTES_PER_SECOND
+                finished, _ = await asyncio.wait(uploads, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                for upload in finished:
+                    peer = uploads.pop(upload)
+                    if upload.exception() is None:
+                        holders.append(peer)
+        finally:
+            for upload in uploads:
+                upload.cancel()
+        return holders
+
+    async def ensure_local_copies(self, build_id: str, files: Sequence[FileReference]) -> None:
+        """Verify or download each file once per build, however many tasks need it."""
+        if build_id != self._build_id:
+            self._build_id, self._local_copies = build_id, {}
+        for file in files:
+            task = self._local_copies.get(file.name)
+            if task is None or (task.done() and task.exception()):
+                self._local_copies[file.name] = asyncio.create_task(self._fetch_file(file))
+        await asyncio.gather(*(self._local_copies[file.name] for file in files))
+
+    async def _fetch_file(self, file: FileReference) -> None:
+        path = self.disk.get_path(file.name)
+        if not path.exists() or await asyncio.to_thread(compute_file_checksum, path) != file.checksum:
+            await self.client.download(file, path, sync=False)
+
+    async def delete_files(self, peers: Sequence[str], names: Sequence[str]) -> None:
+        """Delete on the peers that answer in time. The others are cleaned up when the build is removed."""
+        deletions = (asyncio.wait_for(self.client.delete(peer, names), _DELETE_TIMEOUT) for peer in peers)
+        await asyncio.gather(*deletions, return_exceptions=True)
+
+
+@dataclass
+class RemoteStore:
+    """The blocking `Store` of one task attempt, or of the code that drives the stages."""
+
+    exchange: FileExchange
+    build_id: str
+    peers: Sequence[str]  # The file services of the responsive workers.
+    network_bytes: int = 0
+
+    def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
+        file, chunks = encode_output(self.build_id, name, arrays)
+        holders = []
+        if self.exchange.address:
+            self.exchange.disk.write(file.name, chunks, sync=False)
+            holders.append(self.exchange.address)
+        # Rendezvous hashing spreads the copies, preferring other machines.
+        hosts = {address.rpartition(":")[0] for address in holders}
+        peers = sorted(
+            set(self.peers) - set(holders),
+            key=lambda peer: (peer.rpartition(":")[0] in hosts, xxhash.xxh3_64_intdigest((peer + name).encode())),
+        )
+        copies = self._run(self.exchange.upload_copies(file, chunks, peers, COPY_COUNT - len(holders)))
+        if not holders + copies:
+            raise UnavailableError(f"no worker stored file {file.name}")
+        self.network_bytes += file.size * len(copies)
+        return replace(file, addresses=tuple(holders + copies))
+
+    def read_arrays(self, file: FileReference) -> Arrays:
+        if not self.exchange.disk.get_path(file.name).exists():
+            self.network_bytes += file.size
+        return self._open_locally([file]).read_arrays(file)
+
+    def read_rows(self, requests: Sequence[RowRequest]) -> list[Rows]:
+        is_local = [self.exchange.address in file.addresses for file, _ in requests]
+        local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
+        remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
+        fetch = asyncio.run_coroutine_threadsafe(self.exchange.client.read_rows(remote_requests), self.exchange.loop)
+        local_rows = iter(self._open_locally([file for file, _ in local_requests]).read_rows(local_requests))
+        self.network_bytes += sum(rows.offsets.nbytes + rows.data.nbytes for rows in fetch.result())
+        remote_rows = iter(fetch.result())
+        return [next(local_rows if local else remote_rows) for local in is_local]
+
+    def delete_files(self, files: Sequence[FileReference]) -> None:
+        self._run(self.exchange.delete_files(self.peers, [file.name for file in files]))
+
+    def _open_locally(self, files: Sequence[FileReference]) -> LocalStore:
+        self._run(self.exchange.ensure_local_copies(self.build_id, files))
+        return LocalStore(self.exchange.disk.get_path(self.build_id).parent, self.build_id)
+
+    def _run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        return asyncio.run_coroutine_threadsafe(coroutine, self.exchange.loop).result()

@@ -1,0 +1,88 @@
+"""The worker role: a file service and a Dask worker that follows the leading controller."""
+
+import asyncio
+import contextlib
+import os
+import pickle
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import structlog
+from distributed import Status, Worker, get_worker
+
+from coengage.build.dask_settings import SCHEDULER_KEY, configure_dask
+from coengage.build.remote_store import FileExchange, RemoteStore
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_service import FileService
+from coengage.cluster.membership import Registration
+from coengage.core.config import Config
+from coengage.core.errors import UnavailableError
+
+_EXCHANGE_EXTENSION = "coengage"
+_POLL_INTERVAL = 1.0
+_CONNECT_TIMEOUT = 10.0
+
+logger = structlog.get_logger(__name__)
+
+
+@dataclass(frozen=True)
+class TaskOutcome:
+    pickled_result: bytes
+    seconds: float
+    cpu_seconds: float
+    network_bytes: int
+
+
+def execute_task(pickled_stage: bytes, index: int, build_id: str, peers: Sequence[str]) -> TaskOutcome:
+    """Run one attempt in a Dask worker thread. Pickling keeps Dask from traversing inputs and results."""
+    start_time, start_cpu_time = time.monotonic(), time.thread_time()
+    task, inputs = pickle.loads(pickled_stage)
+    store = RemoteStore(get_worker().extensions[_EXCHANGE_EXTENSION], build_id, peers)
+    result = pickle.dumps(task(store, inputs, index))
+    return TaskOutcome(result, time.monotonic() - start_time, time.thread_time() - start_cpu_time, store.network_bytes)
+
+
+async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange) -> None:
+    """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
+    scheduler = await etcd.get(SCHEDULER_KEY)
+    if scheduler is None:
+        return
+    worker = Worker(
+        scheduler.value.decode(),
+        name=config.node.address,
+        nthreads=config.node.threads or len(os.sched_getaffinity(0)),
+        local_directory=str(config.node.data_directory),
+        memory_limit=0,  # Dask holds no data that it could spill.
+        heartbeat_interval="500ms",
+        **configure_dask(config),
+    )
+    worker.extensions[_EXCHANGE_EXTENSION] = exchange
+    try:
+        await asyncio.wait_for(worker.start(), _CONNECT_TIMEOUT)
+        logger.info("connected to scheduler", address=scheduler.value.decode())
+        while worker.status == Status.running:
+            await asyncio.sleep(_POLL_INTERVAL)
+            with contextlib.suppress(UnavailableError):
+                if await etcd.get(SCHEDULER_KEY) != scheduler:
+                    return
+    finally:
+        await asyncio.wait_for(worker.close(timeout=1, executor_wait=False), _CONNECT_TIMEOUT)
+
+
+async def run_node(config: Config) -> None:
+    async with (
+        EtcdClient(config) as etcd,
+        FileClient(config, hedge_delay=1.0) as client,
+        FileService(config, config.node.data_directory / "files") as service,
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(Registration(etcd, config, "worker").run())
+        exchange = FileExchange(client, service.store, config.node.address)
+        while True:
+            try:
+                await _serve_scheduler(config, etcd, exchange)
+            except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
+                logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
+            await asyncio.sleep(_POLL_INTERVAL / 4)
