@@ -107,7 +107,7 @@ def create_viral_events(user_count):
 def test_a_viral_item_and_a_bot_are_sampled_before_the_shuffle():
     histories = aggregate_table(create_viral_events(150_000)).histories
     sample = sample_histories(histories, LARGE_SAMPLING)
-    assert LARGE_SAMPLING.engager_count < np.bincount(sample.engagements.items).max() < 150_000 / 50
+    assert np.bincount(sample.engagements.items).max() == pytest.approx(np.sqrt(150_000 * 1024), rel=0.05)
     assert np.bincount(sample.engagements.users).max() == LARGE_SAMPLING.history_length
     assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * TIMED_OPERAND_ENTRY.itemsize
     assert np.diff(sample.window_references.offsets).max() == LARGE_SAMPLING.window_count

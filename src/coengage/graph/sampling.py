@@ -91,7 +91,9 @@ def _select_windows(
     factors = compute_user_join_factors(items.degrees[entries])
     candidates = NeighborLists(np.searchsorted(entries, offsets), entries.astype(np.uint32), factors)
     offsets, selected, factors = select_top(candidates, budget.window_count)
-    windows = items.first_windows[selected] + window_hashes[selected] % count_windows(items.degrees[selected], budget)
+    # Users read another window than the one that holds them. Otherwise each window would be a closed clique.
+    window_counts = count_windows(items.degrees[selected], budget)
+    windows = items.first_windows[selected] + window_hashes[selected] // window_counts % window_counts
     return References(offsets, windows, factors * repeat_rows(compute_user_join_factors(user_degrees), offsets))
 
 
