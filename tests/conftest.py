@@ -1,6 +1,6 @@
 from hypothesis import HealthCheck, settings
 
-pytest_plugins = ["tests.support.ports", "tests.support.etcd"]
+pytest_plugins = ["tests.support.ports", "tests.support.etcd", "tests.support.cluster_storage"]
 
 # The first example of a kernel test includes compilation, so there is no deadline.
 settings.register_profile(

@@ -1,7 +1,7 @@
 import pytest
-from tests.support.cluster_storage import StorageCluster
 
 from coengage.cluster.etcd import EtcdClient
+from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log
 
 

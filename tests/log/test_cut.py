@@ -1,8 +1,8 @@
 import asyncio
 
 import pytest
-from coengage.cli.node_files import override_config
 
+from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.log import cut as cut_module

@@ -2,8 +2,8 @@ import asyncio
 import shutil
 
 import pytest
-from coengage.cli.node_files import override_config
 
+from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.log import maintenance, merge

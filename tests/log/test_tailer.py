@@ -4,8 +4,8 @@ import math
 import time
 
 import pytest
-from coengage.cli.node_files import override_config
 
+from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.slots import get_shard_slots

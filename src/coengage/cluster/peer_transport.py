@@ -4,6 +4,7 @@ The challenge runs once per connection, so data costs the same as on plain TCP. 
 """
 
 import asyncio
+import functools
 import hashlib
 import hmac
 import secrets
@@ -15,6 +16,7 @@ from coengage.cluster.security import create_tls_context, get_tls_files
 from coengage.core.config import Config
 
 ApplicationProtocol = TypeVar("ApplicationProtocol", bound=asyncio.BaseProtocol)
+_ProtocolFactory: TypeAlias = Callable[[], asyncio.BaseProtocol]
 # Yields the size of the message that it expects next, and is sent that message.
 _Exchange: TypeAlias = Generator[int, bytes, None]
 
@@ -129,11 +131,18 @@ class PeerTransport:
             raise
         return handshake.result.result()
 
-    async def listen(self, protocol_factory: Callable[[], asyncio.BaseProtocol], sock: socket.socket) -> asyncio.Server:
-        def create_protocol() -> asyncio.BaseProtocol:
-            if self._key is None:
-                return protocol_factory()
-            return _HandshakeProtocol(self._key, _run_server_exchange, protocol_factory)
+    async def listen(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> asyncio.Server:
+        return await asyncio.get_running_loop().create_server(
+            self._wrap_server_factory(protocol_factory), sock=sock, ssl=self._server_context, backlog=4096
+        )
 
-        loop = asyncio.get_running_loop()
-        return await loop.create_server(create_protocol, sock=sock, ssl=self._server_context, backlog=4096)
+    async def accept(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> None:
+        """Serve a connection that the caller has accepted."""
+        await asyncio.get_running_loop().connect_accepted_socket(
+            self._wrap_server_factory(protocol_factory), sock, ssl=self._server_context
+        )
+
+    def _wrap_server_factory(self, protocol_factory: _ProtocolFactory) -> _ProtocolFactory:
+        if self._key is None:
+            return protocol_factory
+        return functools.partial(_HandshakeProtocol, self._key, _run_server_exchange, protocol_factory)

@@ -1,17 +1,21 @@
 """The decorator that compiles every numba kernel."""
 
+import contextlib
 import functools
 import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+import filelock
 import numba
 import platformdirs
 import xxhash
+from numba.core.compiler_lock import global_compiler_lock
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
+_COMPILE_LOCK_TIMEOUT = 30.0
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(r"^from coengage\.([\w.]+) import", re.MULTILINE)
 
@@ -23,6 +27,14 @@ def _hash_source(path: Path) -> str:
     imported_paths = [_PACKAGE_DIRECTORY / f"{name.replace('.', '/')}.py" for name in _IMPORT_PATTERN.findall(source)]
     digests = [_hash_source(imported_path) for imported_path in imported_paths if imported_path.exists()]
     return xxhash.xxh3_64_hexdigest("".join([source, *digests]).encode())
+
+
+def _compile_exclusively(compile_signature: Callable[[Any], Any], lock_path: Path, signature: Any) -> Any:
+    """Let one process compile a kernel while the others wait to load it, unless that process is paused."""
+    with global_compiler_lock, contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):  # A timeout, or a read-only cache.
+            stack.enter_context(filelock.FileLock(lock_path, _COMPILE_LOCK_TIMEOUT))
+        return compile_signature(signature)
 
 
 def compile_kernel(**options: Any) -> Callable[[Function], Function]:
@@ -37,8 +49,12 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
         cache_root = Path(configured_directory or platformdirs.user_cache_path("coengage") / "kernels")
         numba.config.CACHE_DIR = str(cache_root / _hash_source(Path(function.__code__.co_filename)))
         try:
-            return numba.njit(**{"cache": True, "nogil": True, "error_model": "numpy", **options})(function)
+            kernel = numba.njit(**{"cache": True, "nogil": True, "error_model": "numpy", **options})(function)
         finally:
             numba.config.CACHE_DIR = configured_directory
+        lock_path = cache_root / f"{function.__module__}.{function.__name__}.lock"
+        if not numba.config.DISABLE_JIT:
+            kernel.compile = functools.partial(_compile_exclusively, kernel.compile, lock_path)
+        return kernel
 
     return decorate

@@ -38,7 +38,13 @@ def parse_config(values: Mapping[str, Any]) -> Config:
 
 def load_config(path: Path | None) -> Config:
     """Read the file at `path`, or return the defaults if it is None."""
+    if path is None:
+        return Config()
     try:
-        return parse_config(tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {})
+        config = parse_config(tomllib.loads(path.read_text(encoding="utf-8-sig")))
     except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
         raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error
+    if secrets_directory := config.security.secrets_directory:
+        security = config.security.model_copy(update={"secrets_directory": path.absolute().parent / secrets_directory})
+        return config.model_copy(update={"security": security})
+    return config

@@ -19,6 +19,8 @@ class ClusterConfig(Section):
     """The "host:port" of every storage node, in the same order on all nodes."""
     bootstrap_until: AwareDatetime | None = None
     """Until this time, the storage nodes create a new cluster if all of them are empty. `coengage init` sets it."""
+    etcd_socket_directory: Path | None = None
+    """Set by `coengage up`: etcd members connect through Unix sockets here, so that their data names no ports."""
 
     @property
     def majority(self) -> int:
@@ -50,7 +52,7 @@ class NodeConfig(Section):
 
 class SecurityConfig(Section):
     secrets_directory: Path | None = None
-    """The credentials of the internal ports. Required to bind beyond loopback."""
+    """The credentials of the internal ports, relative to the configuration file. Required to bind beyond loopback."""
     # Off because TLS multiplies the CPU cost of file transfers and shard reads. Turn it on if others can read or
     # alter the network's traffic. See journal/peer-authentication.md.
     encrypt_data: bool = False

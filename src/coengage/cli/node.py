@@ -1,0 +1,88 @@
+"""`coengage node`."""
+
+import asyncio
+import contextlib
+import importlib
+import os
+import resource
+import signal
+import sys
+import threading
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any
+
+import click
+import threadpoolctl
+import uvloop
+
+from coengage.cli.node_files import lock_directory
+from coengage.cluster.security import check_credentials
+from coengage.core.config import load_config
+from coengage.core.config.cluster import Role
+from coengage.core.logging import configure_logging
+
+SHUTDOWN_TIMEOUT = 10.0
+# Nodes are already parallel by tasks and processes.
+SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+
+_ROLE_MODULES = {
+    "storage": "coengage.log.storage_node",
+    "server": "coengage.server.node",
+    "controller": "coengage.controller.node",
+    "worker": "coengage.build.worker_node",
+}
+_OPEN_FILE_LIMIT = 65536
+
+
+@click.command()
+@click.argument("role", type=click.Choice(list(_ROLE_MODULES)))
+@click.option(
+    "--config", "config_path", required=True, type=click.Path(path_type=Path), help="The node's configuration file."
+)
+@click.option("--supervised", is_flag=True, hidden=True, help="Kill the node's process group when stdin closes.")
+def command(role: Role, config_path: Path, supervised: bool) -> None:
+    """Run one node of a cluster that spans machines."""
+    if supervised:
+        threading.Thread(target=_exit_with_supervisor, daemon=True).start()
+    config = load_config(config_path)
+    check_credentials(config, role)
+    _configure_process()
+    configure_logging(config.node.name)
+    with lock_directory(config.node.data_directory):
+        try:
+            uvloop.run(_run_until_signal(importlib.import_module(_ROLE_MODULES[role]).run_node(config)))
+        except ExceptionGroup as group:
+            raise _get_first_error(group) from group
+
+
+def _configure_process() -> None:
+    threadpoolctl.threadpool_limits(1)
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)  # For libraries and child processes that are loaded later.
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, min(_OPEN_FILE_LIMIT, hard_limit)), hard_limit))
+
+
+def _exit_with_supervisor() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os.killpg(os.getpid(), signal.SIGKILL)
+
+
+async def _run_until_signal(node: Coroutine[Any, Any, None]) -> None:
+    task = asyncio.create_task(node)
+    forced_exit = threading.Timer(SHUTDOWN_TIMEOUT, os._exit, [1])
+    forced_exit.daemon = True
+
+    def request_shutdown() -> None:
+        if not forced_exit.is_alive():
+            forced_exit.start()
+            task.cancel()
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, request_shutdown)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+def _get_first_error(error: Exception) -> Exception:
+    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

@@ -1,0 +1,52 @@
+"""`coengage up`."""
+
+import contextlib
+import signal
+import threading
+from pathlib import Path
+from typing import Any
+
+import click
+
+from coengage.cli.options import config_option
+from coengage.cli.supervisor import run_local_cluster
+from coengage.cli.supervisor_layout import PORT_COUNT, LocalClusterOptions
+
+_POSITIVE = click.IntRange(min=1)
+
+
+@click.command(context_settings={"show_default": True})
+@click.option(
+    "--data-directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Holds all data and logs. The same directory resumes the cluster.",
+)
+@click.option(
+    "--port",
+    default=LocalClusterOptions.port,
+    type=click.IntRange(1, 65536 - PORT_COUNT),
+    help=f"The first of {PORT_COUNT} ports, and the first endpoint.",
+)
+@click.option("--shards", type=_POSITIVE, show_default="serving.shards, 2", help="Shard count.")
+@click.option("--replicas", default=LocalClusterOptions.replicas, type=_POSITIVE, help="Servers per shard.")
+@click.option(
+    "--storage-nodes", default=LocalClusterOptions.storage_nodes, type=click.IntRange(1, 7), help="Copies of the log."
+)
+@click.option("--workers", default=LocalClusterOptions.workers, type=_POSITIVE, help="Build workers.")
+@click.option("--controllers", default=LocalClusterOptions.controllers, type=_POSITIVE, help="One leads at a time.")
+@config_option
+def command(**parameters: Any) -> None:
+    """Run a cluster on this machine, until SIGINT or SIGTERM."""
+    options = LocalClusterOptions(**parameters)
+    interrupt_on_signals()
+    with contextlib.suppress(KeyboardInterrupt), run_local_cluster(options) as supervisor:
+        click.echo(f"Ready at {supervisor.endpoints[0]}")
+        click.echo(f"Logs are in {options.data_directory / 'logs'}. Press Ctrl-C to stop.", err=True)
+        threading.Event().wait()
+
+
+def interrupt_on_signals() -> None:
+    """Raise KeyboardInterrupt on SIGTERM, and on SIGINT even if a shell started this process with it ignored."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)

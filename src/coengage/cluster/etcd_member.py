@@ -1,0 +1,171 @@
+"""Runs a storage node's etcd process, and recovers it from an old, empty or corrupt disk."""
+
+import asyncio
+import contextlib
+import datetime
+import itertools
+import signal
+import time
+
+import aiohttp
+import msgspec
+import structlog
+from aiohttp import web
+
+from coengage.cluster.etcd import REVISION_REPORT_PATH, EtcdClient
+from coengage.cluster.etcd_admission import MemberState, get_wait_reason, is_cluster_empty
+from coengage.cluster.etcd_binary import find_etcd
+from coengage.cluster.etcd_disk import EtcdDisk, HighWaterMark
+from coengage.cluster.etcd_process import check_etcd_ports, create_etcd_environment, get_etcd_directory, run_etcd
+from coengage.cluster.etcd_roster import EtcdRoster
+from coengage.cluster.etcd_wal import read_log_position
+from coengage.cluster.peer_session import create_peer_session
+from coengage.core.config import Config
+from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
+from coengage.core.files import create_directory
+
+STATE_PATH = "/etcd/state"
+
+_POLL_INTERVAL = 0.1
+_STATE_TIMEOUT = 1.0
+_CRASH_BACKOFF = 10.0  # Longer than the grace period, so that the peers start without a crashing member.
+_CHECK_INTERVAL = 1.0
+_CHECKS_PER_COMPARISON = 60
+_MAX_FAILED_CHECKS = 20
+
+logger = structlog.get_logger(__name__)
+
+
+class EtcdMember:
+    """Add `routes` to the node's file service, then call `run`."""
+
+    def __init__(self, config: Config, etcd: EtcdClient) -> None:
+        if config.node.address not in config.cluster.storage_nodes:
+            raise InvalidInputError(f"cluster.storage_nodes does not list this node's address {config.node.address}")
+        self._config = config
+        self._roster = EtcdRoster(config, etcd)
+        self._disk = EtcdDisk(get_etcd_directory(config))
+        self._reported_revisions: dict[str, int] = {}  # By cluster ID.
+        self._is_running = False
+        self._crashed_at: float | None = None
+        self.routes = [web.get(STATE_PATH, self._serve_state), web.put(REVISION_REPORT_PATH, self._receive_report)]
+        self.is_ready = asyncio.Event()
+
+    async def run(self) -> None:
+        executable = await asyncio.to_thread(find_etcd, self._config)
+        create_directory(self._disk.directory)
+        self._disk.directory.chmod(0o700)
+        while True:
+            check_etcd_ports(self._config)
+            environment = await self._wait_for_admission()
+            self._is_running, self._crashed_at = True, None
+            async with run_etcd(self._config, executable, environment) as process, asyncio.TaskGroup() as tasks:
+                monitor = tasks.create_task(self._monitor_process(process))
+                exit_code = await process.wait()
+                monitor.cancel()
+            self._is_running = False
+            if exit_code not in (-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT):
+                self._crashed_at = time.monotonic()
+            logger.warning("etcd exited", exit_code=exit_code)
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _wait_for_admission(self) -> dict[str, str]:
+        """Return etcd's environment once the member can start without endangering committed data."""
+        started_at, logged_reason = time.monotonic(), None
+        async with create_peer_session(self._config, _STATE_TIMEOUT) as session:
+            while True:
+                waited_seconds = time.monotonic() - started_at
+                try:
+                    return await self._prepare_start(await self._collect_states(session), waited_seconds)
+                except UnavailableError as error:
+                    if str(error) != logged_reason and waited_seconds > 2:
+                        logger.warning("etcd is waiting to start", reason=(logged_reason := str(error)))
+                await asyncio.sleep(_POLL_INTERVAL if waited_seconds < 15 else _CHECK_INTERVAL)
+
+    async def _prepare_start(self, states: dict[str, MemberState], waited_seconds: float) -> dict[str, str]:
+        config, cluster = self._config, self._config.cluster
+        own_state = states[config.node.address]
+        if is_cluster_empty(cluster, states) and not own_state.has_crashed:
+            if cluster.bootstrap_until is None or datetime.datetime.now(datetime.UTC) > cluster.bootstrap_until:
+                raise CoengageError(
+                    "all storage nodes are empty: restore their data directories, or create a new cluster "
+                    "(a new directory for `coengage up`, else a future cluster.bootstrap_until)"
+                )
+            return create_etcd_environment(config, cluster.storage_nodes, is_new_cluster=True)
+        running_count = sum(state.is_running for state in states.values())
+        if running_count >= cluster.majority and await self._roster.commit_barrier():
+            if own_state.has_log and not own_state.is_joining:
+                return create_etcd_environment(config, cluster.storage_nodes, compare_hashes=True)
+            await self._roster.remove_own_member()
+            logger.warning("etcd's disk is old, empty or corrupt: rejoining as a learner")
+            await asyncio.to_thread(self._disk.reset_for_joining)
+            return create_etcd_environment(config, await self._roster.add_own_learner())
+        if reason := get_wait_reason(cluster, config.node.address, states, waited_seconds):
+            raise UnavailableError(reason)
+        return create_etcd_environment(config, cluster.storage_nodes)
+
+    async def _monitor_process(self, process: asyncio.subprocess.Process) -> None:
+        """Kill `process` if its database is corrupt, or if it stays unresponsive while the others have a quorum."""
+        failed_count = 0
+        passed_counts = itertools.count()
+        async with EtcdClient(self._config, [self._config.node.address]) as own_member:
+            with contextlib.suppress(CorruptFileError):
+                while failed_count < _MAX_FAILED_CHECKS:
+                    try:
+                        await self._check_member(own_member)
+                        failed_count = 0
+                        if next(passed_counts) % _CHECKS_PER_COMPARISON == 0:
+                            await self._roster.compare_databases()
+                    except UnavailableError:
+                        failed_count = failed_count + 1 if await self._roster.commit_barrier() else 0
+                    await asyncio.sleep(_CHECK_INTERVAL)
+        logger.error("etcd is corrupt or unresponsive", failed_count=failed_count)
+        self._crashed_at = time.monotonic()
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+
+    async def _check_member(self, own_member: EtcdClient) -> None:
+        """Promote the member if it is a learner, and advance the high-water mark."""
+        status = await own_member.call("maintenance/status", {}, timeout=2)
+        if status.get("isLearner"):
+            await self._roster.promote_learner(status["header"]["member_id"])
+            logger.info("etcd has caught up and votes again")
+        revision = (await own_member.range("/", timeout=2)).revision
+        mark = HighWaterMark(status["header"]["cluster_id"], int(status["raftAppliedIndex"]), revision)
+        if mark != self._disk.mark:
+            with contextlib.suppress(OSError):  # An older mark stays valid.
+                await asyncio.to_thread(self._disk.write_mark, mark)
+        self.is_ready.set()
+
+    async def _collect_states(self, session: aiohttp.ClientSession) -> dict[str, MemberState]:
+        states = {self._config.node.address: await self._read_state()}
+
+        async def request_state(address: str) -> None:
+            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+                async with session.get(f"http://{address}{STATE_PATH}") as response:
+                    states[address] = msgspec.json.decode(await response.read(), type=MemberState)
+
+        await asyncio.gather(*map(request_state, set(self._config.cluster.storage_nodes) - set(states)))
+        return states
+
+    async def _read_state(self) -> MemberState:
+        mark = self._disk.mark
+        # Read before the log, which a running member extends meanwhile.
+        witnessed_revision = max(mark.revision, self._reported_revisions.get(mark.cluster_id, 0))
+        position = await asyncio.to_thread(read_log_position, self._disk.directory)
+        return MemberState(
+            position,
+            mark.get_max_revision(position.entry_index),
+            witnessed_revision,
+            self._is_running,
+            mark.is_joining,
+            has_crashed=self._crashed_at is not None and time.monotonic() < self._crashed_at + _CRASH_BACKOFF,
+        )
+
+    async def _serve_state(self, _: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(await self._read_state()))
+
+    async def _receive_report(self, request: web.Request) -> web.Response:
+        for cluster_id, revision in msgspec.json.decode(await request.read(), type=dict[str, int]).items():
+            self._reported_revisions[cluster_id] = max(revision, self._reported_revisions.get(cluster_id, 0))
+        return web.Response()

@@ -1,0 +1,84 @@
+"""Requests that a storage node sends to the other etcd members, to check and replace its own member."""
+
+import collections
+import time
+
+import msgspec
+
+from coengage.cluster.etcd import EtcdClient, Range
+from coengage.cluster.etcd_messages import Message
+from coengage.cluster.etcd_process import get_peer_url
+from coengage.core.config import Config
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.files import compute_checksum
+
+_BARRIER_KEY = "/cluster/barrier"
+_TIMEOUT = 2.0
+_LEARNER_TIMEOUT = 60.0  # etcd allows one learner. One that takes longer than this is removed.
+
+
+class EtcdRoster:
+    def __init__(self, config: Config, etcd: EtcdClient) -> None:
+        self._config, self._etcd = config, etcd
+        self._addresses = {get_peer_url(config, address): address for address in config.cluster.storage_nodes}
+        self._learner_deadlines: dict[str, float] = {}
+
+    async def commit_barrier(self) -> bool:
+        """Commit an entry. If the own member is stopped, success proves that a majority has all data without it."""
+        try:
+            await self._etcd.delete(_BARRIER_KEY, timeout=_TIMEOUT)
+        except UnavailableError:
+            return False
+        return True
+
+    async def remove_own_member(self) -> None:
+        members = await self._list_members()
+        own_member = members.pop(self._config.node.address, None)
+        for address, member in members.items():
+            if member.get("isLearner"):
+                now = time.monotonic()
+                if now < self._learner_deadlines.setdefault(member["ID"], now + _LEARNER_TIMEOUT):
+                    raise UnavailableError(f"storage node {address} is catching up first")
+                await self._change_member("remove", {"ID": member["ID"]})
+        if own_member:
+            await self._change_member("remove", {"ID": own_member["ID"]})
+
+    async def add_own_learner(self) -> list[str]:
+        """Return the addresses of all members, the new one included."""
+        peer_url = get_peer_url(self._config, self._config.node.address)
+        response = await self._change_member("add", {"peerURLs": [peer_url], "isLearner": True})
+        return list(self._decode_members(response))
+
+    async def promote_learner(self, member_id: str) -> None:
+        """Raise UnavailableError until the learner has caught up."""
+        await self._change_member("promote", {"ID": member_id})
+
+    async def compare_databases(self) -> None:
+        """Raise CorruptFileError if a majority agrees on keys and values that differ from the own member's."""
+        revision = (await self._etcd.range(_BARRIER_KEY)).revision
+        addresses = self._config.cluster.storage_nodes
+        checksums = [await self._compute_database_checksum(address, revision) for address in addresses]
+        own_checksum = checksums[addresses.index(self._config.node.address)]
+        checksum, count = collections.Counter(checksums).most_common(1)[0]
+        if own_checksum and checksum and own_checksum != checksum and count >= self._config.cluster.majority:
+            raise CorruptFileError(f"etcd's database differs from the majority's at {revision=}")
+
+    async def _compute_database_checksum(self, address: str, revision: int) -> str | None:
+        # etcd's database has no checksums, and the gateway of etcd 3.4 has no route for HashKV.
+        all_keys = Range("\0", end="\0", revision=revision)
+        async with EtcdClient(self._config, [address]) as member:
+            try:
+                response = await member.call("kv/range", all_keys.encode(), timeout=_TIMEOUT)
+            except UnavailableError:
+                return None
+        return compute_checksum([msgspec.json.encode(response.get("kvs"), order="sorted")])
+
+    async def _list_members(self) -> dict[str, Message]:
+        await self._etcd.get(_BARRIER_KEY, timeout=_TIMEOUT)  # The list is a local read: select a current member.
+        return self._decode_members(await self._etcd.call("cluster/member/list", {}, timeout=_TIMEOUT))
+
+    async def _change_member(self, action: str, request: Message) -> Message:
+        return await self._etcd.call(f"cluster/member/{action}", request, "write")
+
+    def _decode_members(self, response: Message) -> dict[str, Message]:
+        return {self._addresses.get(url := member["peerURLs"][0], url): member for member in response["members"]}

@@ -1,0 +1,25 @@
+"""The storage role: an etcd member, and a file service for the log's segments."""
+
+import asyncio
+
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.etcd_member import EtcdMember
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_service import FileService
+from coengage.cluster.membership import Registration
+from coengage.core.config import Config
+from coengage.log.segment import MERGED_DIRECTORY
+from coengage.log.storage_routes import create_log_routes
+
+
+async def run_node(config: Config) -> None:
+    merged_directory = config.log.merged_directory
+    mounts = {MERGED_DIRECTORY: merged_directory / config.node.name} if merged_directory else {}
+    async with EtcdClient(config) as etcd, FileClient(config) as files:
+        member = EtcdMember(config, etcd)
+        service = FileService(config, config.node.data_directory / "files", mounts)
+        service.application.add_routes([*member.routes, *create_log_routes(config, files)])
+        async with service, asyncio.TaskGroup() as tasks:
+            tasks.create_task(member.run())
+            await member.is_ready.wait()
+            await Registration(etcd, config, "storage").run()

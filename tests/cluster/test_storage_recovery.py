@@ -1,0 +1,156 @@
+"""Storage node processes that return with old, empty or corrupt disks."""
+
+import asyncio
+import random
+import shutil
+
+import pytest
+
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.etcd_wal import read_log_position
+from coengage.core.errors import UnavailableError
+from tests.support.cluster_storage import StorageCluster
+from tests.support.waiting import wait_until_async
+
+
+def connect_to_member(cluster, index):
+    return EtcdClient(cluster.config, [cluster.config.cluster.storage_nodes[index]])
+
+
+async def read_values(cluster, indexes):
+    values = []
+    for index in indexes:
+        async with connect_to_member(cluster, index) as member:
+            values.append((await member.get("/key", timeout=60)).value)
+    return values
+
+
+def save_disk(cluster, index):
+    directory = cluster.get_data_directory(index)
+    cluster.kill_node(index)
+    shutil.copytree(directory, directory.with_suffix(".old"))
+    cluster.start_node(index)
+    cluster.wait_until_ready()
+
+
+def restore_old_disk(directory):
+    shutil.rmtree(directory)
+    directory.with_suffix(".old").rename(directory)
+
+
+def overwrite_files(directory, pattern):
+    for path in directory.rglob(pattern):
+        if path.is_file():
+            with path.open("r+b") as file:
+                file.write(random.Random(0).randbytes(16384))
+
+
+def alter_database_value(directory):
+    path = directory / "etcd/member/snap/db"
+    assert b"new value" in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(b"new value", b"bad value"))
+
+
+DISK_FAULTS = {
+    "old": restore_old_disk,
+    "empty": shutil.rmtree,
+    "corrupt_files": lambda directory: overwrite_files(directory, "*"),
+    "corrupt_database": lambda directory: overwrite_files(directory, "db"),
+    "altered_value": alter_database_value,
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with StorageCluster(tmp_path_factory.mktemp("storage")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+async def client(cluster):
+    async with EtcdClient(cluster.config) as client:
+        await client.put("/key", b"old value", timeout=30)
+        yield client
+
+
+@pytest.mark.parametrize("fault", DISK_FAULTS)
+async def test_node_catches_up_before_it_answers(cluster, client, fault):
+    if fault == "old":
+        save_disk(cluster, 0)
+    revision = await client.put("/key", b"new value", timeout=30)
+    async with connect_to_member(cluster, 0) as member:  # A physical compaction flushes the database file.
+        await member.call("kv/compaction", {"revision": revision, "physical": True}, "write")
+    cluster.kill_node(0)
+    DISK_FAULTS[fault](cluster.get_data_directory(0))
+    cluster.start_node(0)
+    assert await read_values(cluster, range(3)) == [b"new value"] * 3
+
+
+async def prepare_old_majority(cluster, client):
+    """Stop all nodes. Node 0 has an old disk, node 2 lags, and only node 1 has the last write."""
+    save_disk(cluster, 0)
+    cluster.kill_node(2)
+    for _ in range(20):
+        await client.put("/key", b"new value", timeout=30)
+    cluster.kill_node(0)
+    cluster.kill_node(1)
+    restore_old_disk(cluster.get_data_directory(0))
+
+
+async def test_old_disk_forms_no_quorum_with_a_lagging_node(cluster, client):
+    await prepare_old_majority(cluster, client)
+    cluster.start_node(0)
+    cluster.start_node(2)
+    with pytest.raises(UnavailableError):
+        await client.get("/key", timeout=12)
+    assert "a disk is old" in cluster.nodes[0].log_path.read_text()
+    cluster.start_node(1)
+    assert await read_values(cluster, range(3)) == [b"new value"] * 3
+
+
+async def test_newest_log_wins_after_all_nodes_restart(cluster, client):
+    await prepare_old_majority(cluster, client)
+    cluster.start_node(0)
+    cluster.start_node(2)
+    await asyncio.sleep(3)  # Longer than an election, and no client reports a revision.
+    cluster.start_node(1)
+    assert await read_values(cluster, range(3)) == [b"new value"] * 3
+
+
+async def test_writes_continue_while_any_one_node_is_paused(cluster, client):
+    for index in range(3):
+        cluster.pause_node(index)
+        try:
+            await client.put("/paused", b"%d" % index, timeout=30)
+            assert await client.get("/paused") is not None
+        finally:
+            cluster.resume_node(index)
+        cluster.wait_until_ready()
+
+
+async def test_log_position_equals_the_one_that_etcd_reports(cluster):
+    async def is_equal():
+        async with connect_to_member(cluster, 0) as member:
+            status = await member.call("maintenance/status", {})
+        position = read_log_position(cluster.get_data_directory(0) / "etcd")
+        return position == (int(status["raftTerm"]), int(status["raftIndex"]))
+
+    await wait_until_async(is_equal, "equal log positions", 10)
+
+
+async def test_five_nodes_survive_a_full_restart_with_two_lost(tmp_path):
+    with StorageCluster(tmp_path, node_count=5) as cluster:
+        async with EtcdClient(cluster.config) as client:
+            await client.put("/key", b"new value", timeout=30)
+            for index in range(5):
+                cluster.kill_node(index)
+            for index in (2, 3, 4):
+                cluster.start_node(index)
+            assert (await client.get("/key", timeout=60)).value == b"new value"
+        for index in (0, 1):
+            shutil.rmtree(cluster.get_data_directory(index))
+            cluster.start_node(index)
+        assert await read_values(cluster, range(5)) == [b"new value"] * 5
+        cluster.kill_node(3)
+        cluster.kill_node(4)
+        assert await read_values(cluster, range(3)) == [b"new value"] * 3
