@@ -201,10 +201,11 @@ async def start_scheduler(config: Config, etcd: EtcdClient, files: FileClient) -
     options = configure_dask(config)
     directory = config.node.data_directory / "downloads"
     shutil.rmtree(directory, ignore_errors=True)
+    disk = FileStore(directory, config.node.reserved_disk_mib << 20, {})
     async with (
         Scheduler(**options) as scheduler,
         Client(scheduler.address, security=options["security"], asynchronous=True, set_as_default=False) as client,
     ):
-        build_scheduler = BuildScheduler(scheduler, client, etcd, FileExchange(files, FileStore(directory), None))
+        build_scheduler = BuildScheduler(scheduler, client, etcd, FileExchange(files, disk, None))
         await build_scheduler.announce_address()
         yield build_scheduler

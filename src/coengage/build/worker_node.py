@@ -19,6 +19,7 @@ from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.log.cut import LogCut
 
 _EXCHANGE_EXTENSION = "coengage"
 _POLL_INTERVAL = 1.0
@@ -72,6 +73,7 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
 
 
 async def run_node(config: Config) -> None:
+    LogCut.process_config = config
     async with (
         EtcdClient(config) as etcd,
         FileClient(config, hedge_delay=1.0) as client,

@@ -3,9 +3,9 @@
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
-from pydantic import ValidationError
+from pydantic import ValidationError, model_validator
 
 from coengage.core.config.base import Section
 from coengage.core.config.build import BuildConfig
@@ -26,6 +26,12 @@ class Config(Section):
     node: NodeConfig = NodeConfig()
     security: SecurityConfig = SecurityConfig()
 
+    @model_validator(mode="after")
+    def _check_retention(self) -> Self:
+        if self.log.retention and not self.build.history_window:
+            raise ValueError("log.retention needs build.history_window, or every build reads the whole log")
+        return self
+
 
 def parse_config(values: Mapping[str, Any]) -> Config:
     try:
@@ -33,7 +39,8 @@ def parse_config(values: Mapping[str, Any]) -> Config:
     except ValidationError as error:
         detail = error.errors()[0]
         cause = "unknown key" if detail["type"] == "extra_forbidden" else detail["msg"].removeprefix("Value error, ")
-        raise InvalidInputError(f"invalid configuration at {'.'.join(map(str, detail['loc']))}: {cause}") from error
+        location = f" at {'.'.join(map(str, detail['loc']))}" if detail["loc"] else ""
+        raise InvalidInputError(f"invalid configuration{location}: {cause}") from error
 
 
 def load_config(path: Path | None) -> Config:

@@ -1,0 +1,29 @@
+from coengage.build.speculation import Attempt, plan_attempts
+
+
+def plan(unfinished, running, free_threads, durations=(), penalties=None, now=0):
+    attempts = plan_attempts(unfinished, running, free_threads, durations, penalties or {}, now)
+    return [(attempt.index, attempt.worker) for attempt in attempts]
+
+
+def test_tasks_are_spread_over_free_threads():
+    assert plan(range(5), [], {"a": 1, "b": 2, "c": 0}) == [(0, "b"), (1, "a"), (2, "b")]
+
+
+def test_penalized_worker_is_used_last():
+    assert plan([0], [], {"a": 4, "b": 1}, penalties={"a": 1}) == [(0, "b")]
+
+
+def test_task_of_an_unresponsive_worker_restarts_at_once():
+    assert plan([0], [Attempt(0, "paused", 0)], {"b": 1}) == [(0, "b")]
+
+
+def test_slow_task_gets_one_duplicate_on_another_worker():
+    running, free_threads = [Attempt(0, "a", 0)], {"a": 3, "b": 1, "c": 1}
+    assert plan([0], running, free_threads, [2], now=3) == []
+    assert plan([0], running, free_threads, [2], now=4) == [(0, "b")]
+    assert plan([0], [*running, Attempt(0, "b", 4)], free_threads, [2], now=100) == []
+
+
+def test_unstarted_tasks_precede_duplicates():
+    assert plan([0, 1], [Attempt(0, "a", 0)], {"a": 0, "b": 1}, [1], now=100) == [(1, "b")]
