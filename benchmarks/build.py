@@ -1,7 +1,6 @@
 """Time builds of a synthetic log on a warm local cluster, from the request until the version is served."""
 
 import json
-import os
 import signal
 import time
 
@@ -9,6 +8,7 @@ import click
 
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
+from coengage.api.synthetic import Population
 
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 FAULT_STAGE = "item-edges"
@@ -49,11 +49,11 @@ def measure_build(cluster, node_count, fault):
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=5_000_000)
 @click.option("--workers", default=4)
-@click.option("--threads", default=max(os.cpu_count() // 4, 1), help="Per worker.")
+@click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
 @click.option("--runs", default=3)
 @click.option("--fault", type=click.Choice(list(FAULT_SIGNALS)), help="Alternate with builds that lose a worker.")
-def main(nodes, workers, threads, runs, fault):
-    with start_loaded_cluster(["--nodes", nodes], {"node": {"threads": threads}}, workers=workers) as (cluster, *_):
+def main(nodes, workers, outliers, runs, fault):
+    with start_loaded_cluster(Population(nodes, outliers=outliers), {}, workers=workers) as (cluster, _):
         for run_fault in ([None, fault] if fault else [None]) * runs:
             print(json.dumps({"fault": run_fault} | measure_build(cluster, nodes, run_fault)), flush=True)
 

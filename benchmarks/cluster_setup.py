@@ -1,7 +1,7 @@
 """Loads a local cluster with a synthetic log through the CLI, and accounts for its processes' resources."""
 
 import contextlib
-import json
+import os
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -29,13 +29,15 @@ def measure_cpu_seconds(cluster):
 
 
 @contextlib.contextmanager
-def start_loaded_cluster(generate_arguments, config, **options):
-    """Yield a cluster that serves the generated log, the generator's summary, and the log's directory."""
+def start_loaded_cluster(population, config, workers=4, **options):
+    """Yield a cluster that serves the log of `population`, and the log's directory."""
+    config = {"node": {"threads": max(os.cpu_count() // workers, 1)}} | config
+    arguments = [f"--nodes={population.node_count}", f"--user-share={population.user_share}"]
+    arguments += ["--string-ids"] * population.string_ids + ["--no-outliers"] * (not population.outliers)
     with tempfile.TemporaryDirectory() as directory:
         log_directory = Path(directory) / "log"
-        generation = run_cli("generate", "--output-directory", log_directory, "--json", *generate_arguments)
-        assert generation.returncode == 0, generation.stderr
-        with LocalCluster(Path(directory), config, **options) as cluster:
+        run_cli("generate", "--output-directory", log_directory, *arguments).check_returncode()
+        with LocalCluster(Path(directory), config, workers=workers, **options) as cluster:
             cluster.run_command("import", log_directory)
             cluster.run_command("build")
-            yield cluster, json.loads(generation.stdout), log_directory
+            yield cluster, log_directory
