@@ -8,6 +8,7 @@ from coengage.core.errors import CoengageError
 
 ETCD_CLIENT_PORT_OFFSET = 1
 ETCD_PEER_PORT_OFFSET = 2
+ETCD_CHECK_PORT_OFFSET = 3  # A client port for storage nodes only. It also serves an unverified database.
 
 
 def get_etcd_url(config: Config, address: str, port_offset: int = ETCD_CLIENT_PORT_OFFSET) -> str:

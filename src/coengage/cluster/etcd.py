@@ -11,7 +11,7 @@ from typing import Any, Literal, Self
 import aiohttp
 import msgspec
 
-from coengage.cluster.addresses import get_etcd_url
+from coengage.cluster.addresses import ETCD_CLIENT_PORT_OFFSET, get_etcd_url
 from coengage.cluster.etcd_messages import (
     Compare,
     Delete,
@@ -80,10 +80,14 @@ class _Call:
 class EtcdClient:
     """Every `timeout` is the total for all attempts. All reads are linearizable."""
 
-    def __init__(self, config: Config, addresses: Sequence[str] | None = None) -> None:
+    def __init__(
+        self, config: Config, addresses: Sequence[str] = (), port_offset: int = ETCD_CLIENT_PORT_OFFSET
+    ) -> None:
         """Use the members on the storage nodes at `addresses`, or on all storage nodes."""
         self._config = config
-        self._urls = [get_etcd_url(config, address) for address in addresses or config.cluster.storage_nodes]
+        self._urls = [
+            get_etcd_url(config, address, port_offset) for address in addresses or config.cluster.storage_nodes
+        ]
         if not self._urls:
             raise InvalidInputError("cluster.storage_nodes is empty: `coengage init` writes a node's configuration")
         files = get_tls_files(config)

@@ -2,21 +2,25 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import datetime
 import itertools
 import signal
 import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 import aiohttp
 import msgspec
 import structlog
 from aiohttp import web
 
+from coengage.cluster.addresses import ETCD_CHECK_PORT_OFFSET
 from coengage.cluster.etcd import REVISION_REPORT_PATH, EtcdClient
 from coengage.cluster.etcd_admission import MemberState, get_wait_reason, is_cluster_empty
 from coengage.cluster.etcd_binary import find_etcd
 from coengage.cluster.etcd_disk import EtcdDisk, HighWaterMark
-from coengage.cluster.etcd_process import check_etcd_ports, create_etcd_environment, get_etcd_directory, run_etcd
+from coengage.cluster.etcd_process import StartMode, check_etcd_ports, get_etcd_directory, run_etcd
 from coengage.cluster.etcd_roster import EtcdRoster
 from coengage.cluster.etcd_wal import read_log_position
 from coengage.cluster.peer_session import create_peer_session
@@ -30,10 +34,15 @@ _POLL_INTERVAL = 0.1
 _STATE_TIMEOUT = 1.0
 _CRASH_BACKOFF = 10.0  # Longer than the grace period, so that the peers start without a crashing member.
 _CHECK_INTERVAL = 1.0
-_CHECKS_PER_COMPARISON = 60
+_CHECKS_BEFORE_COMPARISON = 5  # After a restart of all nodes, the last members start within these.
+_CHECKS_PER_COMPARISON = 300
 _MAX_FAILED_CHECKS = 20
 
 logger = structlog.get_logger(__name__)
+
+
+class _KilledError(Exception):
+    """A signal ended etcd, which says nothing about its disk."""
 
 
 class EtcdMember:
@@ -57,20 +66,36 @@ class EtcdMember:
         self._disk.directory.chmod(0o700)
         while True:
             check_etcd_ports(self._config)
-            environment = await self._wait_for_admission()
+            mode = await self._wait_for_admission()
             self._is_running, self._crashed_at = True, None
-            async with run_etcd(self._config, executable, environment) as process, asyncio.TaskGroup() as tasks:
-                monitor = tasks.create_task(self._monitor_process(process))
-                exit_code = await process.wait()
-                monitor.cancel()
-            self._is_running = False
-            if exit_code not in (-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT):
+            try:
+                if not mode.serves_clients:
+                    await self._run_process(executable, mode, self._verify_database)
+                await self._run_process(
+                    executable, dataclasses.replace(mode, serves_clients=True), self._monitor_member
+                )
+            except* CorruptFileError as errors:
                 self._crashed_at = time.monotonic()
-            logger.warning("etcd exited", exit_code=exit_code)
-            await asyncio.sleep(_POLL_INTERVAL)
+                logger.error("etcd failed", cause=str(errors.exceptions[0]))
+            except* _KilledError:
+                logger.warning("etcd was killed")
+            self._is_running = False
 
-    async def _wait_for_admission(self) -> dict[str, str]:
-        """Return etcd's environment once the member can start without endangering committed data."""
+    async def _run_process(
+        self, executable: Path, mode: StartMode, supervise: Callable[[EtcdClient], Awaitable[None]]
+    ) -> None:
+        """Run etcd until `supervise` returns."""
+        async with (
+            run_etcd(self._config, executable, mode) as process,
+            EtcdClient(self._config, [self._config.node.address], ETCD_CHECK_PORT_OFFSET) as own_member,
+            asyncio.TaskGroup() as tasks,
+        ):
+            exit_watcher = tasks.create_task(_raise_on_exit(process))
+            await supervise(own_member)
+            exit_watcher.cancel()
+
+    async def _wait_for_admission(self) -> StartMode:
+        """Return once the member can start without endangering committed data."""
         started_at, logged_reason = time.monotonic(), None
         async with create_peer_session(self._config, _STATE_TIMEOUT) as session:
             while True:
@@ -82,7 +107,7 @@ class EtcdMember:
                         logger.warning("etcd is waiting to start", reason=(logged_reason := str(error)))
                 await asyncio.sleep(_POLL_INTERVAL if waited_seconds < 15 else _CHECK_INTERVAL)
 
-    async def _prepare_start(self, states: dict[str, MemberState], waited_seconds: float) -> dict[str, str]:
+    async def _prepare_start(self, states: dict[str, MemberState], waited_seconds: float) -> StartMode:
         config, cluster = self._config, self._config.cluster
         own_state = states[config.node.address]
         if is_cluster_empty(cluster, states) and not own_state.has_crashed:
@@ -91,38 +116,40 @@ class EtcdMember:
                     "all storage nodes are empty: restore their data directories, or create a new cluster "
                     "(a new directory for `coengage up`, else a future cluster.bootstrap_until)"
                 )
-            return create_etcd_environment(config, cluster.storage_nodes, is_new_cluster=True)
+            return StartMode(is_new_cluster=True)
         running_count = sum(state.is_running for state in states.values())
         if running_count >= cluster.majority and await self._roster.commit_barrier():
             if own_state.has_log and not own_state.is_joining:
-                return create_etcd_environment(config, cluster.storage_nodes, compare_hashes=True)
+                return StartMode(serves_clients=False)
             await self._roster.remove_own_member()
             logger.warning("etcd's disk is old, empty or corrupt: rejoining as a learner")
             await asyncio.to_thread(self._disk.reset_for_joining)
-            return create_etcd_environment(config, await self._roster.add_own_learner())
+            return StartMode(member_addresses=await self._roster.add_own_learner())
         if reason := get_wait_reason(cluster, config.node.address, states, waited_seconds):
             raise UnavailableError(reason)
-        return create_etcd_environment(config, cluster.storage_nodes)
+        return StartMode()
 
-    async def _monitor_process(self, process: asyncio.subprocess.Process) -> None:
-        """Kill `process` if its database is corrupt, or if it stays unresponsive while the others have a quorum."""
+    async def _verify_database(self, own_member: EtcdClient) -> None:
+        await self._wait_until_current(own_member)
+        with contextlib.suppress(UnavailableError):
+            await self._roster.compare_databases()
+
+    async def _monitor_member(self, own_member: EtcdClient) -> None:
+        for check_count in itertools.count():
+            is_comparison_due = check_count % _CHECKS_PER_COMPARISON == _CHECKS_BEFORE_COMPARISON
+            await (self._verify_database if is_comparison_due else self._wait_until_current)(own_member)
+            self.is_ready.set()
+            await asyncio.sleep(_CHECK_INTERVAL)
+
+    async def _wait_until_current(self, own_member: EtcdClient) -> None:
         failed_count = 0
-        passed_counts = itertools.count()
-        async with EtcdClient(self._config, [self._config.node.address]) as own_member:
-            with contextlib.suppress(CorruptFileError):
-                while failed_count < _MAX_FAILED_CHECKS:
-                    try:
-                        await self._check_member(own_member)
-                        failed_count = 0
-                        if next(passed_counts) % _CHECKS_PER_COMPARISON == 0:
-                            await self._roster.compare_databases()
-                    except UnavailableError:
-                        failed_count = failed_count + 1 if await self._roster.commit_barrier() else 0
-                    await asyncio.sleep(_CHECK_INTERVAL)
-        logger.error("etcd is corrupt or unresponsive", failed_count=failed_count)
-        self._crashed_at = time.monotonic()
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
+        while failed_count < _MAX_FAILED_CHECKS:
+            try:
+                return await self._check_member(own_member)
+            except UnavailableError:
+                failed_count = failed_count + 1 if await self._roster.commit_barrier() else 0
+            await asyncio.sleep(_CHECK_INTERVAL)
+        raise CorruptFileError("the member does not catch up, although the others have a quorum")
 
     async def _check_member(self, own_member: EtcdClient) -> None:
         """Promote the member if it is a learner, and advance the high-water mark."""
@@ -169,3 +196,10 @@ class EtcdMember:
         for cluster_id, revision in msgspec.json.decode(await request.read(), type=dict[str, int]).items():
             self._reported_revisions[cluster_id] = max(revision, self._reported_revisions.get(cluster_id, 0))
         return web.Response()
+
+
+async def _raise_on_exit(process: asyncio.subprocess.Process) -> None:
+    exit_code = await process.wait()
+    if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
+        raise _KilledError
+    raise CorruptFileError(f"{exit_code=}")

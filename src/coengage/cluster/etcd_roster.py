@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from coengage.cluster.addresses import ETCD_CHECK_PORT_OFFSET
 from coengage.cluster.etcd import EtcdClient, Range
 from coengage.cluster.etcd_messages import Message
 from coengage.cluster.etcd_process import get_peer_url
@@ -66,7 +67,7 @@ class EtcdRoster:
     async def _compute_database_checksum(self, address: str, revision: int) -> str | None:
         # etcd's database has no checksums, and the gateway of etcd 3.4 has no route for HashKV.
         all_keys = Range("\0", end="\0", revision=revision)
-        async with EtcdClient(self._config, [address]) as member:
+        async with EtcdClient(self._config, [address], ETCD_CHECK_PORT_OFFSET) as member:
             try:
                 response = await member.call("kv/range", all_keys.encode(), timeout=_TIMEOUT)
             except UnavailableError:

@@ -12,6 +12,7 @@ Scope = Literal["read", "write", "admin"]
 Address = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9_.-]+:[0-9]{1,5}$")]
 
 PORTS_PER_NODE = 4
+_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]*$"
 
 
 class ClusterConfig(Section):
@@ -28,9 +29,9 @@ class ClusterConfig(Section):
 
 
 class NodeConfig(Section):
-    name: str = Field(default="node", pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$")
+    name: str = Field(default="node", pattern=_NAME_PATTERN)
     """The node's name, unique in the cluster."""
-    host: str = Field(default="127.0.0.1", pattern=r"^[A-Za-z0-9_.-]+$")
+    host: str = Field(default="127.0.0.1", pattern=_NAME_PATTERN)
     """The host name or IPv4 address that the node binds and advertises."""
     port: int = Field(default=8500, ge=1, le=65536 - PORTS_PER_NODE)
     """The first of the node's consecutive internal ports. The file service listens on it."""

@@ -1,0 +1,128 @@
+"""`coengage init`."""
+
+import collections
+import datetime
+import itertools
+import secrets
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from coengage.cli.node_files import override_config, write_config
+from coengage.cluster.credentials import write_credentials
+from coengage.core.config import Config, load_config
+from coengage.core.config.cluster import PORTS_PER_NODE, NodeConfig, Role, Scope
+from coengage.core.errors import InvalidInputError
+
+_BOOTSTRAP_WINDOW = datetime.timedelta(days=1)
+_SHARED_CONFIG_NAME = "cluster.toml"
+_SECRETS_NAME = "secrets"
+_DEFAULT_NODE = NodeConfig()
+
+
+def _parse_hosts(_context: click.Context, _option: click.Parameter, values: tuple[str, ...]) -> list[str]:
+    return [host.strip() for value in values for host in value.split(",")]
+
+
+@click.command()
+@click.option("--output-directory", required=True, type=click.Path(file_okay=False, path_type=Path))
+@click.option("--storage", multiple=True, callback=_parse_hosts, metavar="HOSTS", help="Hosts of 3 or 5 storage nodes.")
+@click.option("--servers", "server", multiple=True, callback=_parse_hosts, metavar="HOSTS", help="Shards x replicas.")
+@click.option("--controllers", "controller", multiple=True, callback=_parse_hosts, metavar="HOSTS")
+@click.option("--workers", "worker", multiple=True, callback=_parse_hosts, metavar="HOSTS")
+@click.option(
+    "--data-directory",
+    type=click.Path(path_type=Path),
+    show_default="/var/lib/coengage",
+    help="On each host, the parent of the nodes' data directories.",
+)
+@click.option("--port", type=int, show_default=str(_DEFAULT_NODE.http_port), help="Each host's first public port.")
+@click.option(
+    "--internal-port", type=int, show_default=str(_DEFAULT_NODE.port), help="Each host's first internal port."
+)
+@click.option(
+    "--config", "config_path", type=click.Path(path_type=Path), help="Settings to copy into every new node's file."
+)
+def command(
+    output_directory: Path,
+    data_directory: Path | None,
+    port: int | None,
+    internal_port: int | None,
+    config_path: Path | None,
+    **hosts_by_role: list[str],
+) -> None:
+    """Write the configuration and secrets of a cluster that spans machines.
+
+    HOSTS are host names or IPv4 addresses, separated by commas. Name a host twice for two nodes on it.
+    With the output directory of an earlier run, this adds servers, controllers or workers to that cluster.
+    """
+    shared_path = output_directory / _SHARED_CONFIG_NAME
+    is_new_cluster = not shared_path.exists()
+    base = load_config(config_path)
+    node_options = {"data_directory": data_directory, "http_port": port, "port": internal_port}
+    base = override_config(base, node={key: value for key, value in node_options.items() if value is not None})
+    if is_new_cluster:
+        shared = _create_shared_config(base, hosts_by_role)
+    elif hosts_by_role["storage"]:
+        raise InvalidInputError(f"{shared_path} exists, and a cluster's storage nodes are fixed: omit --storage")
+    else:
+        shared = override_config(load_config(shared_path), **base.model_dump(mode="json", exclude_unset=True))
+    shared = override_config(shared, security={"secrets_directory": _SECRETS_NAME})
+    existing_nodes = [load_config(path).node for path in output_directory.glob("hosts/*/*.toml")]
+    configs = list(_plan_nodes(shared, hosts_by_role, existing_nodes))
+    if is_new_cluster:
+        write_credentials(output_directory / _SECRETS_NAME, hosts_by_role["storage"])
+        write_config(shared_path, shared)
+    for config in configs:
+        path = output_directory / "hosts" / config.node.host / f"{config.node.name}.toml"
+        write_config(path, config)
+        shutil.copytree(output_directory / _SECRETS_NAME, path.parent / _SECRETS_NAME, dirs_exist_ok=True)
+        click.echo(f"{config.node.host}: coengage node {_get_role(config.node)} --config {path}")
+    click.echo(f"Copy {output_directory}/hosts/HOST to each host. The API keys are in {shared_path}.", err=True)
+
+
+def _create_shared_config(base: Config, hosts_by_role: dict[str, list[str]]) -> Config:
+    if missing_roles := [role for role, hosts in hosts_by_role.items() if not hosts]:
+        raise InvalidInputError(f"a new cluster needs hosts for every role, got none for {', '.join(missing_roles)}")
+    if (server_count := len(hosts_by_role["server"])) < base.serving.shards:
+        raise InvalidInputError(f"serving.shards={base.serving.shards} needs as many servers, got {server_count}")
+    if "data_directory" not in base.node.model_fields_set:
+        base = override_config(base, node={"data_directory": "/var/lib/coengage"})
+    storage_configs = _plan_nodes(base, {"storage": hosts_by_role["storage"]}, [])
+    cluster = {
+        "storage_nodes": [config.node.address for config in storage_configs],
+        "bootstrap_until": datetime.datetime.now(datetime.UTC) + _BOOTSTRAP_WINDOW,
+    }
+    api_keys = base.security.api_keys or {scope: (secrets.token_hex(24),) for scope in get_args(Scope)}
+    return override_config(base, cluster=cluster, security={"api_keys": api_keys})
+
+
+def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: list[NodeConfig]) -> Iterator[Config]:
+    """Yield the new nodes' configurations, with the lowest names and ports that no other node has."""
+    names = {node.name for node in existing}
+    used_ports: dict[str, set[int]] = collections.defaultdict(set)
+    for node in existing:
+        used_ports[node.host].update(range(node.port, node.port + PORTS_PER_NODE))
+        if _get_role(node) == "server":
+            used_ports[node.host].add(node.http_port)
+    for role in get_args(Role):
+        free_names = (name for index in itertools.count() if (name := f"{role}-{index}") not in names)
+        for host, name in zip(hosts_by_role.get(role, ()), free_names, strict=False):
+            port = _allocate_ports(used_ports[host], shared.node.port, PORTS_PER_NODE)
+            values = {"name": name, "host": host, "port": port, "data_directory": shared.node.data_directory / name}
+            if role == "server":
+                values["http_port"] = _allocate_ports(used_ports[host], shared.node.http_port, 1)
+            yield override_config(shared, node=values, security={} if role == "server" else {"api_keys": {}})
+
+
+def _allocate_ports(used_ports: set[int], first_port: int, count: int) -> int:
+    port = next(port for port in itertools.count(first_port) if used_ports.isdisjoint(range(port, port + count)))
+    used_ports.update(range(port, port + count))
+    return port
+
+
+def _get_role(node: NodeConfig) -> str:
+    return node.name.partition("-")[0]
