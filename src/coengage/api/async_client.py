@@ -1,10 +1,9 @@
 """The asyncio client. `Client` runs the same code on a background thread."""
 
 import asyncio
-import numbers
+import operator
 import os
 import time
-import uuid
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -14,8 +13,9 @@ import msgspec
 from coengage.api.client_connection import Endpoint, Request
 from coengage.api.client_failover import EndpointPool, get_body
 from coengage.api.concurrency import map_concurrently
+from coengage.api.id_text import Id, format_id, format_ids
 from coengage.api.read_options import EventInput, ReadOptions
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.results import (
     Acknowledgement,
     ImportProgress,
@@ -25,7 +25,6 @@ from coengage.core.results import (
     SimilarUsers,
 )
 
-Id = str | int | uuid.UUID
 Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
@@ -37,20 +36,6 @@ ROLLBACK_TIMEOUT_SECONDS = 600.0
 BUILD_POLL_SECONDS = 0.2
 IDS_PER_REQUEST = 500
 CONCURRENT_BATCHES = 4
-
-
-def format_id(value: object) -> str:
-    if isinstance(value, str):
-        return value
-    if isinstance(value, numbers.Integral | uuid.UUID) and not isinstance(value, bool):
-        return str(value)
-    raise InvalidInputError(f"an ID must be a string or an integer, got {value!r}")
-
-
-def format_ids(values: Id | Iterable[Id]) -> list[str]:
-    if isinstance(values, str | bytes) or not isinstance(values, Iterable):
-        return [format_id(values)]
-    return [str(format_id(value)) for value in values]
 
 
 def split_ids(values: Id | Iterable[Id]) -> list[list[str]]:
@@ -222,7 +207,7 @@ class AsyncClient:
     def _create_parameters(
         self, count: int, sources: str | Iterable[str] | None = None, exclude_seen: bool = True
     ) -> dict[str, Any]:
-        parameters: dict[str, Any] = {"count": count}
+        parameters: dict[str, Any] = {"count": operator.index(count)}
         if sources is not None:
             parameters["sources"] = sources if isinstance(sources, str) else ",".join(sources)
         if not exclude_seen:

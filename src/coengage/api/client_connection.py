@@ -10,6 +10,7 @@ import httptools
 
 from coengage.core.errors import InvalidInputError
 
+DEFAULT_PORTS = {"http": 80, "https": 443}
 MAX_IDLE_CONNECTIONS = 256
 
 
@@ -80,9 +81,10 @@ class Endpoint:
         self.url = url.strip().rstrip("/")
         try:
             parts = urlsplit(self.url)
-            default_port = {"http": 80, "https": 443}[parts.scheme]
-            self._address = (parts.hostname or "", parts.port or default_port)
-        except (KeyError, ValueError) as error:
+            if parts.scheme not in DEFAULT_PORTS or not parts.hostname:
+                raise ValueError("missing scheme or host")
+            self._address = (parts.hostname, parts.port or DEFAULT_PORTS[parts.scheme])
+        except ValueError as error:
             raise InvalidInputError(f"expected a URL such as http://127.0.0.1:8400, got {url!r}") from error
         if api_key and not (api_key.isascii() and api_key.isprintable()):
             raise InvalidInputError("api_key must consist of printable ASCII characters")

@@ -2,6 +2,8 @@
 
 import dataclasses
 import functools
+import sys
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -78,6 +80,9 @@ def pass_read_options(callback: Callback) -> Callback:
     )
     @functools.wraps(callback)
     def call_with_read_options(**parameters: Any) -> None:
+        warnings.showwarning = lambda message, *_: click.echo(f"Warning: {message}", err=True)
+        # PyArrow prints a traceback for a malformed row that is not UTF-8, before the reader reports that row.
+        sys.unraisablehook = lambda _: None
         values = {field.name: parameters.pop(field.name) for field in dataclasses.fields(ReadOptions)}
         callback(read_options=ReadOptions(**values), **parameters)
 

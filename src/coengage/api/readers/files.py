@@ -4,6 +4,7 @@ import csv
 import itertools
 import re
 import string
+import warnings
 from collections.abc import Iterator
 from urllib.parse import unquote
 
@@ -48,14 +49,16 @@ class ParquetReader(FileReader):
                 yield pa.table(arrays, list(columns))
 
 
-def decode_cells(cells: pa.Array, field: str) -> pa.Array:
-    """Decode UTF-8, and remove surrounding whitespace."""
-    try:
-        return pc.ascii_trim_whitespace(cells.cast(pa.string()))
-    except pa.ArrowInvalid:
-        values = cells.to_pylist()
-        index = next(index for index, value in enumerate(values) if value.decode(errors="ignore").encode() != value)
-        raise InvalidEventError(index, field, f"{values[index]!r:.100} is not UTF-8; save the file as UTF-8") from None
+def check_encoding(table: pa.Table) -> None:
+    for field, column in zip(table.column_names, table.columns, strict=True):
+        try:
+            column.validate(full=True)
+        except pa.ArrowInvalid as error:
+            for index, value in enumerate(column.cast(pa.binary()).to_pylist()):
+                if value and value.decode(errors="ignore").encode() != value:
+                    cause = f"{value!r:.100} is not UTF-8; save the file as UTF-8"
+                    raise InvalidEventError(index, field, cause) from error
+            raise
 
 
 class DelimitedReader(FileReader):
@@ -65,15 +68,18 @@ class DelimitedReader(FileReader):
         self._read_header(options)
         columns = match_columns(self._names, options)
         self._column_indexes = {field: self._names.index(name) for field, name in columns.items()}
+        are_quotes_checked = False
         try:
             with self._file.open() as stream:
                 for batch in self._parse_rows(stream):
                     self._file.position = stream.tell()
+                    # Arrow accepts an unclosed quote in the last column, which would hide all later rows.
+                    if not are_quotes_checked and b"\n" in batch.columns[-1].buffers()[2].to_pybytes():
+                        are_quotes_checked = all(self._scan_line_numbers(strict=True))
                     yield self._decode_batch(batch)
         except pa.ArrowInvalid:
-            for _ in self._scan_line_numbers():
-                pass
-            raise
+            if max(self._scan_line_numbers(), default=0):  # Arrow also fails on a header without a line break.
+                raise
 
     def locate_row(self, row_index: int) -> str:
         return f"line {next(itertools.islice(self._scan_line_numbers(), row_index, None))}"
@@ -97,7 +103,7 @@ class DelimitedReader(FileReader):
         return not line.strip(self._delimiter + ' \t\r\n"')
 
     def _parse_rows(self, stream: pa.NativeFile) -> Iterator[pa.RecordBatch]:
-        included_names = [str(index) for index in set(self._column_indexes.values())]
+        included_names = [str(index) for index in sorted({*self._column_indexes.values(), len(self._names) - 1})]
         read_options = arrow_csv.ReadOptions(
             use_threads=False,
             block_size=CSV_BLOCK_BYTES,
@@ -117,21 +123,29 @@ class DelimitedReader(FileReader):
         return arrow_csv.open_csv(self._file.decompress(stream), read_options, parse_options, convert_options)
 
     def _decode_batch(self, batch: pa.RecordBatch) -> pa.Table:
-        """Turn empty cells into nulls, and drop the rows that have nothing else."""
+        """Trim the cells, turn empty ones into nulls, and drop the rows that have nothing else."""
         arrays = {}
         for field, index in self._column_indexes.items():
-            cells = decode_cells(batch[str(index)], field)
+            cells = pc.ascii_trim_whitespace(batch[str(index)].view(pa.string()))
             if self._names[index].startswith('"'):  # A quote after `, ` is literal text to the parser.
                 cells = pc.ascii_trim(cells, '"')
             is_empty = pc.equal(cells, "")
             arrays[field] = pc.if_else(is_empty, None, cells) if is_empty.true_count else cells
         table = pa.table(arrays)
-        return table.filter(pc.coalesce(*table.columns).is_valid()) if table["user_id"].null_count else table
+        if table["user_id"].null_count:
+            table = table.filter(pc.coalesce(*table.columns).is_valid())
+        check_encoding(table)
+        for field in ID_FIELDS:
+            if pc.all(pc.match_substring_regex(table[field][:16], r"^\d+\.0$")).as_py():
+                message = f'{self._file.path}: {field} looks like floats, but IDs are text: "7.0" differs from "7"'
+                warnings.warn(message, stacklevel=1)
+        return table
 
-    def _scan_line_numbers(self) -> Iterator[int]:
+    def _scan_line_numbers(self, *, strict: bool = False) -> Iterator[int]:
         """Yield the first line of each row that `read_chunks` yields. Raise at a malformed row."""
         with self._file.open_text() as text:
-            rows = csv.reader(itertools.islice(text, self._header_line_count, None), delimiter=self._delimiter)
+            lines = itertools.islice(text, self._header_line_count, None)
+            rows = csv.reader(lines, delimiter=self._delimiter, strict=strict)
             line_number = self._header_line_count + 1
             try:
                 for row in rows:
@@ -142,12 +156,13 @@ class DelimitedReader(FileReader):
                         raise csv.Error(f"expected {len(self._names)} columns, got {len(row)}: {row!s:.100}")
                     line_number = self._header_line_count + rows.line_num + 1
             except csv.Error as error:
-                raise InvalidInputError(f"line {line_number}: {error}") from error
+                raise InvalidInputError(f"line {line_number}: {error}; check its separators and quotes") from error
 
 
 class JsonLinesReader(FileReader):
     def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
         decode = msgspec.json.Decoder().decode
+        names: set[str] = set()
         with self._file.open() as stream:
             lines = itertools.filterfalse(str.isspace, self._file.decode(stream))
             while chunk := list(itertools.islice(lines, CHUNK_ROWS // 4)):
@@ -157,7 +172,7 @@ class JsonLinesReader(FileReader):
                     records.extend(map(decode, chunk))
                 except (ValueError, RecursionError) as error:
                     raise InvalidEventError(len(records), "", str(error)) from error
-                yield convert_records(records, options)
+                yield convert_records(records, names, options)
 
     def locate_row(self, row_index: int) -> str:
         with self._file.open_text() as text:
@@ -177,9 +192,11 @@ def create_file_reader(file: InputFile) -> Reader:
         return ParquetReader(file)
     text = file.sample.decode(file.encoding, "replace").lstrip()
     if not text:
+        warnings.warn(f"{file.path} is empty", stacklevel=1)
         return RecordReader([])
     if "\0" in text[:16]:
         raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV or JSON Lines")
-    if text.startswith("{"):
-        return JsonLinesReader(file)
-    return JsonArrayReader(file) if re.match(r"\[\s*[{\]]", text) else DelimitedReader(file)
+    if re.match(r"\[\s*[{\]]", text):
+        return JsonArrayReader(file)
+    is_json = text.startswith("{") or file.path.endswith(("json", "jsonl"))
+    return JsonLinesReader(file) if is_json else DelimitedReader(file)

@@ -3,32 +3,33 @@
 import datetime
 import decimal
 import itertools
-import numbers
-import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
 
+from coengage.api.id_text import format_id
 from coengage.api.read_options import ReadOptions
 from coengage.api.readers.base import CHUNK_ROWS, ID_FIELDS, Reader, match_columns
+from coengage.core.errors import InvalidInputError
 from coengage.core.events import InvalidEventError
 
 MAX_EXACT_FLOAT = 2**53
 
 
 def convert_to_text(value: object, row_index: int, field: str) -> str | None:
-    if value is None or value != value:  # NaN and NaT mark missing values.
+    if value is None or (
+        isinstance(value, float | datetime.date) and value != value
+    ):  # NaN and NaT mark missing values.
         return None
-    if isinstance(value, float) and field in ID_FIELDS:
-        if value.is_integer() and abs(value) < MAX_EXACT_FLOAT:
-            return str(int(value))
-    elif isinstance(value, str):
-        if value.isascii() or value.encode(errors="ignore").decode() == value:  # UTF-8 has no lone surrogates.
-            return value
-    elif isinstance(value, numbers.Real | decimal.Decimal | datetime.date | uuid.UUID) and not isinstance(value, bool):
+    if isinstance(value, float) and value.is_integer() and abs(value) < MAX_EXACT_FLOAT:
+        return str(int(value))
+    if isinstance(value, decimal.Decimal) or (field not in ID_FIELDS and isinstance(value, float | datetime.date)):
         return str(value)
-    raise InvalidEventError(row_index, field, f"unsupported {type(value).__name__} value {value!r:.100}")
+    try:
+        return format_id(value)
+    except InvalidInputError as error:
+        raise InvalidEventError(row_index, field, f"unsupported {type(value).__name__} value {value!r:.100}") from error
 
 
 def convert_values(values: Sequence[object], field: str) -> pa.Array:
@@ -42,12 +43,14 @@ def convert_values(values: Sequence[object], field: str) -> pa.Array:
     return pa.array([convert_to_text(value, index, field) for index, value in enumerate(values)], pa.string())
 
 
-def convert_records(records: Sequence[Any], options: ReadOptions) -> pa.Table:
+def convert_records(records: Sequence[Any], names: set[str], options: ReadOptions) -> pa.Table:
+    """Convert one chunk. `names` accumulates the keys of all chunks so far."""
     if set(map(type, records)) != {dict}:
         for index, record in enumerate(records):
             if not isinstance(record, Mapping):
-                raise InvalidEventError(index, "user_id", f"expected a mapping of fields, got {record!r:.100}")
-    columns = match_columns(sorted(set().union(*records), key=str), options)
+                raise InvalidEventError(index, "", f"expected a mapping of fields, got {record!r:.100}")
+    names.update(*records)
+    columns = match_columns(sorted(names, key=str), options)
     return pa.table(
         {field: convert_values([record.get(name) for record in records], field) for field, name in columns.items()}
     )
@@ -58,8 +61,9 @@ class RecordReader(Reader):
         self._records = iter(records)
 
     def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
+        names: set[str] = set()
         while records := list(itertools.islice(self._records, CHUNK_ROWS)):
-            yield convert_records(records, options)
+            yield convert_records(records, names, options)
 
 
 class PandasReader(Reader):

@@ -1,0 +1,229 @@
+"""The client against scripted servers. test_end_to_end.py runs it against a cluster."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
+from coengage.core.event_decoding import decode_events
+
+EVENT = {"user_id": "a", "item_id": "b"}
+
+
+class ScriptedServer:
+    """Echoes user IDs as items. Each entry of `faults` replaces one response, except those of /healthz."""
+
+    def __init__(self):
+        self.server = RawTestServer(self.handle_request, host="127.0.0.1")
+        self.version = 1
+        self.faults = []
+        self.requests = []
+        self.batches = []
+        self.build = {}
+
+    @property
+    def url(self):
+        return f"http://127.0.0.1:{self.server.port}"
+
+    async def handle_request(self, request):
+        if request.path == "/healthz":
+            return web.json_response({})
+        self.requests.append(request)
+        if request.path == "/v1/events":
+            events = decode_events(await request.content.read(), request.content_type, None, -1)
+            self.batches.append(events)
+        match self.faults.pop(0) if self.faults else None:
+            case "hang":
+                await asyncio.Event().wait()
+            case "reset":
+                request.transport.abort()
+            case "garbage":
+                request.transport.write(b"not HTTP\r\n\r\n")
+            case int(status):
+                return web.json_response({"detail": f"scripted {status}"}, status=status)
+        if request.path == "/v1/events":
+            return web.json_response({"accepted": len(events), "offset": len(self.batches)})
+        if request.path == "/v1/status":
+            return web.json_response({"version": self.version, "event_types": ["click"], "build": self.build})
+        parameters = await request.json() if request.body_exists else request.query
+        if "user_ids" in parameters:
+            return web.json_response({"results": [self.create_result([user_id]) for user_id in parameters["user_ids"]]})
+        return web.json_response(self.create_result(parameters.get("seed_items") or [parameters.get("user_id")]))
+
+    def create_result(self, items):
+        flags = {"stale": False, "pool_degraded": False}
+        return {"version": self.version, **flags, "items": items, "scores": [], "sources": []}
+
+
+@pytest.fixture
+async def servers():
+    servers = [ScriptedServer() for _ in range(3)]
+    async with contextlib.AsyncExitStack() as stack:
+        for server in servers:
+            await stack.enter_async_context(server.server)
+        yield servers
+
+
+@pytest.fixture
+async def client(servers):
+    async with AsyncClient([server.url for server in servers]) as client:
+        yield client
+
+
+def share_faults(servers, faults):
+    for server in servers:
+        server.faults = faults
+
+
+def count_requests(servers):
+    return sum(len(server.requests) for server in servers)
+
+
+async def test_ids_arrive_unchanged(client):
+    ids = ["007", 2**64 - 1, np.int64(-1), np.str_("x"), 'a/b?c="d"&count=1#+ %41\r\nHost: x', "Zoë 商品"]
+    expected = list(map(str, ids))
+    assert [(await client.recommend(user_id)).items[0] for user_id in ids] == expected
+    assert (await client.recommend(np.str_("x"), np.int64(5), seed_items=ids)).items == expected
+    assert (await client.recommend(seed_items="sku-1")).items == ["sku-1"]
+    for user_id in (7.0, "\ud800"):
+        with pytest.raises(InvalidInputError, match="an ID must be"):
+            await client.recommend(user_id)
+
+
+async def test_count_cannot_add_parameters(client, servers):
+    with pytest.raises(TypeError):
+        await client.recommend("a", count="5&user_id=b")
+    assert count_requests(servers) == 0
+
+
+async def test_highest_version_is_sent_as_min_version(servers):
+    server = servers[0]
+    async with AsyncClient(server.url, api_key="secret") as client:
+        for server.version in (3, 9, 4, 4):
+            await client.recommend("a")
+    assert [request.query.get("min_version") for request in server.requests] == [None, "3", "9", "9"]
+    assert {request.headers["Authorization"] for request in server.requests} == {"Bearer secret"}
+    assert len({request.protocol for request in server.requests}) == 1
+
+
+@pytest.mark.parametrize("fault", ["hang", "reset", "garbage", 503])
+async def test_requests_succeed_while_one_server_works(client, servers, fault):
+    for server in servers[1:]:
+        server.faults = [fault] * 1000
+    results = await asyncio.gather(*map(client.recommend, range(50)))
+    assert [result.items for result in results] == [[str(user_id)] for user_id in range(50)]
+
+
+async def test_unresponsive_server_is_avoided(client, servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.client_failover.AVOID_SECONDS", 1000)
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1.0)
+    servers[0].faults = ["hang"] * 100
+    for user_id in range(30):
+        await client.recommend(user_id)
+    assert len(servers[0].requests) == 1
+    assert min(len(server.requests) for server in servers[1:]) >= 9
+
+
+@pytest.mark.parametrize(("fault", "expected"), [("hang", "timeout=0.5"), (503, "scripted 503")])
+async def test_timeout_names_the_cause_and_bounds_the_attempts(servers, fault, expected):
+    share_faults(servers, [fault] * 1000)
+    async with AsyncClient([server.url for server in servers], timeout=0.5) as client:
+        with pytest.raises(UnavailableError, match=expected):
+            await client.recommend("a")
+    assert count_requests(servers) <= 24
+
+
+async def test_wrong_url_fails_without_retries(servers):
+    url = servers[0].url
+    await servers[0].server.close()
+    with pytest.raises(UnavailableError, match=f"cannot reach {url}"):
+        await AsyncClient(url, timeout=10_000).get_status()
+
+
+@pytest.mark.parametrize("endpoints", ["127.0.0.1:8400", "http://", "http://127.0.0.1:port", []])
+def test_invalid_endpoints_are_refused(endpoints):
+    with pytest.raises(InvalidInputError, match="URL"):
+        Client(endpoints)
+
+
+async def test_caller_error_is_not_retried(client, servers):
+    share_faults(servers, [400])
+    with pytest.raises(InvalidInputError, match="scripted 400"):
+        await client.send_request("GET", "/v1/status")
+    assert count_requests(servers) == 1
+
+
+@pytest.mark.parametrize("fault", ["reset", 503])
+async def test_rollback_is_not_retried(client, servers, fault):
+    share_faults(servers, [fault])
+    with pytest.raises(UnavailableError):
+        await client.rollback()
+    assert count_requests(servers) == 1
+
+
+async def test_directive_is_not_hedged(servers):
+    share_faults(servers, ["hang"])
+    async with AsyncClient([server.url for server in servers], timeout=1) as client:
+        with pytest.raises(UnavailableError):
+            await client.hide_items("sku-1")
+    assert count_requests(servers) == 1
+
+
+async def test_retried_events_keep_their_timestamp(client, servers):
+    share_faults(servers, ["hang", "reset"])
+    assert (await client.send_events([EVENT])).accepted == 1
+    timestamps = [batch["timestamp"][0].as_py() for server in servers for batch in server.batches]
+    assert timestamps == [timestamps[0]] * 3 and timestamps[0] / 1000 == pytest.approx(time.time(), abs=60)
+
+
+async def test_large_input_is_split_within_the_server_limits(client, servers):
+    row_count = 140_000
+    events = pa.table({"user_id": np.arange(row_count), "item_id": pa.repeat("x" * 256, row_count)})
+    assert (await client.send_events(events, backfill=True)).accepted == row_count
+    received = pa.concat_tables(batch for server in servers for batch in server.batches)
+    assert len(received["user_id"].unique()) == row_count and received["timestamp"].unique().to_pylist() == [0]
+
+
+async def test_batch_keeps_the_order_across_requests(client):
+    results = await client.recommend_batch(np.arange(2345))
+    assert [result.items[0] for result in results] == list(map(str, range(2345)))
+
+
+async def test_failed_build_names_its_stage(servers):
+    servers[0].create_result = lambda _: {"request_id": 7}
+    servers[0].build = {"completed_request_id": 6, "last_error": {"request_id": 7, "stage": "sample", "cause": "full"}}
+    async with AsyncClient(servers[0].url) as client:
+        with pytest.raises(CoengageError, match="stage sample: full"):
+            await client.build()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+async def test_blocking_client_is_shared_by_threads_and_forked_processes(servers):
+    def check_requests(prefix):
+        user_ids = [f"{prefix}-{index}" for index in range(100)]
+        with ThreadPoolExecutor(4) as executor:
+            assert [result.items[0] for result in executor.map(client.recommend, user_ids)] == user_ids
+
+    with Client([server.url for server in servers]) as client:
+        await asyncio.to_thread(check_requests, "parent")
+        child = multiprocessing.get_context("fork").Process(target=check_requests, args=["child"])
+        child.start()
+        await asyncio.to_thread(check_requests, "parent")
+        await asyncio.to_thread(child.join)
+    assert child.exitcode == 0
+
+
+def test_client_and_status_command_load_no_heavy_library():
+    code = "import sys, coengage.cli.status; from coengage import AsyncClient, Client; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert not {"numba", "dask", "distributed", "numpy", "pyarrow", "pydantic"} & set(modules)

@@ -1,0 +1,89 @@
+from datetime import UTC, datetime, timedelta, timezone
+
+import pyarrow as pa
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from coengage.api.readers.timestamps import TimestampParser
+from coengage.core.events import InvalidEventError
+
+EXPECTED = 1_710_534_030_000  # 2024-03-15T20:20:30Z
+SPELLINGS = [
+    "1710534030",
+    "1710534030.0",
+    "1710534030000",
+    "1710534030000000",
+    "1710534030000000000",
+    "2024-03-15T20:20:30Z",
+    "2024-03-15 20:20:30",
+    "2024-03-15t20:20:30.000000999z",
+    "2024-03-15 20:20:30 UTC",
+    "2024-03-15 16:20:30-04",
+    "2024-03-16 01:50:30 +0530",
+    "2024/03/15 20:20:30",
+    "15.03.2024 20:20:30,000",
+    "3/15/2024 8:20:30 PM",
+    "15-MAR-2024 20:20:30",
+    "March 15, 2024, 8:20:30 pm",
+    "Fri, 15 Mar 2024 20:20:30 GMT",
+]
+
+
+def parse_values(values, timestamp_format=None):
+    return TimestampParser(timestamp_format).parse(pa.array(values)).to_pylist()
+
+
+@pytest.mark.parametrize("value", [*SPELLINGS, "15/03/2024 20:20:30", 20240315202030, 1710534030, 1710534030000999999])
+def test_spellings_give_the_same_time(value):
+    assert parse_values([None, value]) == [None, EXPECTED]
+
+
+def test_spellings_can_be_mixed():
+    assert parse_values(SPELLINGS) == [EXPECTED] * len(SPELLINGS)
+
+
+def test_small_numbers_are_milliseconds():
+    assert parse_values([-5, 0, 1, 45366]) == [-5, 0, 1, 45366]
+
+
+@pytest.mark.parametrize(
+    ("value", "timestamp_format", "expected"),
+    [
+        ("01/02/2024", "%d/%m/%Y", datetime(2024, 2, 1, tzinfo=UTC)),
+        ("01/02/2024", "%m/%d/%Y", datetime(2024, 1, 2, tzinfo=UTC)),
+        ("15/03/24 01:00 +0100", "%d/%m/%y %H:%M %z", datetime(2024, 3, 15, tzinfo=UTC)),
+        ("45366.5", "excel", datetime(2024, 3, 15, 12, tzinfo=UTC)),
+        ("36000", "s", datetime(1970, 1, 1, 10, tzinfo=UTC)),
+    ],
+)
+def test_ambiguous_value_needs_a_format(value, timestamp_format, expected):
+    with pytest.raises(InvalidEventError, match="--timestamp-format"):
+        parse_values([value])
+    assert parse_values([value], timestamp_format) == [expected.timestamp() * 1000]
+
+
+def test_first_chunk_decides_the_order_of_day_and_month():
+    parser = TimestampParser(None)
+    first_of_february = parser.parse(pa.array(["01/02/2024", "13/02/2024"]))[0].as_py()
+    assert parser.parse(pa.array(["01/02/2024"])).to_pylist() == [first_of_february] == parse_values(["2024-02-01"])
+    with pytest.raises(InvalidEventError, match="02/13/2024"):
+        parser.parse(pa.array(["02/13/2024"]))
+
+
+@pytest.mark.parametrize("value", ["2024-02-30", "2024-03-15 25:00", "2024-03-15 10:00 PST", "1.71E+12", "9" * 30])
+def test_invalid_value_names_its_row(value):
+    with pytest.raises(InvalidEventError, match="row 1, field timestamp"):
+        parse_values(["2024-03-15", value])
+
+
+@given(
+    time=st.datetimes(datetime(1900, 1, 1), datetime(2200, 1, 1)),
+    offset_minutes=st.integers(-720, 840),
+    text_format=st.sampled_from(["%Y-%m-%dT%H:%M:%S.%f%z", "%d.%m.%Y %H:%M:%S,%f %z", "%B %d, %Y %I:%M:%S.%f %p %z"]),
+)
+def test_agrees_with_datetime(time, offset_minutes, text_format):
+    time = time.replace(tzinfo=timezone(timedelta(minutes=offset_minutes)))
+    expected = (time - datetime(1970, 1, 1, tzinfo=UTC)) // timedelta(milliseconds=1)
+    assert parse_values([time.strftime(text_format)]) == [expected]
+    assert parse_values([time.strftime(text_format)], text_format) == [expected]
