@@ -13,6 +13,7 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.manifest import Manifest
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
+from coengage.graph.aggregation import Histories
 from coengage.retrieval import encoders
 from coengage.retrieval.formats import CODE_COUNT, NO_INDEX
 
@@ -83,8 +84,8 @@ def _convert_lists(lists, keys, indexes):
 
 
 def _encode_users(graph, first_index, users, user_indexes, item_indexes):
-    entries = [entry for user in users for entry in graph.histories[user]]
-    histories = encoders.Histories(
+    entries = [entry for user in users for entry in sorted(graph.histories[user], key=lambda entry: -entry[2])]
+    histories = Histories(
         compute_offsets([len(graph.histories[user]) for user in users]),
         np.array([item_indexes[item] for item, _, _ in entries], np.uint32),
         np.array([weight for _, weight, _ in entries], np.float32),

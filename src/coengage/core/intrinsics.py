@@ -7,6 +7,7 @@ caller keeps the memory alive. Loads and stores need no alignment, except the at
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
@@ -107,3 +108,8 @@ _get_buffer_address = intrinsic(lambda _context, buffer: (types.int64(buffer), _
 def get_address(buffer: Any) -> int:
     """Return the address of a contiguous array or byte buffer."""
     return _get_buffer_address(buffer)
+
+
+# These casts keep a constant or a narrow field from compiling a second specialization of a callee.
+to_int64: Callable[[Any], int] = np.int64  # type: ignore[assignment]
+to_bool: Callable[[Any], bool] = np.bool_  # type: ignore[assignment]

@@ -1,6 +1,6 @@
 """Encoders of serving files (see formats.py). Each returns the arrays of one file."""
 
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -11,6 +11,8 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.intrinsics import compile_entry, get_address, store_i64, store_u8, store_u32, view_struct
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import SLOT_BITS
+from coengage.graph.aggregation import Histories
+from coengage.graph.lists import get_entry_positions
 from coengage.retrieval.formats import (
     CODE_COUNT,
     ENTRY_SIZE,
@@ -33,15 +35,6 @@ REPLICATED_ID_BYTES = 1 << 30
 VIRAL_DEGREE = 100_000  # An item with more engagers says nothing about a new user's cluster.
 _INLINE_ID_SHARE = 0.95
 _IDS_PER_BUCKET = 2
-
-
-class Histories(NamedTuple):
-    """Each user's distinct items, in CSR form and in any order."""
-
-    offsets: NDArray[np.int64]
-    items: NDArray[np.uint32]
-    weights: NDArray[np.float32]  # Summed event weights.
-    timestamps: NDArray[np.integer[Any]]  # Of the latest event, in any unit.
 
 
 def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> Arrays:
@@ -112,15 +105,10 @@ def _freeze(array: ArrayLike, dtype: type) -> NDArray[Any]:
     return view
 
 
-def _get_positions(offsets: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return each entry's position in its row."""
-    return np.arange(offsets[-1]) - np.repeat(offsets[:-1], np.diff(offsets))
-
-
 def _normalize_lists(lists: NeighborLists, prefix_length: int) -> NeighborLists:
     """Scale each row so that its first `prefix_length` weights sum to 1."""
     rows = np.repeat(np.arange(len(lists.offsets) - 1), np.diff(lists.offsets))
-    totals = np.bincount(rows, lists.weights * (_get_positions(lists.offsets) < prefix_length))
+    totals = np.bincount(rows, lists.weights * (get_entry_positions(lists.offsets) < prefix_length))
     return lists._replace(weights=(lists.weights / np.where(totals == 0, 1, totals)[rows]).astype(np.float32))
 
 
@@ -176,31 +164,18 @@ def _encode_lists(lists: NeighborLists) -> Arrays:
     return _encode_rows(lists.offsets, scales, lists.indexes, levels)
 
 
-@compile_entry
-def _find_unsorted_rows(offsets: NDArray[np.int64], timestamps: NDArray[np.int64], flags: NDArray[np.bool_]) -> None:
-    for row in range(len(flags)):
-        for entry in range(offsets[row] + 1, offsets[row + 1]):
-            flags[row] |= timestamps[entry] >= timestamps[entry - 1]
-
-
 def _encode_histories(histories: Histories) -> Arrays:
-    """Order each row by timestamp, then level, then index: the input's order never counts as recency."""
     lengths = np.diff(histories.offsets)
-    timestamps, levels = _freeze(histories.timestamps, np.int64), compute_seed_levels(histories.weights)
-    is_unsorted = np.zeros(len(lengths), np.bool_)
-    _find_unsorted_rows(_freeze(histories.offsets, np.int64), timestamps, is_unsorted)
-    unsorted = np.flatnonzero(np.repeat(is_unsorted, lengths))
-    rows = np.repeat(np.flatnonzero(is_unsorted), lengths[is_unsorted])
-    tie_breakers = histories.items[unsorted] - (levels[unsorted].astype(np.int64) << 32)
-    order = np.arange(len(levels))
-    order[unsorted] = unsorted[np.lexsort((tie_breakers, -timestamps[unsorted], rows))]
-    if lengths.max(initial=0) > HISTORY_LIMIT:
-        order = order[_get_positions(histories.offsets) < HISTORY_LIMIT]
+    kept = (
+        get_entry_positions(histories.offsets) < HISTORY_LIMIT
+        if lengths.max(initial=0) > HISTORY_LIMIT
+        else slice(None)
+    )
     offsets = compute_offsets(np.minimum(lengths, HISTORY_LIMIT))
-    is_tied = np.diff(timestamps[order], append=0) == 0
+    is_tied = np.diff(histories.timestamps[kept], append=0) == 0
     is_tied[offsets[1:][lengths > 0] - 1] = False
-    flagged_levels = levels[order] | (is_tied * np.uint8(TIE_FLAG))
-    return _encode_rows(offsets, np.zeros(len(lengths), np.float32), histories.items[order], flagged_levels)
+    levels = compute_seed_levels(histories.weights[kept]) | (is_tied * np.uint8(TIE_FLAG))
+    return _encode_rows(offsets, np.zeros(len(lengths), np.float32), histories.items[kept], levels)
 
 
 @compile_entry

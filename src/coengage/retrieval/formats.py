@@ -14,6 +14,8 @@ are named "<table>.<array>". Every part has `range`: its first index and its end
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from coengage.core.rows import Buffer
+
 FORMAT_VERSION = 1
 
 TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", "cluster_lists")
@@ -47,7 +49,7 @@ def compute_seed_levels(event_weights: ArrayLike) -> NDArray[np.uint8]:
     return np.clip(np.rint(np.log1p(event_weights) * SEED_LEVEL_SCALE), 1, SEED_LEVEL_MASK).astype(np.uint8)
 
 
-def decode_row(data: bytes | memoryview, offset: int = 0) -> tuple[NDArray[np.uint32], NDArray[np.float64]]:
+def decode_row(data: Buffer, offset: int = 0) -> tuple[NDArray[np.uint32], NDArray[np.float64]]:
     """Return the indexes and weights of the list at `offset`."""
     scale, length = np.frombuffer(data, ROW_HEADER, 1, offset)[0].item()
     entries = np.frombuffer(data, ENTRY, length, offset + ROW_HEADER_SIZE)

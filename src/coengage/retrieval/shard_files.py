@@ -34,6 +34,12 @@ class ShardFiles:
         parts = [Part(int(arrays["range"][0]), int(arrays["range"][1]), arrays) for arrays in tables if arrays]
         return sorted((part for part in parts if part.first_index != part.end_index), key=lambda part: part[:2])
 
+    def is_replicated(self, table: int) -> bool:
+        """Return whether this shard holds all rows of `table`."""
+        return (
+            sum(part.end_index - part.first_index for part in self.get_parts(table)) == self.get_boundaries(table)[-1]
+        )
+
     def get_boundaries(self, table: int) -> list[int]:
         """Return each shard's first index in `table`, then the row count."""
         name = TABLE_NAMES[table]

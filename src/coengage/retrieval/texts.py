@@ -4,20 +4,27 @@ A text is a 16-bit header followed by the ID's bytes. The header holds the lengt
 if JSON must escape one of the bytes.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
+from numpy.typing import NDArray
 
 from coengage.core.ids import hash_bytes
 from coengage.core.intrinsics import (
+    compile_entry,
     compile_helper,
     compile_inline,
     copy_bytes,
+    get_address,
     load_i64,
     load_u8,
     load_u16,
     store_u8,
     store_u16,
+    to_int64,
     view_array,
 )
+from coengage.core.rows import Buffer, Rows
 from coengage.core.slots import SLOT_BITS, SLOT_COUNT
 
 TEXT_HEADER_SIZE = 2
@@ -72,9 +79,34 @@ def are_texts_equal(left: int, right: int) -> bool:
 @compile_helper
 def hash_text(text: int) -> int:
     """Return the ID's hash (core/ids.py) as a signed integer."""
-    return np.int64(hash_bytes(view_array(text, np.uint8), TEXT_HEADER_SIZE, get_text_size(text), 0))  # type: ignore[return-value]
+    return to_int64(hash_bytes(view_array(text, np.uint8), TEXT_HEADER_SIZE, get_text_size(text), 0))
 
 
 @compile_inline
 def get_slot(id_hash: int) -> int:
     return (id_hash >> (64 - SLOT_BITS)) & (SLOT_COUNT - 1)
+
+
+@compile_entry
+def _write_texts(target: int, offsets: int, data: int, rows: int, row_count: int) -> int:
+    end = target
+    for index in range(row_count):
+        offset = offsets + 8 * load_i64(rows + 8 * index)
+        end = write_text(end, data + load_i64(offset), load_i64(offset + 8) - load_i64(offset))
+    return end - target
+
+
+def encode_texts(ids: Rows, rows: NDArray[np.int64] | None = None) -> memoryview:
+    """Return the consecutive texts of the distinct, contiguous `rows` of `ids`, or of all."""
+    rows = np.arange(ids.row_count) if rows is None else rows
+    texts = np.empty(TEXT_HEADER_SIZE * len(rows) + len(ids.data) + COPY_SIZE, np.uint8).data
+    addresses = get_address(texts), ids.offsets.ctypes.data, ids.data.ctypes.data, rows.ctypes.data
+    return texts[: _write_texts(*addresses, len(rows))]
+
+
+def decode_texts(buffer: Buffer) -> Iterator[str]:
+    end = 0
+    while True:
+        start = end + TEXT_HEADER_SIZE
+        end = start + int.from_bytes(buffer[end:start], "little") % ESCAPE_FLAG
+        yield str(buffer[start:end], "utf-8")

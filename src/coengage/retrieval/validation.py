@@ -59,8 +59,7 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
 
 def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) -> None:
     name, parts, boundaries = TABLE_NAMES[table], files.get_parts(table), files.get_boundaries(table)
-    row_count = sum(part.end_index - part.first_index for part in parts)
-    is_replicated = table == CLUSTER_LISTS or (table == ITEM_IDS and row_count == manifest.item_count)
+    is_replicated = table == CLUSTER_LISTS or (table == ITEM_IDS and files.is_replicated(table))
     first_index, end_index = (0, boundaries[-1]) if is_replicated else boundaries[shard : shard + 2]
     _require(
         [part.first_index for part in parts] + [end_index] == [first_index] + [part.end_index for part in parts],
@@ -88,7 +87,7 @@ def _check_rows(
     index_limit: int,
     max_length: int = MAX_ROW_LENGTH,
 ) -> None:
-    layout = (offsets.dtype, data.dtype, offsets.shape, offsets[0], offsets[-1])
+    layout = (offsets.dtype.type, data.dtype.type, offsets.shape, offsets[0], offsets[-1])
     _require(layout == (np.int64, np.uint8, (row_count + 1,), 0, len(data)), f"{name} has wrong offsets")
     entry_bytes = np.diff(offsets) - ROW_HEADER_SIZE
     _require(np.all((entry_bytes >= 0) & (entry_bytes <= ENTRY_SIZE * max_length)), f"{name} has a wrong row size")
@@ -113,7 +112,7 @@ def _check_ids(name: str, part: Part, cluster_count: int) -> None:
     row_count = part.end_index - part.first_index
     cell_size, _, slot_count = part.arrays["shape"].tolist()
     cells, directory, codes = part.arrays["cells"], part.arrays["directory"], part.arrays["codes"]
-    layout = (directory.dtype, (len(directory) - 1) % slot_count, directory[0], directory[-1])
+    layout = (directory.dtype.type, (len(directory) - 1) % slot_count, directory[0], directory[-1])
     is_sorted = np.all(directory[1:] >= directory[:-1])
     _require(layout == (np.uint32, 0, 0, row_count) and is_sorted, f"{name} has a wrong directory")
     is_complete = codes.dtype == np.uint32 and len(codes) == row_count and 1 <= codes.shape[1] <= CODE_COUNT

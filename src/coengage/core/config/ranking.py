@@ -26,3 +26,9 @@ class RankingConfig(Section):
     """Fusion weight of the cluster's live queue, relative to U2I2I."""
     popular_weight: float = Field(default=0.1, ge=0)
     """Fusion weight of the popular list. At 0 it only fills short responses."""
+    seed_rank_limit: int = Field(default=48, ge=1, le=256)
+    """Items up to this recency rank are seeds."""
+    probe_weight: float = Field(default=0.5, ge=0, le=1)
+    """Weight of a neighboring cluster's live entries, which fill a short queue."""
+    trending_weight: float = Field(default=0.1, ge=0)
+    """Fusion weight of the trending list. At 0 it only fills short responses."""

@@ -1,0 +1,234 @@
+"""The request engine of one (version, shard). It does no I/O: calls that need other shards are generators."""
+
+import array
+import math
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.core.events import MAX_ID_BYTES
+from coengage.core.intrinsics import get_address
+from coengage.core.manifest import Manifest
+from coengage.core.rows import Buffer, Rows
+from coengage.retrieval.accumulator import create_accumulator
+from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
+from coengage.retrieval.memory import map_private_memory
+from coengage.retrieval.messages import MESSAGE, MESSAGE_HEADER_SIZE, OUTBOX_STRIDE, Exchange
+from coengage.retrieval.planning import (
+    OPTION_FIELDS,
+    REQUEST,
+    SEED_LIST_SIZE,
+    plan_id_reads,
+    plan_list_reads,
+    plan_profile_reads,
+)
+from coengage.retrieval.profiles import MAX_SEEDS
+from coengage.retrieval.ranking import TRENDING_LENGTH, rank_requests
+from coengage.retrieval.request_profiles import encode_request_profiles
+from coengage.retrieval.requests import (
+    MAX_BATCH_SIZE,
+    MAX_COUNT,
+    MAX_SEED_ITEMS,
+    Envelope,
+    Neighbors,
+    Request,
+    Responses,
+    check_range,
+)
+from coengage.retrieval.response_json import attach_remote_ids, encode_fragments, write_responses
+from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT, TOTAL_SCORE
+from coengage.retrieval.shard import Shard
+from coengage.retrieval.texts import COPY_SIZE
+from coengage.retrieval.warmup import compile_kernels
+
+TRENDING_REFRESH_MS = 250
+_TRENDING_SIZE = TRENDING_LENGTH * (ENTRY_SIZE + MAX_ID_BYTES + COPY_SIZE)
+
+
+class Candidates(NamedTuple):
+    """Each request's results in CSR form. An item at or above the item count is unknown to the version."""
+
+    offsets: NDArray[np.int64]
+    items: NDArray[np.uint32]
+    scores: NDArray[np.float32]
+    sources: NDArray[np.uint8]
+
+
+class _Batch:
+    """The memory of one batch in flight. `buffers` keeps alive what its records point to."""
+
+    def __init__(self) -> None:
+        self.requests = np.zeros(MAX_BATCH_SIZE, REQUEST)
+        self.options = self.requests[list(OPTION_FIELDS)]
+        self.lists = np.frombuffer(map_private_memory(SEED_LIST_SIZE * MAX_BATCH_SIZE * (MAX_SEEDS + MAX_SEED_ITEMS)))
+        self.results = np.frombuffer(map_private_memory(RESULT_SIZE * (MAX_BATCH_SIZE + 1) * MAX_COUNT), RESULT)
+        self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
+        self.results_address = self.results_end = self.results.ctypes.data
+        self.buffers: list[object] = []
+
+
+class Engine:
+    """Use an engine from one thread. Any number of its generators may be in flight, or be abandoned."""
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        shard: int,
+        directory: Path,
+        live_path: Path | None = None,
+        *,
+        pool_window: float = 900.0,
+        live_bytes: int = DEFAULT_LIVE_BYTES,
+    ) -> None:
+        """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
+        self.shard = Shard(manifest, shard, directory, live_path, pool_window, live_bytes)
+        self.answer = self.shard.answer
+        self._context = self.shard.context_address
+        self._outbox = map_private_memory(OUTBOX_STRIDE * manifest.shard_count)
+        self._message_sizes = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)["byte_count"]
+        self._reply_cursors = array.array("q", [0] * manifest.shard_count)
+        self._bounds = array.array("q", [0] * 2 * MAX_BATCH_SIZE)
+        self._bounds_address = self._bounds.buffer_info()[0]
+        self.rank_weights = np.zeros(MAX_SEEDS, np.float32)
+        self._trending = bytearray(_TRENDING_SIZE)
+        self._trending_time_ms = -math.inf
+        self._envelope, self._fragments = Envelope(0), encode_fragments(Envelope(0))
+        self._idle_batches: list[_Batch] = []
+
+        context, allocator = self.shard.context, self.shard.allocator
+        context["accumulator"] = create_accumulator(manifest.item_count, allocator)
+        context["outbox"] = allocator.pin(np.frombuffer(self._outbox, np.uint8))
+        context["reply_cursors"] = self._reply_cursors.buffer_info()[0]
+        context["queue_cursors"] = allocator.allocate(8 * manifest.shard_count)
+        context["rank_weights"] = self.rank_weights.ctypes.data
+        self.set_ranking(manifest.ranking)
+
+    def set_ranking(self, ranking: RankingConfig) -> None:
+        weights = {
+            "item_share": 1.0,
+            "cluster_share": ranking.cluster_weight,
+            "pool_share": ranking.pool_weight,
+            "trending_share": ranking.trending_weight,
+            "popular_share": ranking.popular_weight,
+        }
+        context = self.shard.context
+        for name, weight in weights.items():
+            context[name] = TOTAL_SCORE * weight / sum(weights.values())
+        context["entry_budget"], context["seed_rank_limit"] = ranking.entry_budget, ranking.seed_rank_limit
+        context["probe_factor"] = round(256 * math.sqrt(ranking.probe_weight))
+        self.rank_weights[:] = np.arange(1.0, MAX_SEEDS + 1) ** -ranking.seed_recency_exponent
+
+    def warm(self) -> None:
+        """Load the kernels, and map the pages of the files."""
+        compile_kernels()
+        self.shard.touch_pages()
+
+    def expire_trending(self) -> None:
+        self._trending_time_ms = -math.inf
+
+    def recommend(
+        self, requests: Sequence[bytes | Request], get_envelope: Callable[[], Envelope], now_ms: int
+    ) -> Exchange[Responses]:
+        """Return one response per request. A `bytes` request is a user ID with default options.
+
+        `get_envelope` is called after the last round.
+        """
+        batch = yield from self._rank_batch(requests, now_ms)
+        if not self.shard.has_all_item_ids:
+            plan_id_reads(self._context, batch.results_address, batch.results_end)
+            self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
+            attach_remote_ids(self._context, batch.results_address, batch.results_end)
+        if (envelope := get_envelope()) != self._envelope:
+            self._envelope, self._fragments = envelope, encode_fragments(envelope)
+        degraded_count = write_responses(
+            batch.requests_address,
+            len(requests),
+            get_address(self._fragments),
+            self.shard.output_address,
+            self._bounds_address,
+        )
+        self._release(batch)
+        output, bounds = self.shard.output, iter(self._bounds[: 2 * len(requests)])
+        bodies = [output[start:end] for start, end in zip(bounds, bounds, strict=True)]
+        return Responses(bodies, len(bodies) if envelope.pool_degraded else degraded_count)
+
+    def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[Candidates]:
+        """Return what `recommend` would, as indexes."""
+        batch = yield from self._rank_batch(requests, now_ms)
+        ends = batch.requests["results_end"][: len(requests)]
+        offsets = np.concatenate([[0], (ends - batch.results_address) // RESULT_SIZE])
+        results = batch.results[: offsets[-1]]
+        scores, sources = np.divmod(results["score_and_sources"], 1 << SOURCE_BIT_COUNT)
+        self._release(batch)
+        return Candidates(offsets, results["key"].copy(), (scores / 1e6).astype(np.float32), sources.astype(np.uint8))
+
+    def find_similar_items(self, item_id: bytes, count: int) -> Exchange[Neighbors]:
+        return self._find_neighbors(item_id, count, ITEM_IDS, ITEM_LISTS, "hidden_items")
+
+    def find_similar_users(self, user_id: bytes, count: int) -> Exchange[Neighbors]:
+        return self._find_neighbors(user_id, count, USER_IDS, USER_LISTS, "deleted_users")
+
+    def _find_neighbors(
+        self, node_id: bytes, count: int, id_table: int, list_table: int, bitmap: str
+    ) -> Exchange[Neighbors]:
+        check_range("byte length of the ID", len(node_id), 1, MAX_ID_BYTES)
+        check_range("count", count, 1, MAX_COUNT)
+        shard = self.shard
+        node_indexes = (yield from shard.find_nodes(id_table, Rows.from_buffers([node_id])))["index"]
+        if node_indexes[0] == NO_INDEX or shard.live_state.read_bits(bitmap, node_indexes)[0]:
+            return Neighbors([], [])
+        ((indexes, weights),) = yield from shard.read_lists(list_table, node_indexes)
+        rows = np.flatnonzero(~shard.live_state.read_bits(bitmap, indexes))[:count]
+        ids = yield from shard.read_ids(id_table, indexes[rows])
+        return Neighbors(ids, [float(f"{weight:.4g}") for weight in weights[rows].tolist()])
+
+    def _rank_batch(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[_Batch]:
+        check_range("batch size", len(requests), 0, MAX_BATCH_SIZE)
+        batch = self._idle_batches.pop() if self._idle_batches else _Batch()
+        custom_requests = {row: request for row, request in enumerate(requests) if isinstance(request, Request)}
+        user_ids: Sequence[bytes] = requests  # type: ignore[assignment]
+        profiles: dict[int, bytes] = {}
+        if custom_requests:
+            user_ids = [request.user_id if isinstance(request, Request) else request for request in requests]
+            profiles = yield from encode_request_profiles(self.shard, custom_requests)
+            batch.buffers.append(profiles)
+        lengths, joined_ids = array.array("q", map(len, user_ids)), b"".join(user_ids)
+        check_range("byte length of user_id", max(lengths, default=0), 0, MAX_ID_BYTES)
+        arguments = self._context, batch.requests_address, len(requests)
+        plan_profile_reads(*arguments, get_address(joined_ids), lengths.buffer_info()[0])
+        for row, request in custom_requests.items():
+            profile = get_address(profiles[row]) if row in profiles else 0
+            batch.options[row] = request.count, request.sources, bool(request.exclude_seen), profile
+        self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
+
+        with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)
+        plan_list_reads(*arguments, batch.lists_address, with_trending)
+        self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages(with_trending))))
+        if with_trending:
+            # The results of batches in flight may point into the previous list.
+            self._trending, self._trending_time_ms = bytearray(_TRENDING_SIZE), now_ms
+            self.shard.context["trending"] = get_address(memoryview(self._trending))
+        batch.buffers.append(self._trending)
+        batch.results_end = rank_requests(*arguments, batch.results_address, with_trending)
+        return batch
+
+    def _collect_messages(self, includes_empty: bool = False) -> dict[int, bytes]:
+        return {
+            shard: self._outbox[OUTBOX_STRIDE * shard : OUTBOX_STRIDE * shard + size + COPY_SIZE]
+            for shard, size in enumerate(self._message_sizes.tolist())
+            if size > MESSAGE_HEADER_SIZE or includes_empty
+        }
+
+    def _accept_replies(self, batch: _Batch, replies: Mapping[int, Buffer]) -> None:
+        batch.buffers.append(replies)
+        for shard in range(len(self._reply_cursors)):
+            self._reply_cursors[shard] = get_address(replies[shard]) if shard in replies else 0
+
+    def _release(self, batch: _Batch) -> None:
+        batch.buffers.clear()
+        self._idle_batches.append(batch)

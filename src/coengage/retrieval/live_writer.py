@@ -1,0 +1,124 @@
+"""Applies the log's events and directives to a shard's live state."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from coengage.core.events import Action
+from coengage.core.ids import get_slots, hash_rows
+from coengage.core.intrinsics import get_address
+from coengage.core.rows import Rows
+from coengage.retrieval.engine import Engine
+from coengage.retrieval.formats import ITEM_IDS, NO_INDEX, USER_IDS, compute_seed_levels
+from coengage.retrieval.live_updates import EVENT, apply_event_records, remove_live_user, set_new_item_hidden
+from coengage.retrieval.messages import Exchange
+from coengage.retrieval.texts import encode_texts
+
+
+class LiveWriter:
+    """The only writer of a live state. A call changes nothing before its last round, so it can be retried."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._shard = engine.shard
+        self._live_state = engine.shard.live_state
+        self._clock = self._live_state.get_counter("clock")
+        self._type_numbers: dict[str, int] = {}
+        self._deletion_offsets: dict[str, int] = {}
+        self._last_deletion_offset = -1
+
+    def set_clock(self, now_ms: int) -> None:
+        """Set the time by which all readers expire pool entries."""
+        self._clock[0] = now_ms // 1000
+
+    def apply_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> Exchange[None]:
+        """Apply events of this shard's users, in LOGGED_EVENT_SCHEMA, and set the clock.
+
+        Acknowledgement times are clamped to [`not_before_ms`, `now_ms`], against wrong clocks.
+        """
+        self.set_clock(now_ms)
+        if events.num_rows == 0:
+            return
+        offsets, timestamps = events["offset"].to_numpy(), events["timestamp"].to_numpy()
+        rows = np.flatnonzero(~events["backfill"].to_numpy() & self._find_undeleted(events, offsets))
+        if len(rows) == 0:
+            return
+        rows = rows[np.lexsort((timestamps[rows], offsets[rows]))]
+        times_ms = np.clip(events["acknowledged_at"].to_numpy()[rows], not_before_ms, now_ms)
+        records = np.empty(len(rows), EVENT)
+        records["timestamp"], records["time"] = timestamps[rows], times_ms // 1000
+        records["is_new"] = offsets[rows] > self._shard.manifest.log_offset
+        records["is_in_window"] = times_ms >= now_ms - 1000 * self._shard.pool_window
+        records["type_number"], records["level"] = self._encode_types(events["event_type"].combine_chunks(), rows)
+        item_ids = Rows.from_arrow(events["item_id"])
+        nodes = yield from self._shard.find_nodes(ITEM_IDS, item_ids, rows)
+        records["item_index"], records["item_code"] = nodes["index"], nodes["code"]
+        user_texts, item_texts = encode_texts(Rows.from_arrow(events["user_id"]), rows), encode_texts(item_ids, rows)
+        apply_event_records(
+            self._shard.context_address,
+            records.ctypes.data,
+            len(rows),
+            get_address(user_texts),
+            get_address(item_texts),
+        )
+
+    def apply_directives(self, directives: pa.Table) -> Exchange[None]:
+        """Apply directives in DIRECTIVE_SCHEMA, before any event with a higher offset."""
+        if directives.num_rows == 0:
+            return
+        is_hidden, deletion_offsets = {}, {}
+        for directive in directives.sort_by("offset").to_pylist():
+            if directive["action"] != Action.DELETE_USER:
+                is_hidden[directive["id"]] = directive["action"] == Action.HIDE_ITEM
+            elif directive["offset"] > self._deletion_offsets.get(directive["id"], -1):
+                deletion_offsets[directive["id"]] = directive["offset"]
+        item_ids, user_ids = (Rows.from_buffers([key.encode() for key in ids]) for ids in (is_hidden, deletion_offsets))
+        item_indexes = (yield from self._shard.find_nodes(ITEM_IDS, item_ids))["index"].tolist()
+        user_indexes = (yield from self._shard.find_nodes(USER_IDS, user_ids))["index"].tolist()
+        for (item_id, value), index in zip(is_hidden.items(), item_indexes, strict=True):
+            self._set_hidden(item_id, index, value)
+        slots = get_slots(hash_rows(user_ids, 0)).tolist()
+        for (user_id, offset), index, slot in zip(deletion_offsets.items(), user_indexes, slots, strict=True):
+            self._delete_user(user_id, index, slot, offset)
+
+    def _set_hidden(self, item_id: str, index: int, is_hidden: bool) -> None:
+        if index != NO_INDEX:
+            was_hidden = self._exchange_bit("hidden_items", index, is_hidden)
+        else:
+            text = _encode_text(item_id)
+            was_hidden = set_new_item_hidden(self._live_state.address, get_address(text), is_hidden)
+        self._live_state.get_counter("hidden_count")[0] += is_hidden - was_hidden
+
+    def _delete_user(self, user_id: str, index: int, slot: int, offset: int) -> None:
+        if slot in self._shard.slots:
+            text = _encode_text(user_id)
+            remove_live_user(self._shard.context_address, get_address(text))
+            self._deletion_offsets[user_id] = offset
+            self._last_deletion_offset = max(self._last_deletion_offset, offset)
+        if index != NO_INDEX and offset > self._shard.manifest.log_offset:
+            self._live_state.get_counter("deleted_count")[0] += not self._exchange_bit("deleted_users", index, True)
+
+    def _exchange_bit(self, name: str, index: int, value: bool) -> bool:
+        bitmap, mask = self._live_state.regions[name], 1 << (index & 7)
+        byte = int(bitmap[index >> 3])
+        bitmap[index >> 3] = byte | mask if value else byte & ~mask
+        return byte & mask != 0
+
+    def _find_undeleted(self, events: pa.Table, offsets: NDArray[np.int64]) -> NDArray[np.bool_] | bool:
+        if offsets.min() > self._last_deletion_offset:
+            return True
+        positions = pc.index_in(events["user_id"], pa.array(list(self._deletion_offsets))).fill_null(-1)
+        return offsets > np.array([*self._deletion_offsets.values(), -1])[positions.to_numpy()]
+
+    def _encode_types(
+        self, types: pa.DictionaryArray, rows: NDArray[np.int64]
+    ) -> tuple[NDArray[np.uint8], NDArray[np.uint8]]:
+        """Return each event's type number and seed level. A type that the version lacks has weight 1."""
+        names, indexes = types.dictionary.to_pylist(), types.indices.to_numpy()[rows]
+        numbers = np.array([self._type_numbers.setdefault(name, len(self._type_numbers)) for name in names])
+        levels = compute_seed_levels([self._shard.manifest.event_weights.get(name, 1.0) for name in names])
+        return numbers.astype(np.uint8)[indexes], levels[indexes]
+
+
+def _encode_text(node_id: str) -> memoryview:
+    return encode_texts(Rows.from_buffers([node_id.encode()]))

@@ -1,0 +1,159 @@
+"""Turns a batch of requests into each round's messages."""
+
+import numpy as np
+
+from coengage.core.intrinsics import (
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    copy_bytes,
+    load_i64,
+    load_u32,
+    prefetch,
+    store_u16,
+    store_u32,
+    to_int64,
+    view_array,
+    view_struct,
+)
+from coengage.core.slots import SLOT_BITS
+from coengage.retrieval.context import CONTEXT
+from coengage.retrieval.formats import CLUSTER_LISTS, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
+from coengage.retrieval.live_lists import LIVE_LIST
+from coengage.retrieval.memory import define_struct
+from coengage.retrieval.messages import (
+    CODES_SIZE,
+    LIST_QUERY,
+    LIST_QUERY_SIZE,
+    READ_IDS,
+    READ_LISTS,
+    READ_PROFILES,
+    append_query,
+    append_queue_query,
+    reset_outbox,
+)
+from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED, SEED_SIZE, locate_seen_items
+from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, U2I2I, U2U2I
+from coengage.retrieval.selection import RESULT, RESULT_SIZE
+from coengage.retrieval.tables import (
+    LOCAL,
+    PART,
+    find_hot_row,
+    find_part,
+    get_table,
+    locate_hot_entry,
+    locate_offset,
+    locate_row,
+)
+from coengage.retrieval.texts import copy_text, get_slot, hash_text, write_text
+
+OPTION_FIELDS = ("count", "sources", "exclude_seen", "request_profile")
+# `request_profile` (or 0) holds the request's own item lists. `codes` is 0 if no cluster is read.
+REQUEST = define_struct(
+    *OPTION_FIELDS,
+    *("user_hash", "profile", "codes", "cluster_list", "lists", "lists_end", "results", "results_end", "is_degraded"),
+)
+# A seed's list. `row` is 0 while it is on the shard of `part`.
+SEED_LIST = define_struct("row", "part", index=np.uint32, weight=np.float32, length=np.int64)
+REQUEST_SIZE, SEED_LIST_SIZE = REQUEST.itemsize, SEED_LIST.itemsize
+MIN_PREFIX_LENGTH = 4
+_ROUNDING_OFFSET = 0.2371  # Far from simple fractions, so that a rounding error never changes a prefix length.
+
+
+@compile_inline
+def _get_shard(id_hash: int, shard_count: int) -> int:
+    return (get_slot(id_hash) * shard_count) >> SLOT_BITS
+
+
+@compile_entry
+def plan_profile_reads(context_address: int, requests: int, request_count: int, ids: int, lengths: int) -> None:
+    """Start a batch with default options, from the concatenated user IDs and their int64 lengths."""
+    context = view_struct(context_address, CONTEXT)
+    reset_outbox(context_address, READ_PROFILES, USER_IDS, False)
+    text = context.lookups
+    for row in range(request_count):
+        request, length = view_struct(requests + REQUEST_SIZE * row, REQUEST), load_i64(lengths + 8 * row)
+        request.count, request.sources, request.exclude_seen, request.request_profile = DEFAULT_COUNT, ALL_SOURCES, 1, 0
+        size = write_text(text, ids, length) - text
+        request.user_hash = hash_text(text)
+        copy_text(append_query(context.outbox, _get_shard(request.user_hash, context.shard_count), size), text)
+        ids += length
+
+
+@compile_helper
+def _add_seeds(context_address: int, profile: int, target: int) -> int:
+    context = view_struct(context_address, CONTEXT)
+    table, rank_weights = get_table(context.tables, ITEM_LISTS), view_array(context.rank_weights, np.float32)
+    for seed_address in range(profile + PROFILE_HEADER_SIZE, locate_seen_items(profile), SEED_SIZE):
+        seed, seed_list, index = view_struct(seed_address, SEED), view_struct(target, SEED_LIST), load_u32(seed_address)
+        seed_list.index, seed_list.weight = index, np.float32(seed.level) * rank_weights[seed.newer_count]
+        seed_list.part = part = find_part(table, index)
+        is_local = view_struct(part, PART).shard == LOCAL
+        prefetch(locate_offset(part, index) if is_local else locate_hot_entry(context.hot_table, index))
+        target += SEED_LIST_SIZE
+    return target
+
+
+@compile_helper
+def _route_seeds(context_address: int, lists: int, lists_end: int) -> None:
+    """Divide the entry budget among the seeds by weight. Locate the local lists and request the others."""
+    context, total_weight = view_struct(context_address, CONTEXT), 0.0
+    for address in range(lists, lists_end, SEED_LIST_SIZE):
+        total_weight += view_struct(address, SEED_LIST).weight
+    entries_per_weight = context.entry_budget / total_weight
+    for address in range(lists, lists_end, SEED_LIST_SIZE):
+        seed_list = view_struct(address, SEED_LIST)
+        index, shard = to_int64(seed_list.index), view_struct(seed_list.part, PART).shard
+        seed_list.length = max(MIN_PREFIX_LENGTH, int(seed_list.weight * entries_per_weight + _ROUNDING_OFFSET))
+        seed_list.row = locate_row(seed_list.part, index) if shard == LOCAL else find_hot_row(context.hot_table, index)
+        if seed_list.row == 0:
+            query = view_struct(append_query(context.outbox, shard, LIST_QUERY_SIZE), LIST_QUERY)
+            query.index, query.length = index, seed_list.length
+
+
+@compile_helper
+def _plan_cluster_reads(context_address: int, request_address: int) -> None:
+    context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
+    codes = request.profile if load_u32(request.profile) != NO_INDEX else request.request_profile
+    request.codes = request.cluster_list = 0
+    if request.sources & U2U2I and codes != 0 and load_u32(codes) != NO_INDEX:
+        part = find_part(get_table(context.tables, CLUSTER_LISTS), load_u32(codes))
+        request.codes, request.cluster_list = codes, locate_row(part, load_u32(codes))
+        for shard in range(context.shard_count):
+            query = append_queue_query(context.outbox, shard)
+            copy_bytes(query, codes, CODES_SIZE)
+            store_u16(query + CODES_SIZE, request.user_hash)
+
+
+@compile_entry
+def plan_list_reads(context_address: int, requests: int, request_count: int, lists: int, with_trending: bool) -> None:
+    """Read the profiles from the replies, and write each request's SEED_LIST records from `lists` on."""
+    context = view_struct(context_address, CONTEXT)
+    reset_outbox(context_address, READ_LISTS, ITEM_LISTS, with_trending)
+    cursors = view_array(context.reply_cursors, np.int64)
+    addresses = range(requests, requests + REQUEST_SIZE * request_count, REQUEST_SIZE)
+    for address in addresses:
+        request = view_struct(address, REQUEST)
+        shard = _get_shard(request.user_hash, context.shard_count)
+        request.profile, request.lists = cursors[shard], lists
+        seen_items = locate_seen_items(request.profile)
+        cursors[shard] = seen_items + view_struct(seen_items, LIVE_LIST).byte_count
+        for profile in (request.request_profile, request.profile):
+            if profile != 0 and request.sources & U2I2I:
+                lists = _add_seeds(context_address, profile, lists)
+        request.lists_end = lists
+    for address in addresses:
+        _route_seeds(context_address, view_struct(address, REQUEST).lists, view_struct(address, REQUEST).lists_end)
+    for address in addresses:
+        _plan_cluster_reads(context_address, address)
+
+
+@compile_entry
+def plan_id_reads(context_address: int, results: int, results_end: int) -> None:
+    """Request the IDs of the results without a text."""
+    context = view_struct(context_address, CONTEXT)
+    reset_outbox(context_address, READ_IDS, ITEM_IDS, False)
+    for address in range(results, results_end, RESULT_SIZE):
+        result = view_struct(address, RESULT)
+        if result.text < 0:
+            store_u32(append_query(context.outbox, ~result.text, 4), result.key)

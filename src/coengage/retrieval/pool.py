@@ -1,0 +1,220 @@
+"""The active pool: each cluster's recent engagements, in shared memory (journal/active-pool.md).
+
+A cluster has one queue per stripe, a fixed sixteenth of the user hash space, so what a request reads
+does not depend on the shard count. An entry is one atomic word: an item key, a level and a time.
+A queue is a block of a header and 15 entries. It extends into overflow blocks only to keep each user's
+latest entry for PROTECTED_SECONDS. First-level clusters and the trending sample are lossy: an entry
+overwrites the one at its hash position.
+"""
+
+from coengage.core.intrinsics import (
+    compile_helper,
+    compile_inline,
+    load_acquire,
+    load_u32,
+    prefetch,
+    store_i64,
+    store_release,
+    store_u8,
+    store_u32,
+    view_struct,
+)
+from coengage.core.slots import SLOT_COUNT
+from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, LEVEL_OFFSET, NO_INDEX
+from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
+from coengage.retrieval.texts import get_slot
+
+# `clock` is the address of the writer's time in seconds. Only the writer reads `owners`, which has
+# 30 bits of the user's hash and the number of that user's later entries for each word of `words`.
+POOL = define_struct(
+    *("clock", "window", "words", "owners", "first_level_words", "trending_words"),
+    *("cluster_count", "branch_count", "block_count", "first_stripe", "stripe_count", "first_slot", "slot_count"),
+)
+SLOTS_PER_STRIPE = SLOT_COUNT // 16
+BLOCK_LENGTH = 16
+BLOCK_SIZE = 8 * BLOCK_LENGTH
+TRENDING_ENTRIES_PER_SLOT = 32
+ENTRIES_PER_USER = 4
+PROTECTED_SECONDS = 60
+
+_TIME_SHIFT = 40
+_TIME_MASK = (1 << 24) - 1
+MAX_WINDOW = _TIME_MASK >> 1
+# A header holds the overflow length, and the flag and time of the newest protected entry that was evicted.
+_OVERFLOW_MASK = 0xFFFF
+_EVICTED_FLAG = 1 << 16
+
+
+@compile_inline
+def _get_age(word: int, now: int) -> int:
+    """Return the entry's age in seconds, which is negative if the entry is newer than `now`."""
+    return ((now - (word >> _TIME_SHIFT)) << _TIME_SHIFT) >> _TIME_SHIFT
+
+
+@compile_inline
+def is_local_user(pool_address: int, user_hash: int) -> bool:
+    pool = view_struct(pool_address, POOL)
+    return 0 <= get_slot(user_hash) - pool.first_slot < pool.slot_count
+
+
+@compile_inline
+def _get_queue(pool_address: int, cluster: int, user_hash: int) -> int:
+    pool = view_struct(pool_address, POOL)
+    return cluster * pool.stripe_count + get_slot(user_hash) // SLOTS_PER_STRIPE - pool.first_stripe
+
+
+@compile_inline
+def _get_word_index(pool_address: int, queue: int, position: int) -> int:
+    """All first blocks are adjacent, so the pages of unused overflow blocks are never touched."""
+    pool = view_struct(pool_address, POOL)
+    block = position // BLOCK_LENGTH * pool.cluster_count * pool.stripe_count + queue
+    return block * BLOCK_LENGTH + position % BLOCK_LENGTH
+
+
+@compile_inline
+def _get_owner(user_hash: int) -> int:
+    return user_hash & (0x100000000 - ENTRIES_PER_USER)
+
+
+@compile_inline
+def _locate_lossy_words(pool_address: int, cluster: int, user_hash: int, choice: int) -> tuple[int, int]:
+    """Return the user's `choice`-th word in the first-level queue and in the trending sample."""
+    pool = view_struct(pool_address, POOL)
+    position = (user_hash & 0xFFFFFF) + choice
+    queue = _get_queue(pool_address, cluster // pool.branch_count, user_hash)
+    first_sample = (get_slot(user_hash) - pool.first_slot) * TRENDING_ENTRIES_PER_SLOT
+    return (
+        pool.first_level_words + BLOCK_SIZE * queue + 8 * (1 + position % (BLOCK_LENGTH - 1)),
+        pool.trending_words + 8 * (first_sample + position % TRENDING_ENTRIES_PER_SLOT),
+    )
+
+
+@compile_inline
+def prefetch_queue(pool_address: int, cluster: int, user_hash: int) -> None:
+    pool = view_struct(pool_address, POOL)
+    index = BLOCK_LENGTH * _get_queue(pool_address, cluster, user_hash)
+    prefetch(pool.words + 8 * index)
+    prefetch(pool.words + 8 * index + CACHE_LINE_SIZE)
+    prefetch(pool.owners + 4 * index)
+
+
+@compile_helper
+def _choose_position(pool_address: int, queue: int, owner: int, key: int, now: int) -> tuple[int, int]:
+    """Mark the owner's entries as superseded. Return the position to overwrite and the length in use.
+
+    If every entry is protected, the position is that of the oldest, negated.
+    """
+    pool = view_struct(pool_address, POOL)
+    best_position, best_priority, length = 0, -1, BLOCK_LENGTH
+    for position in range(1, BLOCK_LENGTH + (load_acquire(pool.words + BLOCK_SIZE * queue) & _OVERFLOW_MASK)):
+        index = _get_word_index(pool_address, queue, position)
+        word, tag = load_acquire(pool.words + 8 * index), load_u32(pool.owners + 4 * index)
+        age = max(0, _get_age(word, now)) if word != 0 else _TIME_MASK
+        later_count = tag % ENTRIES_PER_USER
+        is_own = tag - later_count == owner
+        rank = (is_own | (later_count > 0) | (age > PROTECTED_SECONDS)) * (2 if position < BLOCK_LENGTH else 1)
+        if is_own:
+            store_u32(pool.owners + 4 * index, owner + min(later_count + 1, ENTRIES_PER_USER - 1))
+            rank = 4 if word & 0xFFFFFFFF == key else 3 if later_count == ENTRIES_PER_USER - 1 else rank
+        # Overflow positions are reused from the front, so that the queue shrinks again.
+        priority = rank * (_TIME_MASK + 1) + (age if rank != 1 else 0)
+        best_position = position if priority > best_priority else best_position
+        best_priority = max(best_priority, priority)
+        length = max(length, position + 1 if age <= PROTECTED_SECONDS else 0)
+    return (best_position if best_priority > _TIME_MASK else -best_position), length
+
+
+@compile_helper
+def add_to_pool(pool_address: int, cluster: int, user_hash: int, key: int, choice: int, level: int, now: int) -> None:
+    """Record an engagement at time `now`. `choice` is any number that is constant for the item."""
+    pool = view_struct(pool_address, POOL)
+    queue, word = _get_queue(pool_address, cluster, user_hash), key | (level << 32) | (now << _TIME_SHIFT)
+    position, length = _choose_position(pool_address, queue, _get_owner(user_hash), key, now)
+    if position < 0 and length < BLOCK_LENGTH * pool.block_count:
+        position = length
+    index = _get_word_index(pool_address, queue, abs(position))
+    header_address = pool.words + BLOCK_SIZE * queue
+    header = load_acquire(header_address) & ~_OVERFLOW_MASK
+    evicted_word = load_acquire(pool.words + 8 * index)
+    if position < 0 and (header == 0 or _get_age(evicted_word, now) < _get_age(header, now)):
+        header = (evicted_word >> _TIME_SHIFT << _TIME_SHIFT) | _EVICTED_FLAG
+    store_release(header_address, header | (max(length, position + 1) - BLOCK_LENGTH))
+    store_release(pool.words + 8 * index, word)
+    store_u32(pool.owners + 4 * index, _get_owner(user_hash))
+    for address in _locate_lossy_words(pool_address, cluster, user_hash, choice % ENTRIES_PER_USER):
+        store_release(address, word)
+
+
+@compile_helper
+def remove_from_pool(pool_address: int, cluster: int, user_hash: int) -> None:
+    pool = view_struct(pool_address, POOL)
+    queue = _get_queue(pool_address, cluster, user_hash)
+    for position in range(1, BLOCK_LENGTH + (load_acquire(pool.words + BLOCK_SIZE * queue) & _OVERFLOW_MASK)):
+        index = _get_word_index(pool_address, queue, position)
+        if _get_owner(load_u32(pool.owners + 4 * index)) == _get_owner(user_hash):
+            store_release(pool.words + 8 * index, 0)
+            store_u32(pool.owners + 4 * index, 0)
+    for choice in range(ENTRIES_PER_USER):
+        for address in _locate_lossy_words(pool_address, cluster, user_hash, choice):
+            store_release(address, 0)
+
+
+@compile_inline
+def _copy_entry(target: int, word: int, now: int, max_age: int, level_factor: int) -> int:
+    store_i64(target, word)
+    store_u8(target + LEVEL_OFFSET, (((word >> 32) & 0xFF) * level_factor + 255) >> 8)
+    return target + ENTRY_SIZE * ((word != 0) & (_get_age(word, now) & _TIME_MASK <= max_age))
+
+
+@compile_inline
+def _copy_block(target: int, block: int, now: int, max_age: int, level_factor: int) -> int:
+    for position in range(1, BLOCK_LENGTH):
+        target = _copy_entry(target, load_acquire(block + 8 * position), now, max_age, level_factor)
+    return target
+
+
+@compile_inline
+def prefetch_cluster(pool_address: int, cluster: int) -> None:
+    pool = view_struct(pool_address, POOL)
+    size = BLOCK_SIZE * pool.stripe_count
+    for offset in range(0, size, CACHE_LINE_SIZE):
+        prefetch(pool.words + size * cluster + offset)
+
+
+@compile_helper
+def read_queues(pool_address: int, codes: int, salt: int, probe_factor: int, target: int) -> tuple[int, bool]:
+    """Copy the entries that a request of the CODE_COUNT `codes` draws. Return their end, and the degradation.
+
+    A short stripe is filled from the probe and first-level clusters, at `probe_factor / 256` of the level.
+    """
+    pool = view_struct(pool_address, POOL)
+    now, window, home, is_degraded = load_acquire(pool.clock), pool.window, load_u32(codes), False
+    for stripe in range(pool.stripe_count):
+        queue, full_target = home * pool.stripe_count + stripe, target + ENTRY_SIZE * (BLOCK_LENGTH - 1)
+        target = _copy_block(target, pool.words + BLOCK_SIZE * queue, now, window, 256)
+        header = load_acquire(pool.words + BLOCK_SIZE * queue)
+        is_degraded |= (header & _EVICTED_FLAG != 0) & (_get_age(header, now) <= PROTECTED_SECONDS)
+        overflow_length = header & _OVERFLOW_MASK
+        for step in range(min(overflow_length, BLOCK_LENGTH)):
+            position = BLOCK_LENGTH + (salt + now * BLOCK_LENGTH + step) % overflow_length
+            word = load_acquire(pool.words + 8 * _get_word_index(pool_address, queue, position))
+            target = _copy_entry(target, word, now, min(window, PROTECTED_SECONDS), 256)
+        for column in range(1, CODE_COUNT + 1):
+            if target >= full_target or probe_factor == 0:
+                break
+            words, cluster = pool.first_level_words, home // pool.branch_count
+            if column < CODE_COUNT:
+                words, cluster = pool.words, load_u32(codes + 4 * column)
+            if cluster != NO_INDEX:
+                block = words + BLOCK_SIZE * (cluster * pool.stripe_count + stripe)
+                target = min(full_target, _copy_block(target, block, now, window, probe_factor))
+    return target, is_degraded
+
+
+@compile_helper
+def read_trending_sample(pool_address: int, target: int) -> int:
+    pool = view_struct(pool_address, POOL)
+    now = load_acquire(pool.clock)
+    for index in range(pool.slot_count * TRENDING_ENTRIES_PER_SLOT):
+        target = _copy_entry(target, load_acquire(pool.trending_words + 8 * index), now, pool.window, 256)
+    return target

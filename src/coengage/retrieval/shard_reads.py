@@ -1,0 +1,212 @@
+"""Answers a message (messages.py) from this shard's files and live state."""
+
+from coengage.core.events import MAX_ID_BYTES
+from coengage.core.intrinsics import (
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    copy_bytes,
+    load_u16,
+    load_u32,
+    prefetch,
+    store_i64,
+    to_bool,
+    to_int64,
+    view_struct,
+)
+from coengage.retrieval.context import CONTEXT
+from coengage.retrieval.formats import (
+    CODE_COUNT,
+    ENTRY_SIZE,
+    ITEM_IDS,
+    ITEM_LISTS,
+    NO_INDEX,
+    ROW_HEADER,
+    ROW_HEADER_SIZE,
+    USER_IDS,
+    USER_LISTS,
+)
+from coengage.retrieval.live_lists import LIVE_LIST_HEADER_SIZE, finish_live_list
+from coengage.retrieval.live_state import LIVE_STATE
+from coengage.retrieval.memory import CACHE_LINE_SIZE
+from coengage.retrieval.messages import (
+    CODES_SIZE,
+    FIND_NODES,
+    LIST_QUERY,
+    LIST_QUERY_SIZE,
+    MESSAGE,
+    MESSAGE_HEADER_SIZE,
+    NODE,
+    NODE_SIZE,
+    PROTOCOL_VERSION,
+    QUEUE_QUERY_SIZE,
+    READ_IDS,
+    READ_LISTS,
+    READ_PROFILES,
+)
+from coengage.retrieval.pool import POOL, prefetch_cluster, read_queues, read_trending_sample
+from coengage.retrieval.profiles import find_users, write_profiles
+from coengage.retrieval.record_store import get_head, has_overrun_reader
+from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
+from coengage.retrieval.tables import (
+    LOCAL,
+    LOOKUP,
+    LOOKUP_BLOCK_SIZE,
+    LOOKUP_SIZE,
+    PART,
+    TABLE,
+    find_nodes,
+    find_part,
+    get_cell_text,
+    get_code,
+    get_table,
+    locate_cell,
+    locate_offset,
+    locate_row,
+)
+from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get_text_size
+
+MALFORMED, OVERRUN = -1, -2
+OUTPUT_CAPACITY = 1 << 30  # Exceeds the largest reply, and a batch of responses with only escaped, longest IDs.
+_PREFETCH_DISTANCE = 16
+
+
+@compile_helper
+def _has_valid_queries(context_address: int, message_address: int) -> bool:
+    context, message = view_struct(context_address, CONTEXT), view_struct(message_address, MESSAGE)
+    query, end = message_address + MESSAGE_HEADER_SIZE, message_address + message.byte_count
+    table, reply_size = get_table(context.tables, to_int64(message.table)), 0
+    for _ in range(message.count):
+        if query >= end:
+            return False
+        if message.kind in (FIND_NODES, READ_PROFILES):
+            if get_text_size(query) > TEXT_HEADER_SIZE + MAX_ID_BYTES:
+                return False
+            query += get_text_size(query)
+            continue
+        index = load_u32(query)
+        if index >= view_struct(table, TABLE).row_count or view_struct(find_part(table, index), PART).shard != LOCAL:
+            return False
+        if message.kind == READ_LISTS:
+            reply_size += ENTRY_SIZE * view_struct(query, LIST_QUERY).length
+        query += LIST_QUERY_SIZE if message.kind == READ_LISTS else 4
+    if query + QUEUE_QUERY_SIZE * message.queue_count != end or reply_size > OUTPUT_CAPACITY // 2:
+        return False
+    cluster_count = view_struct(view_struct(context.live_state, LIVE_STATE).pool, POOL).cluster_count
+    for codes in range(query, end, QUEUE_QUERY_SIZE):
+        for column in range(CODE_COUNT):
+            code = load_u32(codes + 4 * column)
+            if code >= cluster_count and (code != NO_INDEX or column == 0):
+                return False
+    return True
+
+
+@compile_inline
+def _has_valid_header(message_address: int, size: int) -> bool:
+    message = view_struct(message_address, MESSAGE)
+    return (
+        size >= MESSAGE_HEADER_SIZE + COPY_SIZE
+        and message.protocol_version == PROTOCOL_VERSION
+        and message.byte_count + COPY_SIZE == size
+        and FIND_NODES <= message.kind <= READ_LISTS
+        and (ITEM_LISTS <= message.table <= USER_LISTS) == (message.kind == READ_LISTS)
+        and (ITEM_IDS <= message.table <= USER_IDS) == (message.kind != READ_LISTS)
+        and 0 <= message.queue_count <= MAX_BATCH_SIZE
+        and 0 <= message.count <= MAX_BATCH_SIZE * (1 if message.kind == READ_PROFILES else MAX_COUNT)
+    )
+
+
+@compile_helper
+def _answer_texts(context_address: int, table: int, with_profiles: bool, text: int, count: int, target: int) -> int:
+    lookups = view_struct(context_address, CONTEXT).lookups
+    for start in range(0, count, LOOKUP_BLOCK_SIZE):
+        block_count = min(LOOKUP_BLOCK_SIZE, count - start)
+        if with_profiles:
+            text = find_users(context_address, text, block_count)
+            target = write_profiles(context_address, block_count, target)
+            continue
+        text = find_nodes(table, text, block_count, lookups)
+        for lookup in range(lookups, lookups + LOOKUP_SIZE * block_count, LOOKUP_SIZE):
+            node = view_struct(target, NODE)
+            node.index, node.code = view_struct(lookup, LOOKUP).index, get_code(lookup, 0)
+            target += NODE_SIZE
+    return target
+
+
+@compile_helper
+def _write_ids(table: int, indexes: int, count: int, target: int) -> int:
+    for row in range(-2 * _PREFETCH_DISTANCE, count):
+        if row + 2 * _PREFETCH_DISTANCE < count:
+            index = load_u32(indexes + 4 * (row + 2 * _PREFETCH_DISTANCE))
+            prefetch(locate_cell(find_part(table, index), index))
+        if row >= 0:
+            index = load_u32(indexes + 4 * row)
+            target = copy_text(target, get_cell_text(locate_cell(find_part(table, index), index)))
+    return target
+
+
+@compile_inline
+def _locate_list(table: int, query: int) -> tuple[int, int]:
+    """Return the row of a LIST_QUERY, and the number of entries to send."""
+    row = locate_row(find_part(table, load_u32(query)), load_u32(query))
+    return row, to_int64(min(view_struct(row, ROW_HEADER).length, view_struct(query, LIST_QUERY).length))
+
+
+@compile_helper
+def _write_lists(table: int, queries: int, count: int, target: int) -> int:
+    """Copy rows in a software pipeline that prefetches the offset, then the header, then the entries."""
+    end, distance = queries + LIST_QUERY_SIZE * count, LIST_QUERY_SIZE * _PREFETCH_DISTANCE // 2
+    for query in range(queries, end + 3 * distance, LIST_QUERY_SIZE):
+        if query < end:
+            prefetch(locate_offset(find_part(table, load_u32(query)), load_u32(query)))
+        if queries <= query - distance < end:
+            prefetch(locate_row(find_part(table, load_u32(query - distance)), load_u32(query - distance)))
+        if queries <= query - 2 * distance < end:
+            row, length = _locate_list(table, query - 2 * distance)
+            for offset in range(0, ROW_HEADER_SIZE + ENTRY_SIZE * length, CACHE_LINE_SIZE):
+                prefetch(row + CACHE_LINE_SIZE + offset)
+        if queries <= query - 3 * distance:
+            row, length = _locate_list(table, query - 3 * distance)
+            copy_bytes(target, row, ROW_HEADER_SIZE + ENTRY_SIZE * length)
+            view_struct(target, ROW_HEADER).length = length
+            target += ROW_HEADER_SIZE + ENTRY_SIZE * length
+    return target
+
+
+@compile_helper
+def _write_live_lists(live_state_address: int, message_address: int, target: int) -> int:
+    live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
+    if message.with_trending:
+        end = read_trending_sample(live_state.pool, target + LIVE_LIST_HEADER_SIZE)
+        target = finish_live_list(live_state.new_items, target, end, end, to_bool(False))
+    queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
+    for query in range(queries_end - QUEUE_QUERY_SIZE * message.queue_count, queries_end, QUEUE_QUERY_SIZE):
+        if query + QUEUE_QUERY_SIZE < queries_end:
+            prefetch_cluster(live_state.pool, load_u32(query + QUEUE_QUERY_SIZE))
+        entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
+        end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
+        target = finish_live_list(live_state.new_items, target, end, end, is_degraded)
+    return target
+
+
+@compile_entry
+def answer_message(context_address: int, message_address: int, size: int, reply: int) -> int:
+    """Write the reply, and return its size with the padding, or MALFORMED or OVERRUN."""
+    if not (_has_valid_header(message_address, size) and _has_valid_queries(context_address, message_address)):
+        return MALFORMED
+    context, message = view_struct(context_address, CONTEXT), view_struct(message_address, MESSAGE)
+    live_state = view_struct(context.live_state, LIVE_STATE)
+    user_head, item_head = get_head(live_state.users), get_head(live_state.new_items)
+    table, count = get_table(context.tables, to_int64(message.table)), to_int64(message.count)
+    queries = message_address + MESSAGE_HEADER_SIZE
+    if message.kind == READ_IDS:
+        end = _write_ids(table, queries, count, reply)
+    elif message.kind == READ_LISTS:
+        end = _write_lists(table, queries, count, reply + 8)
+        store_i64(reply, end - reply)
+        end = _write_live_lists(context.live_state, message_address, end)
+    else:
+        end = _answer_texts(context_address, table, message.kind == READ_PROFILES, queries, count, reply)
+    if has_overrun_reader(live_state.users, user_head) or has_overrun_reader(live_state.new_items, item_head):
+        return OVERRUN
+    return end - reply + COPY_SIZE

@@ -1,0 +1,88 @@
+import random
+
+import pytest
+from hypothesis import Phase, given, settings
+from hypothesis import strategies as st
+
+from coengage.core.config.ranking import RankingConfig
+from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.requests import Request
+from tests.support.live_events import NOW_MS, create_events
+from tests.support.retrieval_reference import ReferenceEngine
+from tests.support.serving_files import generate_graph, write_graph
+
+NEW_ITEMS = ['new "item"', "n" * 256, *(f"new-item-{number}" for number in range(40))]
+RANKINGS = st.builds(
+    RankingConfig,
+    entry_budget=st.sampled_from([4096, 256, 32768]),
+    seed_rank_limit=st.sampled_from([48, 3, 256]),
+    probe_weight=st.sampled_from([0.5, 0]),
+    popular_weight=st.sampled_from([0.1, 0, 20]),
+    trending_weight=st.sampled_from([0.1, 0]),
+)
+
+
+def choose_skewed(generator, values):
+    return values[int(len(values) * generator.random() ** 4)]
+
+
+def generate_traffic(graph, seed, event_count):
+    """Yield (events, now_ms, requests) for steps that span more than the pool window."""
+    generator = random.Random(seed)
+    users = [*graph.histories, *(f"new-user-{number}" for number in range(event_count))]
+    items = generator.sample(graph.items + NEW_ITEMS, len(graph.items))
+    now_ms = NOW_MS
+    for elapsed_ms in (0, 2_000, 70_000, 850_000):
+        now_ms += elapsed_ms
+        events = [
+            {
+                "user_id": choose_skewed(generator, users) if generator.random() < 0.5 else generator.choice(users),
+                "item_id": choose_skewed(generator, items),
+                "event_type": generator.choice(["click", "purchase", "added-later"]),
+                "timestamp": now_ms - generator.randrange(50),
+            }
+            for _ in range(event_count)
+        ]
+        requests = [user.encode() for user in ["unknown", users[0], *generator.sample(users[:80], 4)]] + [
+            Request(
+                generator.choice(["", *users[:70]]).encode(),
+                count=generator.choice([1, 10, 200, 1000]),
+                sources=generator.randint(1, 7),
+                exclude_seen=generator.random() < 0.7,
+                seed_items=[item.encode() for item in generator.choices(items, k=generator.choice([0, 0, 1, 30]))],
+                exclude_items=[item.encode() for item in generator.choices(items, k=generator.choice([0, 300]))],
+            )
+            for _ in range(6)
+        ]
+        yield create_events(events + events[:10], acknowledged_at=now_ms), now_ms, requests
+
+
+@settings(max_examples=15, phases=[Phase.generate])
+@given(seed=st.integers(0, 1000), ranking=RANKINGS, event_count=st.sampled_from([3000, 100, 0]))
+def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count):
+    graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
+    manifest = write_graph(graph, directory, ranking=ranking)
+    engine, reference = LocalEngine(manifest, directory), ReferenceEngine(manifest, directory)
+    for events, now_ms, requests in generate_traffic(graph, seed, event_count):
+        engine.apply_events(events, now_ms)
+        reference.apply_events(events, now_ms)
+        for request, body in zip(requests, engine.recommend(requests, now_ms), strict=True):
+            reference.check_response(request, body, now_ms)
+
+
+@pytest.mark.parametrize(
+    ("shard_count", "replicate_ids", "event_count"),
+    [(4, True, 3000), (4, False, 3000), (16, False, 3000), (2, True, 100), (3, False, 0), (40, False, 0)],
+)
+def test_responses_do_not_depend_on_shard_count(tmp_path, shard_count, replicate_ids, event_count):
+    graph = generate_graph(shard_count)
+    single = LocalEngine(write_graph(graph, tmp_path, build_id="single"), tmp_path)
+    sharded = LocalEngine(write_graph(graph, tmp_path, shard_count, replicate_ids=replicate_ids), tmp_path)
+    for events, now_ms, requests in generate_traffic(graph, shard_count, event_count):
+        single.apply_events(events, now_ms)
+        sharded.apply_events(events, now_ms)
+        assert sharded.recommend(requests, now_ms) == single.recommend(requests, now_ms)
+        assert sharded.explain(requests[-1], now_ms) == single.explain(requests[-1], now_ms)
+    for item_id, user_id in zip(graph.items, graph.histories, strict=False):
+        assert sharded.find_similar_items(item_id.encode(), 20) == single.find_similar_items(item_id.encode(), 20)
+        assert sharded.find_similar_users(user_id.encode(), 20) == single.find_similar_users(user_id.encode(), 20)
