@@ -43,8 +43,10 @@ def group_engagements(
     # Equal weights keep their order, so a random order within windows keeps low indexes from becoming hubs.
     order = sort_lexically(windows << 12 | window_hashes >> 20)
     rows, users, user_degrees = rows[order], engagements.users[order], engagements.user_degrees[order]
-    window_offsets = compute_offsets(np.bincount(windows, minlength=first_windows[-1]))
-    engagers = NeighborLists(window_offsets, users, compute_user_join_factors(user_degrees))
+    # No edge leads to a user whose history is over the cap: a crawler would be everybody's neighbor.
+    targets = np.flatnonzero(user_degrees <= budget.history_length)
+    window_offsets = compute_offsets(np.bincount(windows[order[targets]], minlength=first_windows[-1]))
+    engagers = NeighborLists(window_offsets, users[targets], compute_user_join_factors(user_degrees[targets]))
 
     joined = np.flatnonzero((priorities[order] * degrees[rows] < budget.engager_count) & (user_degrees > 1))
     item_degrees = degrees[rows[joined]]
