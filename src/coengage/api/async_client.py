@@ -31,7 +31,7 @@ DEFAULT_TIMEOUT_SECONDS = 10.0
 READ_HEDGE_SECONDS = 0.015
 WRITE_HEDGE_SECONDS = 0.5
 BULK_HEDGE_SECONDS = 3.0
-BACKFILL_TIMEOUT_SECONDS = 60.0
+MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
 BUILD_POLL_SECONDS = 0.2
 IDS_PER_REQUEST = 500
@@ -73,6 +73,7 @@ class AsyncClient:
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
         self._pool = EndpointPool([Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls])
         self._timeout = timeout
+        self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
         self._min_version = 0
         self._median_read_seconds = READ_HEDGE_SECONDS / 2
 
@@ -141,6 +142,7 @@ class AsyncClient:
 
     async def send_events(
         self,
+        /,
         events: EventInput,
         *,
         backfill: bool = False,
@@ -154,7 +156,7 @@ class AsyncClient:
         """
         from coengage.api.importer import Importer  # An application that only reads never loads PyArrow.
 
-        timeout = max(self._timeout, BACKFILL_TIMEOUT_SECONDS) if backfill else self._timeout
+        timeout = self._bulk_timeout if backfill else self._timeout
         hedge_delay = BULK_HEDGE_SECONDS if backfill else WRITE_HEDGE_SECONDS
 
         async def get_event_types() -> list[str]:
@@ -200,9 +202,9 @@ class AsyncClient:
             raise UnavailableError(f"no response from {endpoint.url}; check the status before you roll back again")
         return self._decode_versioned(get_body(response, endpoint))
 
-    async def send_request(self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None) -> bytes:
+    async def send_request(self, method: str, target: str, body: bytes = b"") -> bytes:
         """Call any idempotent route, and return the response body. `target` must be percent-encoded."""
-        return await self._send(Request(method, target, body), BULK_HEDGE_SECONDS, timeout)
+        return await self._send(Request(method, target, body), BULK_HEDGE_SECONDS, self._bulk_timeout)
 
     def _create_parameters(
         self, count: int, sources: str | Iterable[str] | None = None, exclude_seen: bool = True

@@ -9,6 +9,7 @@ from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamil
 from prometheus_client.registry import Collector
 
 from coengage.core.config.cluster import Role
+from coengage.log.status import LogStatus
 from coengage.server.app.status import NodeState, Status
 from coengage.server.context import ServerContext
 from coengage.server.metrics import LATENCY_BOUNDS
@@ -32,6 +33,8 @@ class ServerCollector(Collector):
         yield create_gauge("etcd_up", "1 if this server reaches an etcd majority.", self._status is not None)
         if self._status:
             yield from collect_cluster_metrics(self._status)
+        if self._status and self._status.log:
+            yield from collect_log_metrics(self._status.log)
 
     def _collect_request_metrics(self) -> Iterator[Metric]:
         metrics = self._context.read_metrics()
@@ -56,6 +59,13 @@ class ServerCollector(Collector):
             yield create_gauge("stale", "1 if the graph is older than serving.stale_after.", serving.stale)
             yield create_gauge("pool_lag_seconds", "The active pool's lag behind the log.", serving.pool_lag_seconds)
             yield create_gauge("pool_degraded", "1 if responses report a degraded pool.", serving.pool_degraded)
+
+
+def collect_log_metrics(log: LogStatus) -> Iterator[Metric]:
+    missing_count = sum(log.segment_count if count is None else count for count in log.missing_segment_counts.values())
+    yield create_gauge("log_bytes", "The size of one copy of the event log.", log.byte_count)
+    yield create_gauge("log_segments", "Segments in the event log.", log.segment_count)
+    yield create_gauge("log_missing_copies", "Segment copies that are missing or unreachable.", missing_count)
 
 
 def collect_cluster_metrics(status: Status) -> Iterator[Metric]:

@@ -10,6 +10,7 @@ from coengage.cluster.membership import NodeInfo, list_nodes
 from coengage.controller.commands import read_status
 from coengage.controller.records import BuildStatus, ControllerStatus, ServerReport
 from coengage.core.config.cluster import Role
+from coengage.log.status import LogStatus, read_log_status
 from coengage.server.context import ServerContext
 
 NodeState = Literal["up", "loading", "leaving", "down"]
@@ -41,6 +42,7 @@ class Status(Struct, kw_only=True):
     server: Annotated[str, Meta(description="The server that answered. The pool fields are its own.")]
     leader: Annotated[str | None, Meta(description="The leading controller.")]
     event_types: list[str]
+    log: LogStatus | None
     build: BuildStatus
     nodes: list[NodeStatus]
 
@@ -76,11 +78,13 @@ def describe_nodes(
 
 
 async def read_cluster_status(context: ServerContext) -> Status:
-    controller, members = await asyncio.gather(read_status(context.etcd), list_nodes(context.etcd))
+    etcd = context.etcd
+    controller, members, log = await asyncio.gather(read_status(etcd), list_nodes(etcd), read_log_status(etcd))
     status = Status(
         server=context.config.node.name,
         leader=controller.leader,
         event_types=list(context.config.events.weights),
+        log=log,
         build=controller.build,
         nodes=describe_nodes(members, controller, context.config.cluster.storage_nodes),
     )

@@ -56,7 +56,7 @@ def add_version_routes(app: FastAPI, context: ServerContext) -> None:
     async def list_exported_files() -> dict[str, FileReference]:
         """Include the previous version, so that an export survives a publication."""
         status = await read_status(context.etcd)
-        files = {}
+        files: dict[str, FileReference] = {}
         for record in filter(None, (status.previous, status.current)):
             manifest = await read_manifest(context.etcd, record.graph.build_id)
             for group in (manifest.common_files, manifest.export_files, *manifest.shard_files):
