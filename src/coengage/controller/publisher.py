@@ -158,7 +158,7 @@ class Publisher:
             return f"the servers did not load version={version} within {CANDIDATE_TIMEOUT:.0f} s"
         for shard, group in enumerate(groups):
             if malformed := [holding.error for holding in group if holding.malformed]:
-                return f"shard={shard} is malformed: {malformed[0]}"
+                return malformed[0]
             is_unloadable = all(holding.error for holding in group)
             if is_unloadable and self._measure_duration("unloadable", version, shard) >= REJECTION_TIMEOUT:
                 cause = group[0].error if group else f"server_count={len(self._servers)}, shard_count={len(groups)}"

@@ -220,7 +220,8 @@ class VersionAgent:
     async def _hold_version(self, held: _HeldVersion) -> None:
         """Keep `held` loaded until cancelled."""
         retry_delay = MIN_RETRY_DELAY
-        while not held.holding.malformed:
+        # A failure that coincides with the cancellation replaces the CancelledError.
+        while not held.holding.malformed and not held.task.cancelling():
             try:
                 await self._serve_version(held, await self._fetch_version(held))
             except Exception as error:

@@ -1,0 +1,185 @@
+"""The publication loop and the version agents together, on real etcd."""
+
+import asyncio
+import os
+import shutil
+import time
+
+import pytest
+
+from coengage.build.progress import BuildError
+from coengage.cluster.etcd import EtcdClient, Put
+from coengage.controller import publisher
+from coengage.controller.leadership import LeadershipLostError, acquire_leadership
+from coengage.controller.store import encode_manifest, read_manifest
+from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference
+from coengage.server import version_agent, version_files, version_lease
+from tests.support.publication_cluster import PublicationCluster, cancel_task
+from tests.support.serving_files import generate_graph, write_graph
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def cluster(etcd_config, etcd, tmp_path, first_port, monkeypatch):
+    timeouts = {
+        publisher: ["LEASE_WAIT_SECONDS", "EVICTION_TIMEOUT", "REASSIGNMENT_TIMEOUT", "REJECTION_TIMEOUT"],
+        version_lease: ["LEASE_SECONDS"],
+        version_agent: ["UNLOAD_DELAY"],
+        version_files: ["MODIFICATION_CHECK_INTERVAL"],
+    }
+    for module, names in timeouts.items():
+        for name in names:
+            monkeypatch.setattr(module, name, getattr(module, name) / 4)
+    monkeypatch.setattr("coengage.controller.publication.MEMBERSHIP_POLL_INTERVAL", 0)
+    async with PublicationCluster(etcd_config, etcd, tmp_path, first_port) as cluster:
+        yield cluster
+
+
+async def wait_for(predicate, description):
+    await asyncio.to_thread(wait_until, predicate, description)
+
+
+async def wait_for_version(servers, version):
+    await wait_for(lambda: all(server.shared.read().version == version for server in servers), f"{version=}")
+
+
+async def start_servers(cluster, names, **options):
+    servers = [cluster.start_server(name) for name in names]
+    await wait_for_version(servers, await cluster.publish_graph("first", **options))
+    return servers
+
+
+async def test_version_is_not_served_until_every_shard_is_ready(cluster):
+    fast, slow = servers = await start_servers(cluster, "ab")
+    slow.host.replay_allowed.clear()
+    publication = asyncio.create_task(cluster.publish_graph("second"))
+    await wait_for(lambda: any(route.ready for route in slow.host.routes.get(2, ())), "one ready shard")
+    for server in servers * 10:
+        assert await server.agent.confirm() and server.shared.read().version == 1
+        await asyncio.sleep(0.05)
+    slow.host.replay_allowed.set()
+    assert await publication == 2
+    for server in servers:
+        assert await server.agent.confirm() and server.shared.read().version == 2
+    assert fast.host.shards.keys() == {1, 2}
+    await wait_for(lambda: fast.host.shards.keys() == {2}, "version 1 to be unloaded")
+
+
+async def test_files_of_two_versions_are_kept(cluster):
+    (server,) = await start_servers(cluster, "a", shard_count=1)
+    for build_id in ("second", "third"):
+        await cluster.publish_graph(build_id, shard_count=1)
+    await wait_for(lambda: {path.name for path in server.directory.glob("*/")} == {"second", "third"}, "the cleanup")
+
+
+async def test_disconnected_server_has_no_lease_after_a_commit(cluster, etcd_config):
+    async def refuse_request(*arguments, **options):
+        raise UnavailableError("partitioned")
+
+    async with EtcdClient(etcd_config) as client:
+        isolated = cluster.start_server("isolated", client)
+        await start_servers(cluster, "a", shard_count=1)
+        await wait_for(lambda: isolated.shared.read().has_lease(), "a lease")
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(client, "get", refuse_request)
+            assert await cluster.publish_graph("second", shard_count=1) == 2
+            state = isolated.shared.read()
+            assert state.version == 1 and not state.has_lease() and not await isolated.agent.confirm()
+        await wait_for_version([isolated], 2)
+        await cancel_task(isolated.task)
+
+
+@pytest.mark.parametrize("fault", ["empty", "corrupt", "corrupt while running"])
+async def test_server_restores_its_files_from_a_peer(cluster, tmp_path, fault):
+    server, _ = await start_servers(cluster, "ab", shard_count=1)
+    shutil.rmtree(tmp_path / "worker/first")
+    path = server.directory / "first/common"
+    expected = path.read_bytes()
+    if fault != "corrupt while running":
+        await cancel_task(server.task)
+    if fault == "empty":
+        shutil.rmtree(server.directory)
+    else:
+        path.write_bytes(bytes(len(expected)))
+        (server.directory / "cut-times.json").write_bytes(b"\xff")
+    if server.task.done():
+        server = cluster.start_server("a")
+    await wait_for(lambda: path.exists() and path.read_bytes() == expected, "the download")
+    await wait_for_version([server], 1)
+
+
+async def test_lost_shard_is_reported(cluster, tmp_path):
+    server, _ = await start_servers(cluster, "ab")
+    assert not cluster.loop.publisher.is_shard_lost
+    shutil.rmtree(tmp_path / "worker/first")
+    shutil.rmtree(server.directory / "first")
+    await wait_for(lambda: cluster.loop.publisher.is_shard_lost, "the lost shard")
+    await wait_for_version([server], await cluster.publish_graph("second"))
+    assert not cluster.loop.publisher.is_shard_lost
+
+
+async def test_remaining_servers_take_over_a_shard_without_servers(cluster):
+    servers = await start_servers(cluster, "abcd")
+    remaining = [server for server in servers if server.host.shards[1] == 0]
+    for server in set(servers) - set(remaining):
+        await cancel_task(server.task)
+    await wait_for_version(remaining, 2)
+    assert {server.host.shards[2] for server in remaining} == {0, 1}
+    assert cluster.loop.publication.previous is None
+
+
+async def test_all_servers_restart_without_a_controller(cluster):
+    for task in [*(server.task for server in await start_servers(cluster, "ab")), cluster.controller_task]:
+        await cancel_task(task)
+    await wait_for_version([cluster.start_server(name) for name in "ab"], 1)
+
+
+async def test_malformed_graph_is_rejected(cluster):
+    servers = await start_servers(cluster, "ab")
+    with pytest.raises(BuildError, match="malformed"):
+        await cluster.publish_graph("bad", edit_manifest=lambda manifest: manifest.model_copy(update={"item_count": 7}))
+    for server in servers:
+        assert await server.agent.confirm() and server.host.shards.keys() == {1}
+    assert await cluster.publish_graph("good") == 3
+
+
+async def test_too_few_servers_are_reported(cluster):
+    await start_servers(cluster, "ab")
+    with pytest.raises(BuildError, match="server_count=2, shard_count=3"):
+        await cluster.publish_graph("second", shard_count=3)
+
+
+@pytest.mark.parametrize("keeps_disk", [True, False])
+async def test_age_survives_a_restart_with_the_clock_set_back(cluster, monkeypatch, keeps_disk):
+    (server,) = await start_servers(cluster, "a", shard_count=1, age=30_000)
+    await cancel_task(cluster.controller_task)
+    age, read_unix_time = server.shared.read().get_age(), time.time
+    monkeypatch.setattr(time, "time", lambda: read_unix_time() - 86_400)
+    assert server.shared.read().get_age() >= age - 0.01
+    await cancel_task(server.task)
+    if not keeps_disk:
+        shutil.rmtree(server.directory)
+    await asyncio.sleep(1)
+    await wait_for_version([server := cluster.start_server("a")], 1)
+    assert (age + 0.99 if keeps_disk else 30_000) <= server.shared.read().get_age() < 30_100
+
+
+async def test_deposed_leader_cannot_write(etcd):
+    async with acquire_leadership(etcd, "old") as old:
+        await etcd.revoke_lease(old.lease)
+        async with acquire_leadership(etcd, "new") as new:
+            assert await new.write([Put("/key", b"new")]) and not await old.write([Put("/key", b"old")])
+            assert (await etcd.get("/key")).value == b"new"
+            with pytest.raises(LeadershipLostError):
+                await old.renew_lease()
+
+
+async def test_manifest_larger_than_an_etcd_value_round_trips(etcd, tmp_path):
+    manifest = write_graph(generate_graph(0, 20, 30), tmp_path)
+    manifest.export_files.extend(FileReference(os.urandom(100).hex(), 1, "0") for _ in range(20_000))
+    puts = encode_manifest(manifest)
+    assert sum(len(put.value) for put in puts) > 2_000_000 > 4 * max(len(put.value) for put in puts)
+    for put in puts:
+        await etcd.txn([], [put])
+    assert await read_manifest(etcd, manifest.build_id) == manifest

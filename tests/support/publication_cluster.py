@@ -1,0 +1,103 @@
+"""Version agents and a publication loop in this process, with real etcd, file services and disks."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from dataclasses import replace
+
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_service import FileService
+from coengage.cluster.membership import Registration
+from coengage.controller.leadership import acquire_leadership
+from coengage.controller.publication import PublicationLoop
+from coengage.controller.store import encode_manifest
+from coengage.core.config.cluster import NodeConfig
+from coengage.server.version_agent import VersionAgent
+from coengage.server.version_state import SharedServingState
+from tests.support.publication_simulation import create_graph
+from tests.support.serving_files import generate_graph, write_graph
+
+
+class RecordingHost:
+    """A VersionHost that records what is loaded, and whose replay can be delayed."""
+
+    def __init__(self):
+        self.shards, self.routes = {}, {}
+        self.replay_allowed = asyncio.Event()
+        self.replay_allowed.set()
+
+    async def load(self, version, manifest, shard, directory):
+        self.shards[version] = shard
+
+    async def replay(self, version):
+        assert all(route.mapped for route in self.routes[version])
+        await self.replay_allowed.wait()
+
+    async def unload(self, version):
+        del self.shards[version]
+
+    def set_routes(self, routes):
+        self.routes = routes
+
+
+class AgentNode:
+    def __init__(self, config, etcd, files):
+        self.directory = config.node.data_directory / "files"
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self.host = RecordingHost()
+        self.shared = SharedServingState(config.node.data_directory / "state", create=True)
+        self.agent = VersionAgent(config, etcd, files, self.directory, self.host, self.shared)
+        self.task = asyncio.create_task(self.run(config, etcd))
+
+    async def run(self, config, etcd):
+        async with FileService(config, self.directory), asyncio.TaskGroup() as tasks:
+            tasks.create_task(Registration(etcd, config, "server").run())
+            await self.agent.run()
+
+
+async def cancel_task(task):
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+class PublicationCluster(contextlib.AsyncExitStack):
+    def __init__(self, config, etcd, directory, first_port):
+        super().__init__()
+        self.config, self.etcd, self.directory = config, etcd, directory
+        self.ports = itertools.count(first_port)
+        self.worker_config = self.create_config("worker")
+
+    async def __aenter__(self):
+        self.files = await self.enter_async_context(FileClient(self.config))
+        await self.enter_async_context(FileService(self.worker_config, self.directory / "worker"))
+        leadership = await self.enter_async_context(acquire_leadership(self.etcd, "controller"))
+        self.push_async_callback(cancel_task, asyncio.create_task(leadership.renew_lease()))
+        self.loop = PublicationLoop(leadership)
+        self.push_async_callback(cancel_task, task := asyncio.create_task(self.loop.run()))
+        self.controller_task = task
+        return self
+
+    def create_config(self, name):
+        node = NodeConfig(name=name, port=next(self.ports), data_directory=self.directory / name)
+        return self.config.model_copy(update={"node": node})
+
+    def start_server(self, name, etcd=None):
+        server = AgentNode(self.create_config(name), etcd or self.etcd, self.files)
+        self.push_async_callback(cancel_task, server.task)
+        return server
+
+    async def store_graph(self, build_id, shard_count=2, age=0, edit_manifest=lambda manifest: manifest):
+        """Write a graph to the worker and its manifest to etcd, and return its summary."""
+        manifest = write_graph(generate_graph(0, 20, 30), self.directory / "worker", shard_count, build_id=build_id)
+        manifest = edit_manifest(manifest)
+        for files in [manifest.common_files, *manifest.shard_files]:
+            files[:] = [replace(file, addresses=(self.worker_config.node.address,)) for file in files]
+        await self.etcd.txn([], encode_manifest(manifest))
+        return create_graph(build_id, shard_count, int((time.time() - age) * 1000))
+
+    async def publish_graph(self, build_id, **options):
+        """Store and publish a graph, and return its version."""
+        await self.loop.publish_graph(await self.store_graph(build_id, **options))
+        return self.loop.publication.current.version
