@@ -83,6 +83,8 @@ def plan_nodes(options: LocalClusterOptions, base: Config, socket_directory: Pat
         node = {"name": name, "port": port, "data_directory": options.data_directory.absolute() / name}
         if role == "server":
             node["http_port"] = options.port + index
+        if role == "storage":
+            node["threads"] = 1  # Halves the CPU per etcd call, and suffices for the nodes of one machine.
         if role == "worker":
             node["threads"] = base.node.threads or max(1, CPU_COUNT // options.workers)
         configs.append((role, override_config(shared, node=node)))

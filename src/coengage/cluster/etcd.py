@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Self
@@ -97,7 +98,7 @@ class EtcdClient:
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         )
-        self._preferred_index = 0
+        self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
         self._highest_revisions: dict[str, int] = {}  # By cluster ID.
         self._report_task: asyncio.Task[None] | None = None
 

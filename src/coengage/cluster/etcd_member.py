@@ -33,9 +33,10 @@ STATE_PATH = "/etcd/state"
 _POLL_INTERVAL = 0.1
 _STATE_TIMEOUT = 1.0
 _CRASH_BACKOFF = 10.0  # Longer than the grace period, so that the peers start without a crashing member.
-_CHECK_INTERVAL = 1.0
-_CHECKS_BEFORE_COMPARISON = 5  # After a restart of all nodes, the last members start within these.
-_CHECKS_PER_COMPARISON = 300
+_RETRY_INTERVAL = 1.0
+_CHECK_INTERVAL = 2.5
+_CHECKS_BEFORE_COMPARISON = 2  # After a restart of all nodes, the last members start within these.
+_CHECKS_PER_COMPARISON = 120
 _MAX_FAILED_CHECKS = 20
 
 logger = structlog.get_logger(__name__)
@@ -105,7 +106,7 @@ class EtcdMember:
                 except UnavailableError as error:
                     if str(error) != logged_reason and waited_seconds > 2:
                         logger.warning("etcd is waiting to start", reason=(logged_reason := str(error)))
-                await asyncio.sleep(_POLL_INTERVAL if waited_seconds < 15 else _CHECK_INTERVAL)
+                await asyncio.sleep(_POLL_INTERVAL if waited_seconds < 15 else _RETRY_INTERVAL)
 
     async def _prepare_start(self, states: dict[str, MemberState], waited_seconds: float) -> StartMode:
         config, cluster = self._config, self._config.cluster
@@ -148,7 +149,7 @@ class EtcdMember:
                 return await self._check_member(own_member)
             except UnavailableError:
                 failed_count = failed_count + 1 if await self._roster.commit_barrier() else 0
-            await asyncio.sleep(_CHECK_INTERVAL)
+            await asyncio.sleep(_RETRY_INTERVAL)
         raise CorruptFileError("the member does not catch up, although the others have a quorum")
 
     async def _check_member(self, own_member: EtcdClient) -> None:

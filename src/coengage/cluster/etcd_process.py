@@ -26,6 +26,7 @@ _FIXED_FLAGS = {
     "logger": "zap",
     "log-level": "error",
     "pre-vote": "true",
+    "heartbeat-interval": 200,
     "max-txn-ops": 4096,
     "max-request-bytes": 8 << 20,
     # These bound the database, the Raft log in memory, and the files on disk.
@@ -103,7 +104,7 @@ def check_etcd_ports(config: Config) -> None:
 @contextlib.asynccontextmanager
 async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
-    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOMAXPROCS": os.environ.get("GOMAXPROCS", "2")}
+    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOMAXPROCS": str(config.node.threads or 4)}
     exit_with_parent = None
     if sys.platform == "linux":
         exit_with_parent = functools.partial(ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGKILL)

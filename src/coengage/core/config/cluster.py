@@ -40,7 +40,7 @@ class NodeConfig(Section):
     data_directory: Path = Path("data")
     """Where the node stores its files."""
     threads: int | None = Field(default=None, ge=1)
-    """A worker's concurrent tasks. One per core if unset."""
+    """A worker's concurrent tasks (one per core if unset), or the threads of a storage node's etcd (4 if unset)."""
     etcd_path: Path | None = None
     """A storage node's etcd executable. If unset, the one on PATH, or else one installed from conda-forge."""
     reserved_disk_mib: int = Field(default=512, ge=0)

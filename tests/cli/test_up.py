@@ -1,0 +1,80 @@
+import os
+import shutil
+import signal
+import socket
+
+import httpx
+import psutil
+import pytest
+
+from tests.support.cluster import LocalCluster, run_cli
+from tests.support.waiting import wait_until
+
+
+def send_event(cluster, item_id):
+    response = httpx.post(
+        f"{cluster.url}/v1/events", json=[{"user_id": "u", "item_id": item_id}], trust_env=False, timeout=60
+    )
+    return response.raise_for_status().json()["offset"]
+
+
+def list_processes(cluster):
+    return psutil.Process(cluster.process.pid).children(recursive=True)
+
+
+def is_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def assert_one_line_error(result, expected_text):
+    assert result.returncode != 0
+    assert expected_text in result.stderr and result.stderr.count("\n") == 1, result.stderr
+
+
+def test_lifecycle(tmp_path, first_port):
+    with LocalCluster(tmp_path / "a directory, é", shards=1, replicas=1, workers=1) as cluster:
+        arguments = ["up", "--data-directory", cluster.data_directory, "--port", first_port]
+        assert cluster.endpoints == [f"http://127.0.0.1:{cluster.port}"]
+        assert all(os.getpgid(node["pid"]) == node["pid"] for node in cluster.get_nodes())
+        first_offset = send_event(cluster, "first")
+        assert_one_line_error(run_cli(*arguments), "in use by another coengage process")
+
+        old_pid = cluster.get_node("storage-0")["pid"]
+        os.kill(old_pid, signal.SIGKILL)
+        wait_until(lambda: cluster.get_node("storage-0")["pid"] != old_pid, "a restart")
+
+        processes = list_processes(cluster)
+        cluster.signal_node("worker-0", signal.SIGSTOP)
+        wait_until(lambda: psutil.Process(cluster.get_node("worker-0")["pid"]).status() == "stopped", "the pause")
+        cluster.process.kill()
+        wait_until(lambda: not any(map(is_alive, processes)), "the nodes to exit with `up`")
+
+        cluster.port = first_port  # The data is independent of the ports.
+        cluster.start()
+        assert send_event(cluster, "second") > first_offset
+        assert cluster.run_command("build")["event_count"] == 2
+        processes = list_processes(cluster)
+        cluster.process.send_signal(signal.SIGINT)
+        assert cluster.process.wait(60) == 0
+        assert not (cluster.data_directory / "cluster.json").exists()
+        wait_until(lambda: not any(map(is_alive, processes)), "the nodes to stop", 5)
+
+        assert_one_line_error(run_cli(*arguments, "--storage-nodes", 5), "created with --storage-nodes 3")
+        for directory in cluster.data_directory.glob("storage-*"):
+            shutil.rmtree(directory)
+        result = run_cli(*arguments, "--shards", 1, "--replicas", 1, "--workers", 1)
+        assert_one_line_error(result, "all storage nodes are empty")
+
+
+@pytest.mark.parametrize("port_offset", [0, 9])
+def test_port_in_use(tmp_path, first_port, port_offset):
+    with socket.create_server(("127.0.0.1", first_port + port_offset)):
+        result = run_cli("up", "--data-directory", tmp_path, "--port", first_port)
+    assert_one_line_error(result, f"127.0.0.1:{first_port + port_offset}")
+
+
+def test_too_many_nodes(tmp_path, first_port):
+    assert_one_line_error(run_cli("up", "--data-directory", tmp_path, "--port", first_port, "--shards", 64), "ports")
