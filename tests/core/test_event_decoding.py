@@ -18,7 +18,6 @@ from coengage.core.event_decoding import (
     ARROW_MEDIA_TYPE,
     JSON_MEDIA_TYPE,
     NDJSON_MEDIA_TYPE,
-    convert_records,
     decode_events,
     encode_events,
 )
@@ -60,10 +59,6 @@ def decode_ndjson(rows):
     return decode("\r\n\n".join(map(json.dumps, rows)).encode(), NDJSON_MEDIA_TYPE)
 
 
-def convert_rows(rows):
-    return convert_records(rows, EVENT_TYPES, DEFAULT_TIMESTAMP)
-
-
 def write_stream(table, max_chunksize=None, **options):
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema, options=pa.ipc.IpcWriteOptions(**options)) as writer:
@@ -93,12 +88,12 @@ def test_all_formats_agree_with_the_reference(rows):
         | {"user_id": str(row["user_id"]), "item_id": str(row["item_id"])}
         for row in rows
     ]
-    for convert in (decode_json, decode_ndjson, convert_rows):
+    for convert in (decode_json, decode_ndjson):
         assert convert(rows).to_pylist() == expected
-    assert decode(encode_events(convert_rows(rows)), ARROW_MEDIA_TYPE).to_pylist() == expected
+    assert decode(encode_events(decode_json(rows)), ARROW_MEDIA_TYPE).to_pylist() == expected
 
 
-@pytest.mark.parametrize("convert", [decode_json, decode_ndjson, convert_rows])
+@pytest.mark.parametrize("convert", [decode_json, decode_ndjson])
 @pytest.mark.parametrize(
     ("field", "value"),
     [
@@ -115,7 +110,7 @@ def test_invalid_value_names_its_row_and_field(convert, field, value):
     assert (error.row, error.field) == (2, field)
 
 
-@pytest.mark.parametrize("convert", [decode_json, decode_ndjson, convert_rows])
+@pytest.mark.parametrize("convert", [decode_json, decode_ndjson])
 def test_missing_field_and_non_object_row_are_located(convert):
     with pytest.raises(InvalidEventError, match="row 1, field item_id: a value is required"):
         convert([VALID_RECORD, {"user_id": "u"}])
@@ -170,7 +165,8 @@ def test_invalid_arrow_ids(column, row):
 )
 def test_timestamp_spellings(value):
     expected = [1_700_000_000_123, DEFAULT_TIMESTAMP]
-    assert convert_rows([VALID_RECORD | {"timestamp": value}, VALID_RECORD])["timestamp"].to_pylist() == expected
+    if isinstance(value, str | float):
+        assert decode_json([VALID_RECORD | {"timestamp": value}, VALID_RECORD])["timestamp"].to_pylist() == expected
     assert decode_columns(timestamp=[value, None])["timestamp"].to_pylist() == expected
 
 
@@ -212,7 +208,7 @@ def test_size_limits_and_media_type():
 @settings(max_examples=300)
 @given(st.lists(st.builds(dict.__or__, records, st.dictionaries(st.sampled_from(EVENT_SCHEMA.names), json_values))))
 def test_arbitrary_json_values_are_valid_or_refused(rows):
-    for convert in (decode_json, decode_ndjson, convert_rows):
+    for convert in (decode_json, decode_ndjson):
         with contextlib.suppress(InvalidInputError):
             assert_valid(convert(rows))
 
@@ -221,8 +217,8 @@ FUZZ_ROWS = [{"user_id": "user-é", "item_id": 7, "event_type": "like", "timesta
 FUZZ_BODIES = [
     (json.dumps(FUZZ_ROWS).encode(), JSON_MEDIA_TYPE),
     ("\n".join(map(json.dumps, FUZZ_ROWS)).encode(), NDJSON_MEDIA_TYPE),
-    (write_stream(convert_rows(FUZZ_ROWS)), ARROW_MEDIA_TYPE),
-    (write_stream(convert_rows(FUZZ_ROWS), compression="zstd"), ARROW_MEDIA_TYPE),
+    (write_stream(decode_json(FUZZ_ROWS)), ARROW_MEDIA_TYPE),
+    (write_stream(decode_json(FUZZ_ROWS), compression="zstd"), ARROW_MEDIA_TYPE),
     (write_stream(pa.table(pl.DataFrame(FUZZ_ROWS).cast({"event_type": pl.Categorical}))), ARROW_MEDIA_TYPE),
 ]
 

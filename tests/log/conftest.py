@@ -3,6 +3,7 @@ import pytest
 from coengage.cluster.etcd import EtcdClient
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log
+from tests.support.s3 import get_s3_url  # noqa: F401
 
 
 @pytest.fixture(scope="package")

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from coengage.cluster.etcd import Compare, EtcdClient
 from coengage.cluster.file_client import FileClient
-from coengage.core.event_decoding import convert_records
+from coengage.core.event_validation import normalize_events
 from coengage.core.events import LOGGED_EVENT_SCHEMA, Action
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import SLOT_COUNT
@@ -68,7 +68,7 @@ class RecordedLog:
             }
             for _ in range(row_count)
         ]
-        return convert_records(records, None, 0)
+        return normalize_events(pa.Table.from_pylist(records), None, 0)
 
     async def append_events(self, row_count, *, backfill=False, writer=None, **options):
         events = self.generate_events(row_count, **options)

@@ -1,11 +1,9 @@
-"""Conversion between request bodies, Python records and validated event tables."""
+"""Conversion between request bodies and validated event tables."""
 
 import codecs
 import contextlib
 import re
-import reprlib
-from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import Any
+from collections.abc import Collection, Sequence
 
 import msgspec
 import pyarrow as pa
@@ -60,18 +58,6 @@ def decode_events(
     events = normalize_events(table, event_types, default_timestamp)
     check_limit(events.get_total_buffer_size(), MAX_DECODED_BYTES, "bytes after decoding")
     return events
-
-
-def convert_records(
-    records: Iterable[Mapping[str, Any]], event_types: Collection[str] | None, default_timestamp: int
-) -> pa.Table:
-    """Return dictionaries with the fields of an event in EVENT_SCHEMA."""
-    rows = list(records)
-    for row, record in enumerate(rows):
-        if not isinstance(record, dict | Mapping):
-            raise InvalidInputError(f"row {row}: expected a dictionary, got {reprlib.repr(record)}")
-    table = _build_table([[record.get(field) for record in rows] for field in EVENT_SCHEMA.names])
-    return normalize_events(table, event_types, default_timestamp)
 
 
 def encode_events(events: pa.Table) -> bytes:

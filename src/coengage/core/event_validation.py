@@ -13,6 +13,7 @@ from coengage.core.timestamps import convert_timestamps
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
+_EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
 _MISSING_VALUE = "a value is required"
 
@@ -90,8 +91,19 @@ def _decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
         raise
 
 
+def _is_normalized_text(column: pa.ChunkedArray) -> bool:
+    """Recognize the usual valid column from its offsets. Each Arrow kernel call would cost more than all of this."""
+    if column.type != pa.string() or column.num_chunks != 1:
+        return False
+    array = column.chunk(0)
+    offsets = np.frombuffer(array.buffers()[1], np.uint32, len(array) + 1, 4 * array.offset)
+    return (offsets[1:] - offsets[:-1] - 1).max() < MAX_ID_BYTES  # A length of 0 wraps around.
+
+
 def _convert_to_strings(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     """Return `column` as strings of 1 to MAX_ID_BYTES bytes. Nulls are kept."""
+    if _is_normalized_text(column):
+        return column
     column = _decode_column(column, field)
     if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
         return column.cast(pa.string())
@@ -112,15 +124,21 @@ def _normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
 
 
 def _normalize_event_types(column: pa.ChunkedArray, event_types: Collection[str] | None) -> pa.DictionaryArray:
+    is_encoded = column.type == _EVENT_TYPE_TYPE and column.num_chunks == 1 and not column.null_count
+    if is_encoded and event_types and _has_only_types(column.chunk(0).dictionary, event_types):
+        return column.chunk(0)
     if column.null_count == len(column):
         encoded = pa.DictionaryArray.from_arrays(np.zeros(len(column), np.int32), [DEFAULT_EVENT_TYPE])
     else:
         names = _convert_to_strings(column, "event_type")
         encoded = (names.fill_null(DEFAULT_EVENT_TYPE) if names.null_count else names).dictionary_encode()
         encoded = encoded.combine_chunks()
-    if event_types is not None:
-        for index, name in enumerate(encoded.dictionary):  # In order of first occurrence.
-            if name.as_py() not in event_types:
-                cause = f"expected one of {', '.join(event_types)}, got {name.as_py()!r}"
-                raise InvalidEventError(pc.index(encoded.indices, index).as_py(), "event_type", cause)
+    if event_types is not None and not _has_only_types(encoded.dictionary, event_types):
+        row = pc.index(pc.is_in(encoded.dictionary_decode(), pa.array(list(event_types))), False).as_py()
+        cause = f"expected one of {', '.join(event_types)}, got {encoded[row].as_py()!r}"
+        raise InvalidEventError(row, "event_type", cause)
     return encoded
+
+
+def _has_only_types(dictionary: pa.Array, event_types: Collection[str]) -> bool:
+    return len(dictionary) <= len(event_types) and all(name in event_types for name in dictionary.to_pylist())

@@ -6,9 +6,8 @@ import re
 import reprlib
 import time
 from collections.abc import Iterable
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -17,7 +16,6 @@ from coengage.core.events import InvalidEventError
 MIN_TIMESTAMP = -62_135_596_800_000  # The start of year 1.
 MAX_TIMESTAMP = 253_402_300_799_999  # The end of year 9999.
 
-_NUMBER_TYPES = (int, float, np.integer, np.floating)
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MILLISECOND = timedelta(milliseconds=1)
 _LEAP_SECOND_PATTERN = re.compile(r"(?<=\d\d:\d\d:)60")
@@ -30,7 +28,7 @@ def get_time_ms() -> int:
 
 
 def convert_timestamp_values(values: Iterable[object]) -> pa.Array:
-    """Convert Python numbers, strings and datetimes to int64 milliseconds. None and NaN become null."""
+    """Convert Python numbers and strings to int64 milliseconds. None and NaN become null."""
     return pa.array([_convert_value(value, row) for row, value in enumerate(values)], pa.int64())
 
 
@@ -76,21 +74,14 @@ def _parse_strings(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
 
 def _convert_value(value: object, row: int) -> int | None:
     milliseconds = None
+    if value is None or (isinstance(value, float) and math.isnan(value)):
+        return None
     if isinstance(value, str):
         with contextlib.suppress(ValueError):
             parsed = datetime.fromisoformat(_LEAP_SECOND_PATTERN.sub("59", value.upper()))
-            milliseconds = _convert_date(parsed) if parsed.tzinfo else None
-    elif value is None or (isinstance(value, (*_NUMBER_TYPES, date)) and value != value):  # NaN or pandas.NaT
-        return None
-    elif isinstance(value, date):
-        milliseconds = _convert_date(value)
-    elif isinstance(value, _NUMBER_TYPES) and not isinstance(value, bool) and abs(value) != math.inf:
+            milliseconds = (parsed - _UNIX_EPOCH) // _MILLISECOND if parsed.tzinfo else None
+    elif isinstance(value, int | float) and abs(value) != math.inf:
         milliseconds = math.floor(value)
     if milliseconds is None or not MIN_TIMESTAMP <= milliseconds <= MAX_TIMESTAMP:
         raise InvalidEventError(row, "timestamp", f"{_EXPECTED}, got {reprlib.repr(value)}")
     return milliseconds
-
-
-def _convert_date(value: date) -> int:
-    moment = value if isinstance(value, datetime) else datetime(value.year, value.month, value.day)
-    return ((moment if moment.tzinfo else moment.replace(tzinfo=UTC)) - _UNIX_EPOCH) // _MILLISECOND

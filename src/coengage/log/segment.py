@@ -42,7 +42,7 @@ _MERGED_SCHEMA = pa.schema(
 _PARQUET_ENCODINGS = {
     "user_id": "DELTA_LENGTH_BYTE_ARRAY",
     "item_id": "DELTA_LENGTH_BYTE_ARRAY",
-    "timestamp": "BYTE_STREAM_SPLIT",
+    "timestamp": "DELTA_BINARY_PACKED",
     "offset": "DELTA_BINARY_PACKED",
     "acknowledged_at": "DELTA_BINARY_PACKED",
 }

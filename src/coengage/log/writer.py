@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NoReturn, Self, get_args
 
@@ -75,6 +76,28 @@ class LogWriter:
         return await (self._queues[kind].append(rows) if rows.num_rows else read_newest_offset(self._etcd))
 
 
+def encode_segment(
+    tables: Sequence[pa.Table], kind: _Kind, configured_types: Iterable[str]
+) -> tuple[Segment, list[Buffer]]:
+    """Return a descriptor, still without a name and a time, and the blocks."""
+    rows = pa.concat_tables(tables).combine_chunks()
+    rows = rows.append_column("slot", pa.array(get_slots(hash_ids(rows["user_id"]))))
+    used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
+    # Readers need not remap the type indexes of segments that list the same types.
+    event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
+    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), choose_block_width(len(rows)), is_merged=False)
+    segment = Segment(
+        *describe_blocks("", blocks),
+        event_types=event_types,
+        holds_directives=kind == "directives",
+        holds_live_events=kind == "live",
+        row_count=len(rows),
+        decoded_size=sum(map(len, blocks)),
+        acknowledged_at=0,
+    )
+    return segment, blocks
+
+
 @dataclass
 class _Group:
     """The batches of one commit."""
@@ -103,6 +126,7 @@ class _CommitQueue:
         self._group = _Group()
         self._epoch: Epoch | None = None
         self._is_epoch_usable = False
+        self._commit_count = 0
 
     def append(self, rows: pa.Table) -> asyncio.Future[int]:
         group = self._group
@@ -142,37 +166,16 @@ class _CommitQueue:
         self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
 
     async def _save_group(self, group: _Group) -> int:
-        is_small = group.byte_count <= _MAX_INLINE_BYTES
-        segment, blocks = self._encode_group(group) if is_small else await asyncio.to_thread(self._encode_group, group)
+        encode = functools.partial(encode_segment, group.tables, self._kind, self._config.events.weights)
+        segment, blocks = encode() if group.byte_count <= _MAX_INLINE_BYTES else await asyncio.to_thread(encode)
         try:
             return await self._save_segment(segment, blocks)
         except CommitRejectedError:  # Garbage collection ended the epoch, and may have deleted the file.
             return await self._save_segment(segment, blocks)
 
-    def _encode_group(self, group: _Group) -> tuple[Segment, list[Buffer]]:
-        """Return a descriptor, still without a name and a time, and the blocks."""
-        rows = pa.concat_tables(group.tables).combine_chunks()
-        rows = rows.append_column("slot", pa.array(get_slots(hash_ids(rows["user_id"]))))
-        holds_directives = self._kind == "directives"
-        # Readers need not remap the type indexes of segments that list the same types.
-        configured_types = () if holds_directives else self._config.events.weights
-        event_types = unite_event_types([configured_types, rows["event_type"].chunk(0).dictionary.to_pylist()])
-        blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), choose_block_width(len(rows)), is_merged=False)
-        segment = Segment(
-            *describe_blocks("", blocks),
-            event_types=event_types,
-            holds_directives=holds_directives,
-            holds_live_events=self._kind == "live",
-            row_count=len(rows),
-            decoded_size=sum(map(len, blocks)),
-            acknowledged_at=0,
-        )
-        return segment, blocks
-
     async def _save_segment(self, unnamed_segment: Segment, blocks: list[Buffer]) -> int:
         if self._epoch is None or not self._is_epoch_usable:
             self._epoch = await start_epoch(self._etcd, self._epoch)
-            self._commit_count = 0
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         name = self._epoch.get_next_name(WRITTEN_DIRECTORY)
         segment = msgspec.structs.replace(unnamed_segment, name=name)

@@ -1,0 +1,128 @@
+"""Durable ingest through HTTP on a local cluster with 3 storage nodes, with open-loop Poisson arrivals.
+
+Latency counts from the scheduled send time. Afterwards, the log must hold exactly the acknowledged events.
+"""
+
+import asyncio
+import signal
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import aiohttp
+import click
+import numpy as np
+import psutil
+import pyarrow as pa
+import uvloop
+
+from benchmarks.ingest_workload import MEDIA_TYPES, encode_body, generate_batch
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.file_client import FileClient
+from coengage.core.config import Config
+from coengage.core.ids import hash_ids
+from coengage.core.slots import SLOT_COUNT
+from coengage.log.catalog import read_catalog
+from coengage.log.reader import SegmentReader
+from tests.support.cluster import LocalCluster
+
+DISTINCT_EVENT_LIMIT = 8_000_000  # More than a merged segment holds, so that repetition does not aid compression.
+
+
+def compute_event_checksum(events: pa.Table) -> int:
+    hashes = events["timestamp"].to_numpy().astype(np.uint64)
+    for seed, field in enumerate(("user_id", "item_id", "event_type")):
+        hashes ^= hash_ids(events[field].cast(pa.string()), seed)
+    return int(hashes.sum())
+
+
+def measure_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
+    seconds: Counter[str] = Counter()
+    for node in cluster.get_nodes("server") + cluster.get_nodes("storage"):
+        leader = psutil.Process(node["pid"])
+        for process in (leader, *leader.children(recursive=True)):
+            seconds["etcd" if process.name() == "etcd" else node["role"]] += sum(process.cpu_times()[:2])
+    return seconds
+
+
+async def send_batches(
+    endpoints: list[str], bodies: list[bytes], media_type: str, send_times: np.ndarray
+) -> np.ndarray:
+    """Return each batch's latency, which is infinite if it was not acknowledged."""
+    latencies = np.full(len(send_times), np.inf)
+
+    async def send_batch(index: int) -> None:
+        url = f"{endpoints[index % len(endpoints)]}/v1/events"
+        async with session.post(url, data=bodies[index % len(bodies)]) as response:
+            await response.read()
+            if response.ok:
+                latencies[index] = time.monotonic() - start_time - send_times[index]
+
+    async with (
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), headers={"Content-Type": media_type}) as session,
+        asyncio.TaskGroup() as tasks,
+    ):
+        start_time = time.monotonic()
+        for index, send_time in enumerate(send_times):
+            await asyncio.sleep(start_time + send_time - time.monotonic())
+            tasks.create_task(send_batch(index))
+    return latencies
+
+
+async def read_log_checksum(config: Config) -> int:
+    async with EtcdClient(config) as etcd, FileClient(config) as files:
+        segments = (await read_catalog(etcd)).event_segments
+        reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
+        checksums = [
+            compute_event_checksum(await reader.read_group(group)) for group in reader.group_segments(segments)
+        ]
+    for label, is_merged in (("merged", True), ("unmerged", False)):
+        selected = [segment for segment in segments if segment.is_merged == is_merged]
+        if row_count := sum(segment.row_count for segment in selected):
+            size = sum(segment.size for segment in selected)
+            print(f"{label}: {row_count:,} events in {len(selected)} segments, {size / row_count:.1f} bytes per event")
+    return sum(checksums) % 2**64
+
+
+@click.command(help=__doc__)
+@click.option("--rate", default=1_400_000, help="Events per second.")
+@click.option("--seconds", default=30.0)
+@click.option("--batch-size", default=5000)
+@click.option("--format", "format_name", type=click.Choice(list(MEDIA_TYPES)), default="arrow")
+@click.option("--shards", default=2)
+@click.option("--replicas", default=2)
+def main(rate: int, seconds: float, batch_size: int, format_name: str, shards: int, replicas: int) -> None:
+    generator = np.random.default_rng()
+    send_times = np.sort(generator.uniform(0, seconds, int(rate * seconds / batch_size)))
+    bodies, checksums = [], []
+    for _ in range(min(len(send_times), DISTINCT_EVENT_LIMIT // batch_size)):
+        events = generate_batch(generator, batch_size)
+        bodies.append(encode_body(events, format_name))
+        checksums.append(compute_event_checksum(events))
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster(Path(directory), shards=shards, replicas=replicas) as cluster,
+    ):
+        # With a published version, the servers also tail the log into their live state.
+        uvloop.run(send_batches(cluster.endpoints, bodies, MEDIA_TYPES[format_name], np.zeros(1)))
+        cluster.run_command("build")
+        initial_cpu_seconds = measure_cpu_seconds(cluster)
+        latencies = uvloop.run(send_batches(cluster.endpoints, bodies, MEDIA_TYPES[format_name], send_times))
+        cpu_seconds = measure_cpu_seconds(cluster) - initial_cpu_seconds
+        cluster.signal_node("controller-0", signal.SIGSTOP)  # Keeps the files in place while they are read.
+        log_checksum = uvloop.run(read_log_checksum(cluster.config))
+        cluster.signal_node("controller-0", signal.SIGCONT)
+    acknowledged = np.flatnonzero(np.isfinite(latencies))
+    event_count = len(acknowledged) * batch_size
+    percentiles = np.percentile(latencies, [50, 99, 100], method="higher") * 1000
+    print(f"{event_count / seconds:.0f} events/s acknowledged, {len(latencies) - len(acknowledged)} batches refused")
+    print("acknowledgement: p50 {:.0f} ms, p99 {:.0f} ms, maximum {:.0f} ms".format(*percentiles))
+    for role, role_seconds in cpu_seconds.items():
+        print(f"{role}: {role_seconds / seconds:.2f} cores, {role_seconds / event_count * 1e6:.2f} µs per event")
+    if log_checksum != sum(checksums[index % len(checksums)] for index in (0, *acknowledged)) % 2**64:
+        raise click.ClickException("the log differs from the acknowledged events")
+
+
+if __name__ == "__main__":
+    main()
