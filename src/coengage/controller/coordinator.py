@@ -11,6 +11,7 @@ from coengage.cluster.etcd import Compare, KeyValue, Put
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership
+from coengage.controller.polling import wait_for_event
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.records import BuildStatus, RollbackRequest
 from coengage.controller.schedule import Schedule
@@ -43,6 +44,7 @@ class Coordinator:
         self._keys: dict[str, KeyValue] = {}  # Those under CONTROLLER_PREFIX, as of `_revision`.
         self._revision = 0
         self._cleanup_time = float("-inf")
+        self._build_ended = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
         self._job: asyncio.Task[None] | None = None
 
@@ -59,7 +61,8 @@ class Coordinator:
                     await self._start_job()
                 except UnavailableError as error:
                     logger.warning("cannot schedule builds", cause=str(error))
-                await asyncio.sleep(POLL_INTERVAL)
+                await wait_for_event(self._build_ended, POLL_INTERVAL)
+                self._build_ended.clear()
 
     async def _read_keys(self) -> None:
         result = await self._leadership.etcd.range(CONTROLLER_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
@@ -92,6 +95,7 @@ class Coordinator:
     async def _run_build(self, reason: str, request_id: int) -> None:
         await self._runner.run_build(reason, request_id)
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
+        self._build_ended.set()
         await self._delete_unused_builds()
 
     async def _delete_unused_builds(self) -> None:
