@@ -26,8 +26,6 @@ class ReferencePool:
     def add_entry(self, cluster, user_hash, item_id, choice, level, time):
         stripe, new_entry = user_hash >> 60, Entry(user_hash, item_id, level, time)
         queue = self.queues[cluster, stripe]
-        while len(queue) > BLOCK_LENGTH and time - queue[-1].time > 60:
-            queue.pop()
         own = [position for position, entry in enumerate(queue) if entry.user_hash == user_hash]
         unprotected = [
             position
@@ -51,6 +49,8 @@ class ReferencePool:
         for position in own:
             queue[position].later_count += 1
         queue[positions_by_preference[0] : positions_by_preference[0] + 1] = [new_entry]
+        while len(queue) > BLOCK_LENGTH and time - queue[-1].time > 60:
+            queue.pop()
         position = user_hash % 2**24 + choice % 4
         self.first_level_queues[cluster // self.branch_count, stripe][position % BLOCK_LENGTH] = new_entry
         self.trending_sample[user_hash >> 56, position % 32] = new_entry

@@ -2,6 +2,7 @@
 
 import array
 import math
+import mmap
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -10,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.config.ranking import RankingConfig
+from coengage.core.errors import InvalidInputError
 from coengage.core.events import MAX_ID_BYTES
 from coengage.core.intrinsics import get_address
 from coengage.core.manifest import Manifest
@@ -20,7 +22,7 @@ from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
 from coengage.retrieval.memory import map_private_memory
 from coengage.retrieval.messages import MESSAGE, MESSAGE_HEADER_SIZE, OUTBOX_STRIDE, Exchange
 from coengage.retrieval.planning import (
-    OPTION_FIELDS,
+    PACKED_REQUEST,
     REQUEST,
     SEED_LIST_SIZE,
     plan_id_reads,
@@ -59,12 +61,31 @@ class Candidates(NamedTuple):
     sources: NDArray[np.uint8]
 
 
+class PackedResponses(NamedTuple):
+    """Response `i` is `output[bounds[2 * i] : bounds[2 * i + 1]]`, until the next use of the engine."""
+
+    output: mmap.mmap
+    output_address: int
+    bounds: NDArray[np.int64]
+    degraded_count: int
+
+
+def _pack_requests(requests: Sequence[bytes | Request]) -> tuple[NDArray[np.void], dict[int, Request]]:
+    records, item_lists = [], {}
+    for row, value in enumerate(requests):
+        request = value if isinstance(value, Request) else Request(value)
+        request.validate()
+        records.append((request.count, request.sources, request.exclude_seen, len(request.user_id), request.user_id))
+        if request.seed_items or request.exclude_items:
+            item_lists[row] = request
+    return np.array(records, PACKED_REQUEST), item_lists
+
+
 class _Batch:
     """The memory of one batch in flight. `buffers` keeps alive what its records point to."""
 
     def __init__(self) -> None:
         self.requests = np.zeros(MAX_BATCH_SIZE, REQUEST)
-        self.options = self.requests[list(OPTION_FIELDS)]
         self.lists = np.frombuffer(map_private_memory(SEED_LIST_SIZE * MAX_BATCH_SIZE * (MAX_SEEDS + MAX_SEED_ITEMS)))
         self.results = np.frombuffer(map_private_memory(RESULT_SIZE * (MAX_BATCH_SIZE + 1) * MAX_COUNT), RESULT)
         self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
@@ -92,8 +113,8 @@ class Engine:
         self._outbox = map_private_memory(OUTBOX_STRIDE * manifest.shard_count)
         self._message_sizes = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)["byte_count"]
         self._reply_cursors = array.array("q", [0] * manifest.shard_count)
-        self._bounds = array.array("q", [0] * 2 * MAX_BATCH_SIZE)
-        self._bounds_address = self._bounds.buffer_info()[0]
+        self._bounds = np.zeros(2 * MAX_BATCH_SIZE, np.int64)
+        self._bounds_address = self._bounds.ctypes.data
         self.rank_weights = np.zeros(MAX_SEEDS, np.float32)
         self._trending = bytearray(_TRENDING_SIZE)
         self._trending_time_ms = -math.inf
@@ -138,7 +159,24 @@ class Engine:
 
         `get_envelope` is called after the last round.
         """
-        batch = yield from self._rank_batch(requests, now_ms)
+        output, _, bounds, degraded_count = yield from self.recommend_packed(
+            *_pack_requests(requests), get_envelope, now_ms
+        )
+        return Responses([output[start:end] for start, end in bounds.reshape(-1, 2).tolist()], degraded_count)
+
+    def recommend_packed(
+        self,
+        records: NDArray[np.void],
+        item_lists: Mapping[int, Request],
+        get_envelope: Callable[[], Envelope],
+        now_ms: int,
+    ) -> Exchange[PackedResponses]:
+        """Recommend without a Python object per request.
+
+        Each of `records` starts with the layout of PACKED_REQUEST. `item_lists` has, by row, the validated
+        requests with `seed_items` or `exclude_items`. If it is empty, `records` is not read after the first step.
+        """
+        batch = yield from self._rank_batch(records, item_lists, now_ms)
         if not self.shard.has_all_item_ids:
             plan_id_reads(self._context, batch.results_address, batch.results_end)
             self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
@@ -147,19 +185,20 @@ class Engine:
             self._envelope, self._fragments = envelope, encode_fragments(envelope)
         degraded_count = write_responses(
             batch.requests_address,
-            len(requests),
+            len(records),
             get_address(self._fragments),
             self.shard.output_address,
             self._bounds_address,
         )
         self._release(batch)
-        output, bounds = self.shard.output, iter(self._bounds[: 2 * len(requests)])
-        bodies = [output[start:end] for start, end in zip(bounds, bounds, strict=True)]
-        return Responses(bodies, len(bodies) if envelope.pool_degraded else degraded_count)
+        degraded_count = len(records) if envelope.pool_degraded else degraded_count
+        return PackedResponses(
+            self.shard.output, self.shard.output_address, self._bounds[: 2 * len(records)], degraded_count
+        )
 
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[Candidates]:
         """Return what `recommend` would, as indexes."""
-        batch = yield from self._rank_batch(requests, now_ms)
+        batch = yield from self._rank_batch(*_pack_requests(requests), now_ms)
         ends = batch.requests["results_end"][: len(requests)]
         offsets = np.concatenate([[0], (ends - batch.results_address) // RESULT_SIZE])
         results = batch.results[: offsets[-1]]
@@ -187,23 +226,18 @@ class Engine:
         ids = yield from shard.read_ids(id_table, indexes[rows])
         return Neighbors(ids, [float(f"{weight:.4g}") for weight in weights[rows].tolist()])
 
-    def _rank_batch(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[_Batch]:
-        check_range("batch size", len(requests), 0, MAX_BATCH_SIZE)
+    def _rank_batch(
+        self, records: NDArray[np.void], item_lists: Mapping[int, Request], now_ms: int
+    ) -> Exchange[_Batch]:
+        check_range("batch size", len(records), 0, MAX_BATCH_SIZE)
+        profiles = (yield from encode_request_profiles(self.shard, item_lists)) if item_lists else {}
         batch = self._idle_batches.pop() if self._idle_batches else _Batch()
-        custom_requests = {row: request for row, request in enumerate(requests) if isinstance(request, Request)}
-        user_ids: Sequence[bytes] = requests  # type: ignore[assignment]
-        profiles: dict[int, bytes] = {}
-        if custom_requests:
-            user_ids = [request.user_id if isinstance(request, Request) else request for request in requests]
-            profiles = yield from encode_request_profiles(self.shard, custom_requests)
-            batch.buffers.append(profiles)
-        lengths, joined_ids = array.array("q", map(len, user_ids)), b"".join(user_ids)
-        check_range("byte length of user_id", max(lengths, default=0), 0, MAX_ID_BYTES)
-        arguments = self._context, batch.requests_address, len(requests)
-        plan_profile_reads(*arguments, get_address(joined_ids), lengths.buffer_info()[0])
-        for row, request in custom_requests.items():
-            profile = get_address(profiles[row]) if row in profiles else 0
-            batch.options[row] = request.count, request.sources, bool(request.exclude_seen), profile
+        arguments = self._context, batch.requests_address, len(records)
+        if not plan_profile_reads(*arguments, records.ctypes.data, records.strides[0]):
+            raise InvalidInputError("a request's count or user_id_length is out of range")
+        for row, profile in profiles.items():
+            batch.requests["request_profile"][row] = get_address(profile)
+            batch.buffers.append(profile)
         self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
 
         with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)

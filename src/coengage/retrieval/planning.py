@@ -2,12 +2,12 @@
 
 import numpy as np
 
+from coengage.core.events import MAX_ID_BYTES
 from coengage.core.intrinsics import (
     compile_entry,
     compile_helper,
     compile_inline,
     copy_bytes,
-    load_i64,
     load_u32,
     prefetch,
     store_u16,
@@ -33,7 +33,7 @@ from coengage.retrieval.messages import (
     reset_outbox,
 )
 from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED, SEED_SIZE, locate_seen_items
-from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, U2I2I, U2U2I
+from coengage.retrieval.requests import MAX_COUNT, U2I2I, U2U2I
 from coengage.retrieval.selection import RESULT, RESULT_SIZE
 from coengage.retrieval.tables import (
     LOCAL,
@@ -47,10 +47,13 @@ from coengage.retrieval.tables import (
 )
 from coengage.retrieval.texts import copy_text, get_slot, hash_text, write_text
 
-OPTION_FIELDS = ("count", "sources", "exclude_seen", "request_profile")
+_OPTION_FIELDS = ("count", "sources", "exclude_seen")
+PACKED_REQUEST = define_struct(*_OPTION_FIELDS, "user_id_length", user_id=f"S{MAX_ID_BYTES}")
+_USER_ID_OFFSET = PACKED_REQUEST.itemsize - MAX_ID_BYTES
 # `request_profile` (or 0) holds the request's own item lists. `codes` is 0 if no cluster is read.
 REQUEST = define_struct(
-    *OPTION_FIELDS,
+    *_OPTION_FIELDS,
+    "request_profile",
     *("user_hash", "profile", "codes", "cluster_list", "lists", "lists_end", "results", "results_end", "is_degraded"),
 )
 # A seed's list. `row` is 0 while it is on the shard of `part`.
@@ -66,18 +69,21 @@ def _get_shard(id_hash: int, shard_count: int) -> int:
 
 
 @compile_entry
-def plan_profile_reads(context_address: int, requests: int, request_count: int, ids: int, lengths: int) -> None:
-    """Start a batch with default options, from the concatenated user IDs and their int64 lengths."""
+def plan_profile_reads(context_address: int, requests: int, request_count: int, records: int, stride: int) -> bool:
+    """Start a batch from PACKED_REQUEST `records`. Return false if one is out of range."""
     context = view_struct(context_address, CONTEXT)
     reset_outbox(context_address, READ_PROFILES, USER_IDS, False)
     text = context.lookups
     for row in range(request_count):
-        request, length = view_struct(requests + REQUEST_SIZE * row, REQUEST), load_i64(lengths + 8 * row)
-        request.count, request.sources, request.exclude_seen, request.request_profile = DEFAULT_COUNT, ALL_SOURCES, 1, 0
-        size = write_text(text, ids, length) - text
-        request.user_hash = hash_text(text)
+        request = view_struct(requests + REQUEST_SIZE * row, REQUEST)
+        record = view_struct(records + stride * row, PACKED_REQUEST)
+        if not (0 <= record.user_id_length <= MAX_ID_BYTES and 1 <= record.count <= MAX_COUNT):
+            return False
+        request.count, request.sources, request.exclude_seen = record.count, record.sources, record.exclude_seen != 0
+        size = write_text(text, records + stride * row + _USER_ID_OFFSET, record.user_id_length) - text
+        request.user_hash, request.request_profile = hash_text(text), 0
         copy_text(append_query(context.outbox, _get_shard(request.user_hash, context.shard_count), size), text)
-        ids += length
+    return True
 
 
 @compile_helper

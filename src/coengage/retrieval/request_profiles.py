@@ -20,14 +20,7 @@ _SEED_LEVEL = compute_seed_levels(1.0)
 
 
 def encode_request_profiles(shard: Shard, requests: Mapping[int, Request]) -> Exchange[dict[int, bytes]]:
-    """Validate `requests`, and return a profile for each one that lists items."""
-    item_lists = {}
-    for row, request in requests.items():
-        request.validate()
-        if request.seed_items or request.exclude_items:
-            item_lists[row] = [*request.seed_items, *request.exclude_items]
-    if not item_lists:
-        return {}
+    item_lists = {row: [*request.seed_items, *request.exclude_items] for row, request in requests.items()}
     nodes = yield from shard.find_nodes(ITEM_IDS, Rows.from_buffers(list(itertools.chain(*item_lists.values()))))
     ends = itertools.accumulate(map(len, item_lists.values()))
     return {
