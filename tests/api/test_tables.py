@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from pyarrow import fs
 
 from coengage import InvalidInputError
 from coengage.api.read_options import ReadOptions
@@ -181,6 +182,17 @@ def test_directories_and_patterns_are_expanded_in_order(tmp_path, monkeypatch):
     for location in ("missing.csv", "*.parquet"):
         with pytest.raises(InvalidInputError, match=re.escape(f"{location}: no such file")):
             read_rows(location)
+
+
+def test_s3_objects_prefixes_and_patterns_are_read(get_s3_url):
+    filesystem, directory = fs.FileSystem.from_uri(get_s3_url("events"))
+    pq.write_table(pa.Table.from_pylist(EVENTS), f"{directory}/a.parquet", filesystem=filesystem)
+    with filesystem.open_output_stream(f"{directory}/März 1/b.csv.gz") as stream:
+        stream.write(CSV.encode())
+    for key, file_count in {"events/": 2, "events/a.parquet": 1, "events/März 1": 1, "ev*/**/[bc].csv.gz": 1}.items():
+        assert read_rows(get_s3_url(key)) == EVENTS * file_count
+    with pytest.raises(InvalidInputError, match="no such file"):
+        read_rows(get_s3_url("missing.csv"))
 
 
 def test_hive_partition_supplies_a_column(tmp_path):

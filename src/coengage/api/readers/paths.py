@@ -8,6 +8,7 @@ import re
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path, PurePosixPath
+from urllib.parse import quote
 
 import pyarrow as pa
 from fsspec.implementations.arrow import ArrowFSWrapper
@@ -70,7 +71,7 @@ def list_directory(filesystem: fs.FileSystem, directory: str) -> list[fs.FileInf
 def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
     location = os.fspath(location)
     if location.startswith("s3://"):
-        filesystem, path = fs.FileSystem.from_uri(location.replace(" ", "%20").replace("[", "%5B").replace("]", "%5D"))
+        filesystem, path = fs.FileSystem.from_uri(quote(location, safe=":/?&=@%"))
     elif not location or re.match(r"\w+://", location):
         raise InvalidInputError("expected a local path or an s3:// URL")
     else:

@@ -1,0 +1,107 @@
+"""The status page, the client and the OpenAPI document, on a cluster with TLS and API keys."""
+
+import contextlib
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from coengage import Client, InvalidInputError, UnavailableError
+from tests.support.cluster import LocalCluster
+from tests.support.sample_events import generate_group_events
+from tests.support.waiting import wait_until
+
+API_KEYS = {scope: f"{scope}-key-0123456789abcdef" for scope in ("read", "write", "admin")}
+MARKUP_ID = "<img src=x onerror=\"document.title='injected'\">&amp; #1"
+CHROMIUM = shutil.which("chromium")
+
+
+@pytest.fixture(scope="module")
+def certificate(tmp_path_factory):
+    path = tmp_path_factory.mktemp("tls") / "server.crt"
+    options = "-x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(["openssl", "req", *options.split(), "-out", path, "-keyout", path.with_suffix(".key")], check=True)
+    return path
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, certificate):
+    security = {
+        "api_keys": {scope: [key] for scope, key in API_KEYS.items()},
+        "tls_certificate": str(certificate),
+        "tls_key": str(certificate.with_suffix(".key")),
+    }
+    directory = tmp_path_factory.mktemp("cluster")
+    with LocalCluster(directory, {"security": security}, shards=1, replicas=1, storage_nodes=1, workers=1) as cluster:
+        events = generate_group_events()
+        events += [{"user_id": f"user-0-{user}", "item_id": MARKUP_ID} for user in range(30)]
+        with Client(cluster.url, api_key=API_KEYS["admin"], ca_file=certificate) as client:
+            client.send_events([*events, {"user_id": MARKUP_ID, "item_id": "sku-0-1"}], backfill=True)
+            client.build()
+        yield cluster
+
+
+@contextlib.contextmanager
+def open_page(url):
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-background-networking"])
+        page = browser.new_page(ignore_https_errors=True)
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: request.url.startswith(url) or errors.append(request.url))
+        expect.set_options(timeout=60_000)
+        page.goto(url)
+        yield page
+        assert not errors
+
+
+@pytest.mark.skipif(CHROMIUM is None, reason="chromium is not on PATH")
+def test_page_shows_the_cluster_after_a_key_is_entered(cluster, certificate):
+    with open_page(cluster.url) as page, Client(cluster.url, api_key=API_KEYS["read"], ca_file=certificate) as client:
+        expect(page.get_by_role("alert")).to_contain_text("API key")
+        page.get_by_label("API key").fill(API_KEYS["read"])
+        page.get_by_role("button", name="Use key").click()
+        status = client.get_status()
+        expect(page.locator("#version")).to_have_text(str(status["version"]))
+        expect(page.locator("#health")).to_have_text("healthy")
+        expect(page.locator("#stages td:first-child")).to_have_text(
+            [stage["name"] for stage in status["build"]["stages"]]
+        )
+        expect(page.locator("#nodes .badge")).to_have_text(["up"] * 4)
+        expect(page.get_by_label("API key")).to_be_hidden()
+
+        def is_latency_plotted():
+            client.recommend("user-0-0")
+            return page.get_by_role("img", name="Latency").locator("path").first.get_attribute("d")
+
+        assert re.fullmatch(r"([ML][\d. ]+h0)+", wait_until(is_latency_plotted, "a latency sample"))
+
+        page.get_by_label("User ID").fill(MARKUP_ID)
+        page.get_by_role("button", name="Look up").click()
+        expect(page.locator("#candidates tr", has_text=MARKUP_ID)).to_contain_text("sku-0-1")
+        assert page.locator("img").count() == 0
+
+
+def test_client_verifies_the_certificate(cluster):
+    with pytest.raises(UnavailableError, match="certificate verify failed"):
+        Client(cluster.url, api_key=API_KEYS["read"]).get_status()
+
+
+def test_write_key_imports_but_does_not_read(cluster, certificate, tmp_path):
+    (tmp_path / "a.csv").write_text("user_id,item_id\na,b\n")
+    result = cluster.run_command("import", tmp_path, "--api-key", API_KEYS["write"], "--ca-file", certificate)
+    assert result["accepted"] == 1
+    with pytest.raises(InvalidInputError, match="scope read"):
+        Client(cluster.url, api_key=API_KEYS["write"], ca_file=certificate).recommend("a")
+
+
+def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path):
+    command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
+    command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
+    command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
