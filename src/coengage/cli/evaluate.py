@@ -1,0 +1,68 @@
+"""`coengage evaluate`"""
+
+import tempfile
+from functools import partial
+from pathlib import Path
+
+import click
+
+from coengage.api.evaluation import create_fixed_split, create_replay_split, evaluate_rankers
+from coengage.api.evaluation_rankers import EngineRanker, PopularityRanker
+from coengage.api.read_options import ReadOptions
+from coengage.api.tables import read_event_table
+from coengage.build.local_build import build_locally
+from coengage.cli.options import config_option, json_option, pass_read_options
+from coengage.cli.output import print_json, print_table
+from coengage.core.config import load_config
+from coengage.retrieval.local_engine import LocalEngine
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--train", metavar="PATH", help="Events to build from.")
+@click.option("--test", metavar="PATH", help="Events to predict.")
+@click.option("--replay", metavar="PATH", help="One log with timestamps, instead of --train and --test.")
+@click.option("--train-share", default=0.8, type=click.FloatRange(0.01, 0.99), help="Of the replayed events.")
+@click.option("--steps", default=100, type=click.IntRange(1), help="Moments at which a replay predicts.")
+@click.option("--max-queries", default=100_000, type=click.IntRange(1), help="More queries are sampled down to these.")
+@config_option
+@pass_read_options
+@json_option
+def command(
+    train: str | None,
+    test: str | None,
+    replay: str | None,
+    train_share: float,
+    steps: int,
+    max_queries: int,
+    config_path: Path | None,
+    read_options: ReadOptions,
+    as_json: bool,
+) -> None:
+    """Build without a cluster, and report the quality of each candidate source beside a popularity baseline.
+
+    A replay builds from the first events, feeds the others as live events, and predicts each user's next items.
+    """
+    config = load_config(config_path)
+    read_table = partial(read_event_table, options=read_options, event_types=config.events.weights)
+    if train and test and not replay:
+        split = create_fixed_split(read_table(train), read_table(test))
+    elif replay and not train and not test:
+        split = create_replay_split(read_table(replay), train_share, steps)
+    else:
+        raise click.UsageError("pass either --train and --test, or --replay")
+    with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
+        manifest = build_locally(split.train, config, Path(directory))
+        engine = LocalEngine(manifest, Path(directory), pool_window=config.serving.pool_window)
+        report = evaluate_rankers(split, [EngineRanker(engine), PopularityRanker(split.train)], max_queries)
+    if as_json:
+        print_json(report._asdict() | {"ranking": manifest.ranking.model_dump(mode="json")})
+        return
+    rows = [
+        [name, *("-" if value is None else f"{value:.4f}" for value in metrics.values())]
+        for name, metrics in report.methods.items()
+    ]
+    print_table(["source", *report.methods["fused"]], rows)
+    click.echo(
+        f"{report.query_count:,} queries. The top 1% of items have {report.head_engagement_share:.1%} of the "
+        f"engagements, and {report.new_item_share:.1%} of the test items are newer than the graph."
+    )
