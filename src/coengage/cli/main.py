@@ -1,6 +1,7 @@
 """The `coengage` command."""
 
 import importlib
+import os
 import sys
 from typing import NoReturn
 
@@ -56,6 +57,8 @@ def exit_with_error(message: str, exit_code: int) -> NoReturn:
 
 
 def main() -> None:
+    # No command uses BLAS threads, and starting one per core costs seconds of CPU on a large machine.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         sys.exit(group.main(prog_name="coengage", standalone_mode=False))
     except click.exceptions.NoArgsIsHelpError as error:

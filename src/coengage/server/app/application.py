@@ -53,5 +53,5 @@ def create_app(context: ServerContext) -> FastAPI:
     # Routes are matched in order, so the most frequent ones come first.
     for add_routes in (add_event_routes, add_retrieval_routes, add_version_routes, add_monitoring_routes):
         add_routes(app, context)
-    add_openapi_route(app, describe_hot_routes())
+    add_openapi_route(app, describe_hot_routes(), has_api_keys=any(context.config.security.api_keys.values()))
     return app

@@ -12,6 +12,8 @@ from coengage.core.event_decoding import JSON_MEDIA_TYPE
 from coengage.server.access import get_required_scopes
 from coengage.server.problems import PROBLEM_MEDIA_TYPE
 
+# In OpenAPI 3.1, 7.0 is an integer. The server refuses it, because a float may be a rounded ID.
+OPENAPI_VERSION = "3.0.3"
 Schema = dict[str, Any]
 
 
@@ -71,7 +73,22 @@ def describe_operation(
     return operation
 
 
-def add_openapi_route(app: FastAPI, other_paths: Schema) -> None:
+def replace_null_types(value: Any) -> Any:
+    """Rewrite JSON Schema's null type as the `nullable` keyword of OpenAPI 3.0."""
+    match value:
+        case {"anyOf": [{"type": _} as first, *others, {"type": "null"}], **keywords}:
+            first = {**first, "nullable": True}
+            return replace_null_types(keywords | ({"anyOf": [first, *others]} if others else first))
+        case {"type": "null"}:
+            return {"type": "object", "nullable": True, "enum": [None]}
+        case dict():
+            return {key: replace_null_types(child) for key, child in value.items()}
+        case list():
+            return list(map(replace_null_types, value))
+    return value
+
+
+def add_openapi_route(app: FastAPI, other_paths: Schema, has_api_keys: bool) -> None:
     @functools.cache
     def create_document() -> Schema:
         document = app.openapi()
@@ -80,9 +97,12 @@ def add_openapi_route(app: FastAPI, other_paths: Schema) -> None:
         for path, operations in document["paths"].items():
             for operation in operations.values():
                 schemas |= operation.pop("x-schemas")
-                operation["security"] = [{"apiKey": [scope]} for scope in sorted(get_required_scopes(path) or ())]
+                if has_api_keys and (scopes := get_required_scopes(path)):
+                    operation["security"] = [{"apiKey": []}]
+                    operation["description"] += f" The API key needs the scope {' or '.join(scopes)}."
         scheme = {"type": "http", "scheme": "bearer", "description": "Required if security.api_keys is set."}
-        return document | {"components": {"schemas": schemas, "securitySchemes": {"apiKey": scheme}}}
+        components = {"schemas": schemas, "securitySchemes": {"apiKey": scheme}}
+        return replace_null_types(document | {"openapi": OPENAPI_VERSION, "components": components})
 
     @app.get("/openapi.json", include_in_schema=False)
     async def get_document() -> Response:

@@ -1,0 +1,110 @@
+"""The Python clients' CPU cost, and their latency while a server is paused or killed."""
+
+import asyncio
+import json
+import os
+import random
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+import aiohttp
+import click
+import msgspec
+import numpy as np
+
+from coengage import AsyncClient, Client, CoengageError
+from coengage.api.synthetic import Population
+from coengage.cli.supervisor import LocalClusterOptions, run_local_cluster
+from coengage.core.results import Recommendations
+from coengage.core.timestamps import get_time_ms
+
+POPULATION = Population(node_count=50_000, string_ids=True)
+CONCURRENCY = 64
+REQUEST_COUNT = 19_200
+REPEAT_COUNT = 3
+
+
+def draw_user_id():
+    return f"user-{int(POPULATION.user_count * random.random() ** 3)}"
+
+
+async def measure_requests_per_cpu_second(recommend):
+    async def send_requests():
+        for _ in range(REQUEST_COUNT // CONCURRENCY):
+            assert len((await recommend(draw_user_id())).items) == 200
+
+    started_at = time.process_time()
+    await asyncio.gather(*(send_requests() for _ in range(CONCURRENCY)))
+    return REQUEST_COUNT / (time.process_time() - started_at)
+
+
+async def compare_async_clients(endpoints):
+    async def recommend_with_aiohttp(user_id):
+        async with session.get(f"{random.choice(endpoints)}/v1/recommendations?user_id={user_id}") as response:
+            return msgspec.json.decode(await response.read(), type=Recommendations)
+
+    async with AsyncClient(endpoints) as client, aiohttp.ClientSession() as session:
+        for name, recommend in [("AsyncClient", client.recommend), ("aiohttp", recommend_with_aiohttp)] * REPEAT_COUNT:
+            print(f"{name}: {await measure_requests_per_cpu_second(recommend):.0f} requests per CPU-second")
+
+
+def measure_blocking_client(client, request_count=2000):
+    started_at, cpu_started_at = time.monotonic(), time.process_time()
+    for _ in range(request_count):
+        client.recommend(draw_user_id())
+    rate = request_count / (time.process_time() - cpu_started_at)
+    milliseconds = 1000 * (time.monotonic() - started_at) / request_count
+    print(f"Client: {rate:.0f} requests per CPU-second, {milliseconds:.2f} ms each")
+
+
+async def measure_latency(endpoints, process_id, signal_number, rate, seconds):
+    """Send Poisson arrivals, signal the server after a tenth of the time, and count from the scheduled send time."""
+    latencies = []
+
+    async def send_request(scheduled_at):
+        try:
+            assert len((await client.recommend(draw_user_id())).items) == 200
+            latencies.append(1000 * (time.monotonic() - scheduled_at))
+        except CoengageError:
+            latencies.append(np.inf)
+
+    asyncio.get_running_loop().call_later(seconds / 10, os.killpg, process_id, signal_number)
+    async with AsyncClient(endpoints) as client, asyncio.TaskGroup() as requests:
+        scheduled_at = time.monotonic()
+        for _ in range(rate * seconds):
+            scheduled_at += random.expovariate(rate)
+            if scheduled_at > time.monotonic():
+                await asyncio.sleep(scheduled_at - time.monotonic())
+            requests.create_task(send_request(scheduled_at))
+    p50, p99, p999, maximum = np.percentile(latencies, [50, 99, 99.9, 100], method="higher")
+    return f"{latencies.count(np.inf)} of {len(latencies)} failed; {p50=:.1f} {p99=:.1f} {p999=:.1f} {maximum=:.1f} ms"
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--port", default=8400, help="The first port of the temporary cluster.")
+@click.option("--rate", default=2000, help="Requests per second during the faults.")
+@click.option("--seconds", default=20, help="Duration of each fault run.")
+def main(port, rate, seconds):
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_local_cluster(LocalClusterOptions(Path(directory), port)) as cluster,
+        Client(cluster.endpoints) as client,
+    ):
+        client.send_events(POPULATION.generate_chunk(0, get_time_ms()), backfill=True)
+        client.build()
+        asyncio.run(compare_async_clients(cluster.endpoints))
+        for _ in range(REPEAT_COUNT):
+            measure_blocking_client(client)
+        nodes = json.loads(Path(directory, "cluster.json").read_text())["nodes"]
+        process_id = next(node["pid"] for node in nodes if node["role"] == "server")
+        faults = {"no fault": 0, "paused": signal.SIGSTOP, "resumed": signal.SIGCONT, "killed": signal.SIGKILL}
+        for name, signal_number in faults.items():
+            print(
+                f"{name}: {asyncio.run(measure_latency(cluster.endpoints, process_id, signal_number, rate, seconds))}"
+            )
+
+
+if __name__ == "__main__":
+    main()
