@@ -19,6 +19,10 @@ from tests.support.publication_simulation import create_graph
 from tests.support.serving_files import generate_graph, write_graph
 
 
+def create_node_config(config, directory, name, port):
+    return config.model_copy(update={"node": NodeConfig(name=name, port=port, data_directory=directory / name)})
+
+
 class RecordingHost:
     """A VersionHost that records what is loaded, and whose replay can be delayed."""
 
@@ -67,7 +71,7 @@ class PublicationCluster(contextlib.AsyncExitStack):
         super().__init__()
         self.config, self.etcd, self.directory = config, etcd, directory
         self.ports = itertools.count(first_port)
-        self.worker_config = self.create_config("worker")
+        self.worker_config = create_node_config(config, directory, "worker", next(self.ports))
 
     async def __aenter__(self):
         self.files = await self.enter_async_context(FileClient(self.config))
@@ -79,12 +83,9 @@ class PublicationCluster(contextlib.AsyncExitStack):
         self.controller_task = task
         return self
 
-    def create_config(self, name):
-        node = NodeConfig(name=name, port=next(self.ports), data_directory=self.directory / name)
-        return self.config.model_copy(update={"node": node})
-
     def start_server(self, name, etcd=None):
-        server = AgentNode(self.create_config(name), etcd or self.etcd, self.files)
+        config = create_node_config(self.config, self.directory, name, next(self.ports))
+        server = AgentNode(config, etcd or self.etcd, self.files)
         self.push_async_callback(cancel_task, server.task)
         return server
 

@@ -11,7 +11,7 @@ from coengage.cluster.etcd import Compare, KeyValue, Put
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership
-from coengage.controller.polling import wait_for_event
+from coengage.controller.polling import IDLE_POLL_INTERVAL, wait_for_event
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.records import BuildStatus, RollbackRequest
 from coengage.controller.schedule import Schedule
@@ -27,7 +27,6 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.log.cut import read_newest_offset
 
-POLL_INTERVAL = 0.25
 CLEANUP_INTERVAL = 60.0  # For workers that missed the cleanup after a build.
 
 logger = structlog.get_logger(__name__)
@@ -61,7 +60,7 @@ class Coordinator:
                     await self._start_job()
                 except UnavailableError as error:
                     logger.warning("cannot schedule builds", cause=str(error))
-                await wait_for_event(self._build_ended, POLL_INTERVAL)
+                await wait_for_event(self._build_ended, IDLE_POLL_INTERVAL)
                 self._build_ended.clear()
 
     async def _read_keys(self) -> None:

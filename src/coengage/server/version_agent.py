@@ -82,6 +82,7 @@ class VersionAgent:
         self._lease = VersionLease[asyncio.Future[bool]](self._instance)
         self._report = ServerReport(config.node.name, config.node.address)
         self._snapshot = Snapshot()
+        self._changed_at = read_clock()
         self._held: dict[int, _HeldVersion] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
         self._cut_times = self._files.load_cut_times()
@@ -137,13 +138,13 @@ class VersionAgent:
         publication = self._snapshot.publication
         current = self._held.get(publication.current.version) if publication.current else None
         if publication.candidate or (current and current.holding.phase == "mapped"):
-            return get_active_poll_interval(len(self._snapshot.reports))
+            return get_active_poll_interval(len(self._snapshot.reports), read_clock() - self._changed_at)
         return IDLE_POLL_INTERVAL
 
     def _apply_snapshot(self, snapshot: Snapshot) -> None:
         self._lease.finish_read(snapshot)
         if snapshot is not self._snapshot:
-            self._snapshot = snapshot
+            self._snapshot, self._changed_at = snapshot, read_clock()
             self._cut_times = estimate_cut_times(self._cut_times, snapshot.publication, read_clock(), time.time())
             self._start_assigned_versions()
             self._update_routes()

@@ -1,0 +1,91 @@
+"""Checks that memory, disk, open files and etcd's size level off across many versions under steady load.
+
+Users and items change all the time. The exit code is 1 if a resource still grows in the last fifth of the versions.
+"""
+
+import contextlib
+import os
+import re
+import statistics
+import tempfile
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import click
+import httpx
+import psutil
+
+from benchmarks.cluster_setup import list_processes
+from coengage import Client
+from coengage.cluster.addresses import get_etcd_url
+from tests.support.cluster import LocalCluster
+from tests.support.version_traffic import check_requests, generate_group_events, repeat_in_threads
+
+PERIOD_COUNT = 5
+MAX_GROWTH = 1.05
+CONFIG = {
+    "build": {"refresh_interval": "12s", "history_window": "30s"},
+    "log": {"retention": "60s"},
+    "serving": {"pool_window": "60s"},
+}
+
+
+def measure_resources(cluster):
+    usage = Counter()
+    for node in cluster.get_nodes():
+        for process in list_processes(node):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                role = "etcd" if process.name() == "etcd" else node["role"]
+                usage[f"{role} resident MB"] += process.memory_info().rss / 1e6
+                usage[f"{role} open files"] += process.num_fds()
+                usage[f"{role} threads"] += process.num_threads()
+        for directory, _, names in os.walk(node["data_directory"]):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    role = "etcd" if "etcd" in Path(directory).parts else node["role"]
+                    usage[f"{role} disk MB"] += Path(directory, name).stat().st_size / 1e6
+    etcd_url = get_etcd_url(cluster.config, cluster.config.cluster.storage_nodes[0])
+    metrics = httpx.get(f"{etcd_url}/metrics", trust_env=False).text
+    for name, metric, unit in [("keys", "keys_total", 1), ("database MB", "db_total_size_in_bytes", 1e6)]:
+        usage[f"etcd {name}"] = float(re.search(rf"^etcd\w+_mvcc_{metric} (\S+)", metrics, re.MULTILINE)[1]) / unit
+    return usage
+
+
+def collect_samples(cluster, version_count):
+    """Return the resource samples of each period."""
+    periods = defaultdict(list)
+    with Client(cluster.endpoints) as client:
+
+        def send_events(index):
+            client.send_events(generate_group_events(index if index % 20 else 0))
+
+        send_events(0)
+        with repeat_in_threads(send_events, interval=0.2):
+            first_version = client.build()["version"]
+            with check_requests(cluster.endpoints) as statuses:
+                while (index := client.get_status()["version"] - first_version) < version_count:
+                    periods[index * PERIOD_COUNT // version_count].append(measure_resources(cluster))
+                    time.sleep(1)
+    print(f"HTTP statuses: {dict(statuses)}")
+    return list(periods.values())
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--versions", default=50)
+def main(versions):
+    with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory), CONFIG) as cluster:
+        periods = collect_samples(cluster, versions)
+    print(f"Means over each {versions // PERIOD_COUNT} versions:")
+    growing = []
+    for name in sorted(periods[-1][-1]):
+        means = [statistics.mean(sample[name] for sample in samples) for samples in periods]
+        print(f"{name:26}" + "".join(f"{mean:10.1f}" for mean in means))
+        if means[-1] > MAX_GROWTH * max(means[:-1]):
+            growing.append(name)
+    if growing:
+        raise click.ClickException(f"still growing: {', '.join(growing)}")
+
+
+if __name__ == "__main__":
+    main()
