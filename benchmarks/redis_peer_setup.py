@@ -19,7 +19,7 @@ from coengage.api.concurrency import map_concurrently
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 
-INITIAL_RATE = 1000
+INITIAL_RATE = 400
 RATE_STEP = 1.25
 SECONDS_PER_RATE = 4
 
