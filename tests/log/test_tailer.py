@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import math
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,9 +11,10 @@ from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.slots import get_shard_slots
 from coengage.log import tailer as tailer_module
+from coengage.log.relay_channel import RelayChannel
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
-from tests.support.event_log import ALL_SLOTS, convert_to_tuples, run_in_background
+from tests.support.event_log import ALL_SLOTS, convert_to_tuples, open_log, run_in_background
 from tests.support.waiting import wait_until_async
 
 
@@ -56,7 +58,16 @@ async def tailer(log, monkeypatch):
         yield log_tailer
 
 
-async def test_every_event_is_delivered_once_during_compaction(log, tailer):
+@pytest.fixture
+def disable_relay(monkeypatch):
+    monkeypatch.setattr(RelayChannel, "ensure_connection", lambda _: False)
+
+
+@pytest.mark.parametrize("uses_relay", [False, True])
+async def test_every_event_is_delivered_once_during_compaction(log, tailer, request, uses_relay):
+    if not uses_relay:
+        request.getfixturevalue("disable_relay")
+
     async def write_batches(delay):
         async with LogWriter(log.config, log.etcd, log.files) as writer:
             for index in range(25):
@@ -79,7 +90,7 @@ async def test_every_event_is_delivered_once_during_compaction(log, tailer):
             assert await second_consumer.wait_for_rows() == log.get_expected_rows(include_backfill=False)
 
 
-async def test_compaction_between_a_poll_and_its_read(log, tailer, monkeypatch):
+async def test_compaction_between_a_poll_and_its_read(log, tailer, disable_relay, monkeypatch):
     read_ranges = log.files.read_ranges
 
     async def compact_before_reading(*arguments):
@@ -124,7 +135,9 @@ async def test_replay_starts_at_the_earlier_of_log_offset_and_pool_window(log, t
 
 
 @pytest.mark.parametrize(("client_name", "method_name"), [("etcd", "range"), ("files", "read_ranges")])
-async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, monkeypatch, client_name, method_name):
+async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(
+    log, tailer, disable_relay, monkeypatch, client_name, method_name
+):
     failures = asyncio.Queue()
 
     async def fail_read(*_, **__):
@@ -142,3 +155,22 @@ async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, monk
                 await failures.get()
             assert consumer.subscription.applied_at < acknowledgement_time
         assert await consumer.wait_for_rows() == log.get_expected_rows()
+
+
+async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(storage_cluster, monkeypatch):
+    async with open_log(storage_cluster.config) as log, LogTailer(log.config, log.etcd, log.files) as tailer:
+        direct_reads = [AsyncMock(wraps=log.etcd.range), AsyncMock(wraps=log.files.read_ranges)]
+        monkeypatch.setattr(log.etcd, "range", direct_reads[0])
+        monkeypatch.setattr(log.files, "read_ranges", direct_reads[1])
+
+        async def is_relayed():
+            call_counts = [read.call_count for read in direct_reads]
+            await log.append_events(600)
+            assert await consumer.wait_for_rows() == log.get_expected_rows()
+            return call_counts == [read.call_count for read in direct_reads]
+
+        async with run_consumer(tailer) as consumer:
+            await wait_until_async(is_relayed, "a read through the relay")
+            storage_cluster.pause_node(0)
+            assert not await is_relayed()
+            await wait_until_async(is_relayed, "a read through the next node's relay")

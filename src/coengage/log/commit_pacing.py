@@ -21,6 +21,9 @@ class CommitPacer:
     def get_delay(self, now: float) -> float:
         return 0.0 if self._immediate_count else max(0.0, self._last_commit_time + self._interval - now)
 
+    def advance_schedule(self, seconds: float) -> None:
+        self._last_commit_time -= seconds
+
     def record_commit(self, wait_start: float, last_arrival_time: float, now: float) -> None:
         """Record that a commit starts at `now`, and could have started at `wait_start`."""
         self._last_commit_time = now

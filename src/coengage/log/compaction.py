@@ -104,7 +104,9 @@ class Compactor:
                     pending_runs.append(run)
                     return
 
-        await asyncio.gather(*map(use_node, random.sample(addresses, len(addresses))))
+        # The first node runs the relay, so it gets a run last.
+        other_addresses = addresses[1:]
+        await asyncio.gather(*map(use_node, [*random.sample(other_addresses, len(other_addresses)), *addresses[:1]]))
         return not pending_runs
 
     async def _replace_run(self, catalog: Catalog, address: str, run: list[Segment], purged_offset: int | None) -> None:

@@ -1,6 +1,7 @@
 """Verified reads of a range of slots from many segments."""
 
 import asyncio
+import contextlib
 import math
 import random
 from collections.abc import Iterable, Iterator, Sequence
@@ -9,8 +10,10 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from coengage.cluster.file_client import FileClient
+from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.directives import decode_directives, select_deletions
+from coengage.log.relay_channel import RangeContents
 from coengage.log.segment import ROW_SCHEMA, Block, Segment, choose_block_width, decode_blocks
 
 _GROUP_BYTES = 16 << 20
@@ -38,8 +41,10 @@ class Window(NamedTuple):
 
 
 class SegmentReader:
-    def __init__(self, files: FileClient, storage_nodes: Sequence[str], slots: range) -> None:
-        self._files, self._slots = files, slots
+    def __init__(
+        self, files: FileClient, storage_nodes: Sequence[str], slots: range, prefetched: RangeContents | None = None
+    ) -> None:
+        self._files, self._slots, self._prefetched = files, slots, prefetched
         self._addresses = tuple(random.sample(storage_nodes, len(storage_nodes)))  # Spreads the readers.
 
     def group_segments(self, segments: Iterable[Segment]) -> Iterator[list[Segment]]:
@@ -59,13 +64,7 @@ class SegmentReader:
     async def read_group(self, group: Sequence[Segment]) -> pa.Table:
         """Read a group with one hedged request. Return ROW_SCHEMA, with each user's rows in log order."""
         runs = [run for segment in group if (run := segment.find_blocks(self._slots))]
-
-        def verify_run(index: int, data: memoryview) -> None:
-            for block, content in zip(runs[index], _split_run(runs[index], data), strict=True):
-                block.verify(content)
-
-        requests = [(run[0].segment.get_file(self._addresses), run[0].start, run[-1].end) for run in runs]
-        responses = await self._files.read_ranges(requests, verify_run)
+        responses = await self._fetch_runs(runs)
         blocks = [block for run in runs for block in run]
         contents = [content for run, data in zip(runs, responses, strict=True) for content in _split_run(run, data)]
         if group[0].is_merged or sum(map(len, contents)) > _MAX_INLINE_BYTES:
@@ -79,6 +78,20 @@ class SegmentReader:
     async def read_deletions(self, directive_segments: Iterable[Segment]) -> pa.Table:
         rows = await self.read_rows(segment for segment in directive_segments if segment.holds_deletions)
         return select_deletions(decode_directives(rows))
+
+    async def _fetch_runs(self, runs: Sequence[Sequence[Block]]) -> list[memoryview]:
+        def verify_run(index: int, data: memoryview) -> None:
+            for block, content in zip(runs[index], _split_run(runs[index], data), strict=True):
+                block.verify(content)
+
+        if self._prefetched:
+            with contextlib.suppress(KeyError, CorruptFileError):
+                responses = [self._prefetched[run[0].segment.name, run[0].start, run[-1].end] for run in runs]
+                for index, data in enumerate(responses):
+                    verify_run(index, data)
+                return responses
+        requests = [(run[0].segment.get_file(self._addresses), run[0].start, run[-1].end) for run in runs]
+        return await self._files.read_ranges(requests, verify_run)
 
 
 def _split_run(run: Sequence[Block], data: memoryview) -> list[memoryview]:

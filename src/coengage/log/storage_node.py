@@ -9,7 +9,7 @@ from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
 from coengage.core.config import Config
 from coengage.log.segment import MERGED_DIRECTORY
-from coengage.log.storage_routes import create_log_routes
+from coengage.log.storage_routes import add_log_routes
 
 
 async def run_node(config: Config) -> None:
@@ -18,7 +18,8 @@ async def run_node(config: Config) -> None:
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         member = EtcdMember(config, etcd)
         service = FileService(config, config.node.data_directory / "files", mounts)
-        service.application.add_routes([*member.routes, *create_log_routes(config, files)])
+        service.application.add_routes(member.routes)
+        add_log_routes(service, config, etcd, files)
         async with service, asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             await member.is_ready.wait()

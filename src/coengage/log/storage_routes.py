@@ -1,23 +1,33 @@
-"""The route through which the controller has a storage node merge segments."""
+"""A storage node's routes for the log: merges for the controller, and the relay for the servers."""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
+from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_service import FileService
 from coengage.cluster.peer_session import create_peer_session
 from coengage.core.config import Config
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import CoengageError, UnavailableError
 from coengage.log.merge import MergeRequest, is_merge_needed, merge_segments
 from coengage.log.quorum import QuorumUploader
+from coengage.log.relay import AppendRelay, TailRelay
+from coengage.log.relay_channel import APPEND_PATH, TAIL_PATH, AppendRequest, TailRequest
 from coengage.log.segment import Segment
+
+Request = TypeVar("Request")
 
 _MERGE_PATH = "/v1/log/merges"
 _BASE_TIMEOUT = 15.0
 _MIN_BYTES_PER_SECOND = 2e6
 
 
-def create_log_routes(config: Config, files: FileClient) -> list[web.RouteDef]:
+def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: FileClient) -> None:
     storage_nodes = config.cluster.storage_nodes
     uploader = QuorumUploader(files)
 
@@ -29,7 +39,32 @@ def create_log_routes(config: Config, files: FileClient) -> list[web.RouteDef]:
             await uploader.upload_file(segment.get_file(storage_nodes), blocks)
         return web.Response(body=msgspec.msgpack.encode(segment))
 
-    return [web.post(_MERGE_PATH, handle_merge)]
+    append_relay, tail_relay = AppendRelay(config, etcd, uploader), TailRelay(config, etcd, service.store)
+    service.application.on_cleanup.extend([lambda _: uploader.close(), lambda _: tail_relay.close()])
+    service.application.add_routes(
+        [
+            web.post(_MERGE_PATH, handle_merge),
+            _create_relay_route(APPEND_PATH, AppendRequest, append_relay.handle_request),
+            _create_relay_route(TAIL_PATH, TailRequest, tail_relay.handle_request),
+        ]
+    )
+
+
+def _create_relay_route(
+    path: str, request_type: type[Request], handle_request: Callable[[Request], Awaitable[msgspec.Struct]]
+) -> web.RouteDef:
+    decoder = msgspec.msgpack.Decoder(request_type)
+
+    async def handle_connection(http_request: web.Request) -> web.WebSocketResponse:
+        socket = web.WebSocketResponse(compress=False, max_msg_size=0)
+        # A failure closes the connection, and the server continues without the relay.
+        with contextlib.suppress(CoengageError, OSError):
+            await socket.prepare(http_request)
+            async for message in socket:
+                await socket.send_bytes(msgspec.msgpack.encode(await handle_request(decoder.decode(message.data))))
+        return socket
+
+    return web.get(path, handle_connection)
 
 
 async def request_merge(config: Config, address: str, request: MergeRequest) -> Segment | None:

@@ -1,6 +1,7 @@
 """Replay and tailing of the live events of a range of slots, and of all directives."""
 
 import asyncio
+import functools
 import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -17,13 +18,14 @@ from coengage.core.errors import UnavailableError
 from coengage.core.events import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.timestamps import get_time_ms
-from coengage.log.catalog import COMMIT_COUNTER_KEY, RECENT_PREFIX, Catalog, decode_catalog, read_catalog
+from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.directives import decode_directives, remove_deleted, select_deletions
+from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.reader import SegmentReader, Window
+from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 
 MAX_CHUNK_ROWS = 250_000
-_MAX_POLL_INTERVAL = 0.2
-_POLLS_PER_MAX_LAG = 5
+_RELAY_TIMEOUT = 0.2  # Beyond the poll interval.
 _NO_DIRECTIVES, _NO_EVENTS = DIRECTIVE_SCHEMA.empty_table(), LOGGED_EVENT_SCHEMA.empty_table()
 
 logger = structlog.get_logger(__name__)
@@ -38,70 +40,55 @@ class LogChunk(NamedTuple):
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
 
 
-class _Poll(NamedTuple):
-    started_at: float
-    after_revision: int
-    catalog: Catalog  # The segments that hold the offsets above `after_revision`.
-
-
 class LogTailer:
-    """Polls etcd for new segments, once per interval for all its subscriptions."""
+    """Polls for new segments, once per interval for all its subscriptions."""
 
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._config, self._etcd, self._files = config, etcd, files
-        self._interval = min(_MAX_POLL_INTERVAL, config.serving.pool_max_lag / _POLLS_PER_MAX_LAG)
-        self._poll_task: asyncio.Task[_Poll | None] | None = None
-        self._started_at = -math.inf
-        self._revision = self._commit_count = 0
+        self._relay = RelayChannel(config, TAIL_PATH, TailResponse)
+        self._poller = EtcdPoller(config, etcd)
+        self._polls = SharedPolls(self._read_poll)
+        self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
+        self._prefetched: RangeContents = {}
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        if self._poll_task:
-            self._poll_task.cancel()
-            await asyncio.wait([self._poll_task])
+        await self._polls.close()
+        await self._relay.close()
 
     def subscribe(self, slots: range, log_offset: int) -> "Subscription":
         """Subscribe to the events above `log_offset` or within the pool window."""
         window = Window(log_offset, get_time_ms() - self._config.serving.pool_window * 1000)
         storage_nodes = self._config.cluster.storage_nodes
-        event_reader = SegmentReader(self._files, storage_nodes, slots)
+        event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched)
         directive_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
-        return Subscription(self._wait_for_segments, event_reader, directive_reader, window)
+        return Subscription(functools.partial(self._wait_for_segments, slots), event_reader, directive_reader, window)
 
-    async def _wait_for_segments(self, after_revision: int) -> _Poll:
-        poll = None
-        while poll is None:
-            if self._poll_task is None or self._poll_task.done():
-                self._poll_task = asyncio.create_task(self._poll_after_interval())
-            poll = await asyncio.shield(self._poll_task)
+    async def _wait_for_segments(self, slots: range, after_revision: int) -> Poll:
+        self._slot_ranges.add((slots.start, slots.stop))
+        poll = await self._polls.wait_for_poll()
         if poll.after_revision <= after_revision:
             return poll
-        return _Poll(time.monotonic(), after_revision, await read_catalog(self._etcd, after_revision))
+        return Poll(time.monotonic(), after_revision, await read_catalog(self._etcd, after_revision))
 
-    async def _poll_after_interval(self) -> _Poll | None:
-        await asyncio.sleep(self._started_at + self._interval - time.monotonic())
-        self._started_at = time.monotonic()
-        try:
-            result = await self._etcd.range(RECENT_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
-        except UnavailableError as error:
-            logger.warning("cannot poll the log", error=str(error))
-            return None
-        items = {item.key: item for item in result.items}
-        counter = items.pop(COMMIT_COUNTER_KEY, None)
-        commit_count = counter.version if counter else self._commit_count
-        # If recent descriptors were overwritten, the poll covers no offsets, and subscriptions read the catalog.
-        is_complete = len(items) == commit_count - self._commit_count
-        after_revision = self._revision if is_complete else result.revision
-        self._revision, self._commit_count = result.revision, commit_count
-        return _Poll(self._started_at, after_revision, decode_catalog(result.revision, items.values()))
+    async def _read_poll(self, after_revision: int) -> Poll:
+        request = TailRequest(after_revision, list(self._slot_ranges))
+        self._slot_ranges.clear()
+        send_time = time.monotonic()
+        timeout = self._poller.interval + _RELAY_TIMEOUT
+        if self._relay.ensure_connection() and (response := await self._relay.send_request(request, timeout)):
+            self._prefetched.clear()
+            self._prefetched.update(response.contents)
+            return response.poll._replace(started_at=min(send_time + response.poll.started_at, time.monotonic()))
+        return await self._poller.read_poll(after_revision)
 
 
 class Subscription:
     def __init__(
         self,
-        wait_for_segments: Callable[[int], Awaitable[_Poll]],
+        wait_for_segments: Callable[[int], Awaitable[Poll]],
         event_reader: SegmentReader,
         directive_reader: SegmentReader,
         window: Window,

@@ -2,17 +2,15 @@
 
 import asyncio
 import contextlib
-import functools
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Literal, NoReturn, Self, get_args
+from typing import NoReturn, Self, get_args
 
-import msgspec
 import pyarrow as pa
 import structlog
 
-from coengage.cluster.etcd import EtcdClient, Put
+from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
@@ -20,28 +18,20 @@ from coengage.core.events import Action
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
-from coengage.core.timestamps import get_time_ms
-from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.commit_pacing import CommitPacer
+from coengage.log.committer import Committer, SegmentKind, encode_segment
 from coengage.log.cut import read_newest_offset
 from coengage.log.directives import encode_directives
-from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.quorum import QuorumUploader
+from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
 from coengage.log.segment import (
-    WRITTEN_DIRECTORY,
     Segment,
-    choose_block_width,
-    describe_blocks,
-    encode_blocks,
-    unite_event_types,
 )
 
 MAX_QUEUED_BYTES = 64 << 20
-_FULL_GROUP_BYTES = 2 << 20  # The fixed cost of a commit is negligible at this size, so it starts at once.
-_MAX_INLINE_BYTES = 1 << 20  # Larger groups are encoded in a thread.
-_RECENT_COUNT = 4  # Descriptors per writer under RECENT_PREFIX.
-
-_Kind = Literal["live", "backfill", "directives"]
+_FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
+_RELAY_TIMEOUT = 0.5
+_MAX_EPOCH_AGE = 60.0  # A commit without the relay then keeps garbage collection from ending the epoch.
 
 logger = structlog.get_logger(__name__)
 
@@ -52,7 +42,11 @@ class LogWriter:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._etcd = etcd
         self._uploader = QuorumUploader(files)
-        self._queues = {kind: _CommitQueue(kind, config, etcd, self._uploader) for kind in get_args(_Kind)}
+        self._relay = RelayChannel(config, APPEND_PATH, AppendResponse)
+        self._queues = {
+            kind: _CommitQueue(kind, config, Committer(etcd, self._uploader, config.cluster.storage_nodes), self._relay)
+            for kind in get_args(SegmentKind)
+        }
 
     async def __aenter__(self) -> Self:
         await asyncio.to_thread(hash_ids, pa.array(["compile the kernel"]))
@@ -63,6 +57,7 @@ class LogWriter:
         for task in self._tasks:
             task.cancel()
         await asyncio.wait(self._tasks)
+        await self._relay.close()
         await self._uploader.close()
 
     async def append_events(self, events: pa.Table, *, backfill: bool = False) -> int:
@@ -72,30 +67,14 @@ class LogWriter:
     async def append_directives(self, action: Action, ids: Sequence[str]) -> int:
         return await self._append_rows("directives", encode_directives(action, ids))
 
-    async def _append_rows(self, kind: _Kind, rows: pa.Table) -> int:
+    async def _append_rows(self, kind: SegmentKind, rows: pa.Table) -> int:
         return await (self._queues[kind].append(rows) if rows.num_rows else read_newest_offset(self._etcd))
 
 
-def encode_segment(
-    tables: Sequence[pa.Table], kind: _Kind, configured_types: Iterable[str]
-) -> tuple[Segment, list[Buffer]]:
-    """Return a descriptor, still without a name and a time, and the blocks."""
+def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
+    """Return one chunk with a `slot` column."""
     rows = pa.concat_tables(tables).combine_chunks()
-    rows = rows.append_column("slot", pa.array(get_slots(hash_ids(rows["user_id"]))))
-    used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
-    # Readers need not remap the type indexes of segments that list the same types.
-    event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
-    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), choose_block_width(len(rows)), is_merged=False)
-    segment = Segment(
-        *describe_blocks("", blocks),
-        event_types=event_types,
-        holds_directives=kind == "directives",
-        holds_live_events=kind == "live",
-        row_count=len(rows),
-        decoded_size=sum(map(len, blocks)),
-        acknowledged_at=0,
-    )
-    return segment, blocks
+    return rows.append_column("slot", pa.array(get_slots(hash_ids(rows["user_id"]))))
 
 
 @dataclass
@@ -120,13 +99,13 @@ class _Group:
 
 
 class _CommitQueue:
-    def __init__(self, kind: _Kind, config: Config, etcd: EtcdClient, uploader: QuorumUploader) -> None:
-        self._kind, self._config, self._etcd, self._uploader = kind, config, etcd, uploader
+    def __init__(
+        self, kind: SegmentKind, config: Config, committer: Committer, relay: RelayChannel[AppendResponse]
+    ) -> None:
+        self._kind, self._committer, self._relay = kind, committer, relay
+        self._event_types = config.events.weights
         self._pacer = CommitPacer(config.log.commit_interval)
         self._group = _Group()
-        self._epoch: Epoch | None = None
-        self._is_epoch_usable = False
-        self._commit_count = 0
 
     def append(self, rows: pa.Table) -> asyncio.Future[int]:
         group = self._group
@@ -145,9 +124,9 @@ class _CommitQueue:
         while True:
             group = self._group
             try:
-                await self._collect_batches(group)
+                is_paced = await self._collect_batches(group)
                 self._group = _Group()
-                group.set_outcome(await self._save_group(group))
+                group.set_outcome(await self._save_group(group, is_paced))
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
                     unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))
@@ -156,7 +135,8 @@ class _CommitQueue:
                 logger.warning("log commit failed", kind=self._kind, error=repr(error))
                 group.set_outcome(error)
 
-    async def _collect_batches(self, group: _Group) -> None:
+    async def _collect_batches(self, group: _Group) -> bool:
+        """Wait until the group is due. Return whether it waited for the commit interval."""
         await group.is_nonempty.wait()
         wait_start = time.monotonic()
         if delay := self._pacer.get_delay(wait_start):
@@ -164,28 +144,18 @@ class _CommitQueue:
                 async with asyncio.timeout(delay):
                     await group.is_full.wait()
         self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
+        return delay > 0 and not group.is_full.is_set()
 
-    async def _save_group(self, group: _Group) -> int:
-        encode = functools.partial(encode_segment, group.tables, self._kind, self._config.events.weights)
-        segment, blocks = encode() if group.byte_count <= _MAX_INLINE_BYTES else await asyncio.to_thread(encode)
-        try:
-            return await self._save_segment(segment, blocks)
-        except CommitRejectedError:  # Garbage collection ended the epoch, and may have deleted the file.
-            return await self._save_segment(segment, blocks)
+    async def _save_group(self, group: _Group, is_paced: bool) -> int:
+        def encode_group(block_width: int | None = None) -> tuple[Segment, list[Buffer]]:
+            return encode_segment(combine_batches(group.tables), self._kind, self._event_types, block_width)
 
-    async def _save_segment(self, unnamed_segment: Segment, blocks: list[Buffer]) -> int:
-        if self._epoch is None or not self._is_epoch_usable:
-            self._epoch = await start_epoch(self._etcd, self._epoch)
-        self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
-        name = self._epoch.get_next_name(WRITTEN_DIRECTORY)
-        segment = msgspec.structs.replace(unnamed_segment, name=name)
-        await self._uploader.upload_file(segment.get_file(self._config.cluster.storage_nodes), blocks)
-        segment = msgspec.structs.replace(segment, acknowledged_at=get_time_ms())
-        recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
-        operations = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
-        if not segment.holds_directives or segment.holds_deletions:
-            operations.append(Put(NEWEST_KEY, b""))
-        offset = await self._epoch.commit_segment(self._etcd, segment, operations)
-        self._is_epoch_usable = True
-        self._commit_count += 1
-        return offset
+        epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
+        if is_paced and epoch and self._kind == "live" and self._relay.ensure_connection():
+            segment, (block,) = encode_group(SLOT_COUNT)
+            request = AppendRequest(epoch, segment, memoryview(block))
+            if response := await self._relay.send_request(request, _RELAY_TIMEOUT):
+                self._pacer.advance_schedule(response.lateness)
+                return response.offset
+        segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
+        return await self._committer.save_segment(segment, blocks)

@@ -1,0 +1,90 @@
+"""Encoding, upload and commit of new segments."""
+
+import math
+import time
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+import msgspec
+import pyarrow as pa
+
+from coengage.cluster.etcd import EtcdClient, Put
+from coengage.core.rows import Buffer
+from coengage.core.slots import SLOT_COUNT
+from coengage.core.timestamps import get_time_ms
+from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
+from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
+from coengage.log.quorum import QuorumUploader
+from coengage.log.segment import (
+    WRITTEN_DIRECTORY,
+    Segment,
+    choose_block_width,
+    describe_blocks,
+    encode_blocks,
+    unite_event_types,
+)
+
+_RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
+
+SegmentKind = Literal["live", "backfill", "directives"]
+
+
+def encode_segment(
+    rows: pa.Table, kind: SegmentKind, configured_types: Iterable[str], block_width: int | None = None
+) -> tuple[Segment, list[Buffer]]:
+    """Encode one chunk of events with a `slot` column. The descriptor has no name and no time yet."""
+    used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
+    # Readers need not remap the type indexes of segments that list the same types.
+    event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
+    width = block_width or choose_block_width(len(rows))
+    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_merged=False)
+    segment = Segment(
+        *describe_blocks("", blocks),
+        event_types=event_types,
+        holds_directives=kind == "directives",
+        holds_live_events=kind == "live",
+        row_count=len(rows),
+        decoded_size=sum(map(len, blocks)),
+        acknowledged_at=0,
+    )
+    return segment, blocks
+
+
+class Committer:
+    """Saves one segment at a time."""
+
+    def __init__(self, etcd: EtcdClient, uploader: QuorumUploader, storage_nodes: Sequence[str]) -> None:
+        self._etcd, self._uploader, self._storage_nodes = etcd, uploader, storage_nodes
+        self._epoch: Epoch | None = None
+        self._is_epoch_usable = False
+        self._commit_count = 0
+        self._commit_time = -math.inf
+
+    def get_recent_epoch(self, max_age: float) -> Epoch | None:
+        """Return the epoch if the last commit succeeded within `max_age` seconds. The next commit changes it."""
+        return self._epoch if self._is_epoch_usable and time.monotonic() - self._commit_time < max_age else None
+
+    async def save_segment(self, segment: Segment, blocks: list[Buffer], senders: Sequence[Epoch] = ()) -> int:
+        """Return the offset. The commit requires that the epochs in `senders` are unchanged."""
+        try:
+            return await self._attempt_save(segment, blocks, senders)
+        except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
+            return await self._attempt_save(segment, blocks, senders)
+
+    async def _attempt_save(self, unnamed_segment: Segment, blocks: list[Buffer], senders: Sequence[Epoch]) -> int:
+        if self._epoch is None or not self._is_epoch_usable:
+            self._epoch = await start_epoch(self._etcd, self._epoch)
+        self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
+        segment = msgspec.structs.replace(unnamed_segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
+        await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
+        segment = msgspec.structs.replace(segment, acknowledged_at=get_time_ms())
+        recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
+        operations = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
+        if not segment.holds_directives or segment.holds_deletions:
+            operations.append(Put(NEWEST_KEY, b""))
+        conditions = [sender.unchanged_condition for sender in senders]
+        offset = await self._epoch.commit_segment(self._etcd, segment, operations, conditions)
+        self._is_epoch_usable = True
+        self._commit_count += 1
+        self._commit_time = time.monotonic()
+        return offset

@@ -1,0 +1,117 @@
+"""A storage node's relay, through which all servers share each commit and each poll.
+
+It holds no state that safety depends on: it is one more writer and one more reader of the log.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.file_store import FileStore
+from coengage.core.config import Config
+from coengage.core.errors import CorruptFileError
+from coengage.core.rows import Buffer
+from coengage.core.slots import SLOT_COUNT
+from coengage.log.catalog import Catalog
+from coengage.log.committer import Committer, encode_segment
+from coengage.log.poller import EtcdPoller, Poll, SharedPolls
+from coengage.log.quorum import QuorumUploader
+from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
+from coengage.log.segment import Segment, decode_blocks
+
+_GATHER_TIME = 0.02  # How long the first request of a commit waits for those of other servers.
+_POLL_HISTORY_LENGTH = 8
+_POLL_TIMEOUT = 5.0
+_MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from the file service.
+
+
+class AppendRelay:
+    def __init__(self, config: Config, etcd: EtcdClient, uploader: QuorumUploader) -> None:
+        self._interval = config.log.commit_interval
+        self._committer = Committer(etcd, uploader, config.cluster.storage_nodes)
+        self._commit_lock = asyncio.Lock()
+        self._requests: list[AppendRequest] = []
+        # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.
+        asyncio.get_running_loop().run_in_executor(None, pa.array, [0])
+
+    async def handle_request(self, request: AppendRequest) -> AppendResponse:
+        # Servers are steered to send at multiples of the interval on this node's clock.
+        lateness = (time.monotonic() + self._interval / 4) % self._interval - self._interval / 4
+        if not self._requests:
+            self._next_commit = asyncio.create_task(self._commit_requests())
+        self._requests.append(request)
+        return AppendResponse(await asyncio.shield(self._next_commit), lateness)
+
+    async def _commit_requests(self) -> int:
+        await asyncio.sleep(_GATHER_TIME)
+        async with self._commit_lock:
+            requests, self._requests = self._requests, []
+            segment, blocks = await asyncio.to_thread(_combine_segments, requests)
+            # A server that stops waiting commits by itself. That changes its epoch, and so rejects a late duplicate.
+            return await self._committer.save_segment(segment, blocks, [request.epoch for request in requests])
+
+
+def _combine_segments(requests: Sequence[AppendRequest]) -> tuple[Segment, list[Buffer]]:
+    blocks = [block for request in requests for block in request.segment.find_blocks(range(SLOT_COUNT))]
+    for block, request in zip(blocks, requests, strict=True):
+        block.verify(request.block)
+    rows = decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
+    return encode_segment(rows, "live", ())
+
+
+class TailRelay:
+    def __init__(self, config: Config, etcd: EtcdClient, store: FileStore) -> None:
+        self._store = store
+        self._poller = EtcdPoller(config, etcd)
+        self._polls = SharedPolls(self._record_poll)
+        self._history: deque[Poll] = deque(maxlen=_POLL_HISTORY_LENGTH)
+
+    async def handle_request(self, request: TailRequest) -> TailResponse:
+        arrival_time = time.monotonic()
+        async with asyncio.timeout(_POLL_TIMEOUT):
+            await self._polls.wait_for_poll()
+        poll = self._combine_polls(request.after_revision)
+        contents = self._read_contents(poll.catalog, [range(*slots) for slots in request.slot_ranges])
+        return TailResponse(poll._replace(started_at=poll.started_at - arrival_time), contents)
+
+    async def close(self) -> None:
+        await self._polls.close()
+
+    async def _record_poll(self, after_revision: int) -> Poll:
+        self._history.append(await self._poller.read_poll(after_revision))
+        return self._history[-1]
+
+    def _combine_polls(self, after_revision: int) -> Poll:
+        """Return the last poll, extended by the earlier ones that a server at `after_revision` has missed."""
+        poll, *earlier_polls = reversed(self._history)
+        for earlier_poll in earlier_polls:
+            # A merged segment may repeat the offsets of earlier polls.
+            if poll.after_revision <= after_revision or any(segment.is_merged for segment in poll.catalog.segments):
+                break
+            catalog = Catalog(
+                poll.catalog.revision,
+                earlier_poll.catalog.event_segments + poll.catalog.event_segments,
+                earlier_poll.catalog.directive_segments + poll.catalog.directive_segments,
+            )
+            poll = Poll(poll.started_at, earlier_poll.after_revision, catalog)
+        return poll
+
+    def _read_contents(self, catalog: Catalog, slot_ranges: Sequence[range]) -> RangeContents:
+        """Read the new live events that this node has. They are in the page cache, so no thread is needed."""
+        segments = [
+            segment for segment in catalog.event_segments if segment.holds_live_events and not segment.is_merged
+        ]
+        contents: RangeContents = {}
+        byte_count = 0
+        for run in filter(None, (segment.find_blocks(slots) for segment in segments for slots in slot_ranges)):
+            name, start, end = run[0].segment.name, run[0].start, run[-1].end
+            if (byte_count := byte_count + end - start) > _MAX_CONTENT_BYTES:
+                break
+            with contextlib.suppress(OSError, CorruptFileError):
+                contents[name, start, end] = memoryview(self._store.read_range(name, start, end))
+        return contents
