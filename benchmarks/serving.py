@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 import click
 import numpy as np
 import uvloop
-from benchmarks.ingest import send_batches
 
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
+from benchmarks.ingest import send_batches
 from benchmarks.redis_peer_setup import measure_peer
 from benchmarks.request_load import RequestLoad, sample_users
 from coengage.api.synthetic import Population

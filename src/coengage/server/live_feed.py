@@ -46,6 +46,7 @@ class LiveFeed:
                 lambda: self._writer.apply_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms)
             )
         if chunk.read_at is not None:
+            self._writer.set_clock(self._clock.get_time_ms())
             self._loaded.set_applied_time(chunk.read_at)
             self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (time.monotonic() - chunk.read_at))
 

@@ -63,7 +63,7 @@ def _open_private_directory(directory: Path, stack: AsyncExitStack) -> Path:
     return get_descriptor_path(descriptor)
 
 
-def _create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
+def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
     node, process_count = config.node, config.serving.processes
     create_public_tls_context(config.security)  # Reports an invalid certificate before any process starts.
     state_file = stack.enter_context(closing(SharedFile("serving-state")))
@@ -79,7 +79,7 @@ def _create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSe
 
 async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
     async with AsyncExitStack() as stack:
-        settings = _create_process_settings(config, stack)
+        settings = create_process_settings(config, stack)
         node_state, directory = settings.node_state, config.node.data_directory / "files"
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
         etcd = await stack.enter_async_context(EtcdClient(config))

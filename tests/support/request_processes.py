@@ -1,0 +1,98 @@
+"""Real request processes under a main process that the test controls, without etcd or a log."""
+
+import asyncio
+import contextlib
+import math
+import threading
+import time
+
+from aiohttp import web
+
+from coengage.controller.ages import read_clock
+from coengage.core.config import parse_config
+from coengage.server.loaded_version import VersionFiles
+from coengage.server.metrics import SharedMetrics
+from coengage.server.node import create_process_settings
+from coengage.server.process_pool import ProcessPool
+from coengage.server.shared_memory import SharedFile, map_shared_file
+from coengage.server.version_state import ServingState, SharedServingState
+from tests.support.http_socket import HttpSocket
+from tests.support.ports import reserve_ports
+
+STREAM_CHUNK = bytes(range(256)) * 256
+
+
+async def _echo_request(request):
+    """Return the body, or stream the number of chunks that the parameter `chunk_count` gives."""
+    if "chunk_count" not in request.query:
+        return web.Response(body=await request.read(), headers={"x-target": request.raw_path})
+    response = web.StreamResponse()
+    await response.prepare(request)
+    for _ in range(int(request.query["chunk_count"])):
+        await response.write(STREAM_CHUNK)
+    return response
+
+
+class ControlledServer:
+    def __init__(self, config, loop):
+        self.config, self.port = config, config.node.http_port
+        self.is_confirmed = False
+        self._loop, self._stack = loop, contextlib.AsyncExitStack()
+
+    def run_coroutine(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    async def start(self):
+        settings = create_process_settings(self.config, self._stack)
+        self.metrics = SharedMetrics(settings.node_state.metrics_path, 0)
+        self._state = SharedServingState(settings.node_state.serving_state_path, create=True)
+        self._freshness = self._stack.enter_context(contextlib.closing(SharedFile("freshness", 8)))
+        application = web.Application(client_max_size=1 << 30)
+        application.router.add_route("*", "/{path:.*}", _echo_request)
+        runner = web.AppRunner(application, shutdown_timeout=1)
+        await runner.setup()
+        self._stack.push_async_callback(runner.cleanup)
+        await web.UnixSite(runner, settings.application_socket_path).start()
+        self._pool = ProcessPool(settings)
+        self._task = asyncio.create_task(self._pool.run(self._confirm_version))
+
+    async def stop(self):
+        self._task.cancel()
+        await asyncio.wait([self._task])
+        await self._stack.aclose()
+
+    async def _confirm_version(self):
+        return self.is_confirmed
+
+    def load_version(self, version, manifest, directory, shard=0):
+        live_file = self._stack.enter_context(contextlib.closing(SharedFile("live")))
+        files = VersionFiles(version, manifest, shard, directory, live_file.path, self._freshness.path)
+        self.run_coroutine(self._pool.load_version(files))
+
+    def set_routes(self, routes):
+        self._loop.call_soon_threadsafe(self._pool.set_routes, routes)
+
+    def set_state(self, version=1, has_lease=True, is_confirmed=False, age=0.0, pool_lag=-math.inf):
+        self.is_confirmed = is_confirmed
+        self._state.write(ServingState(version, math.inf if has_lease else 0.0, read_clock() - age, time.time() - age))
+        map_shared_file(self._freshness.path).cast("d")[0] = time.monotonic() - pool_lag
+
+    def send_request(self, *arguments, **options):
+        with HttpSocket(self.port) as connection:
+            return connection.send_request(*arguments, **options)
+
+
+@contextlib.contextmanager
+def start_server(directory, **sections):
+    with reserve_ports() as port, contextlib.closing(asyncio.new_event_loop()) as loop:
+        node = {"data_directory": directory, "http_port": port, "port": port + 1}
+        server = ControlledServer(parse_config({"node": node, **sections}), loop)
+        thread = threading.Thread(target=loop.run_forever, daemon=True)
+        thread.start()
+        server.run_coroutine(server.start())
+        try:
+            yield server
+        finally:
+            server.run_coroutine(server.stop())
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
