@@ -140,11 +140,12 @@ class ReferenceEngine:
                 break
         return [(item, levels[item] * ranks[item] ** -self.ranking.seed_recency_exponent) for item in levels]
 
-    def _read_seed_lists(self, seeds):
+    def _read_seed_lists(self, request, seeds):
+        budget = self.ranking.entry_budget * max(1, request.count / 200) if request.sources & FALLBACK else math.inf
         total_weight = sum(weight for _, weight in seeds)
         for seed_id, seed_weight in seeds:
             index, _ = self.graph.find_node(formats.ITEM_IDS, seed_id)
-            length = max(4, int(self.ranking.entry_budget * seed_weight / total_weight + 0.2371))
+            length = max(4, int(min(budget, 32768) * seed_weight / total_weight + 0.2371))
             for item_id, weight in self.graph.read_list(formats.ITEM_LISTS, index, length):
                 yield item_id, seed_weight * weight
 
@@ -181,7 +182,7 @@ class ReferenceEngine:
                 sources[item_id] |= source
 
         seeds = [(item, compute_level(1)) for item, (index, _) in seed_nodes.items() if index is not None]
-        add_source(self._read_seed_lists(seeds + self._select_seeds(events, history)), U2I2I, 1, 1e-30)
+        add_source(self._read_seed_lists(request, seeds + self._select_seeds(events, history)), U2I2I, 1, 1e-30)
         if codes := self._get_codes(user_id) or next((codes for _, codes in seed_nodes.values() if codes), []):
             add_source(self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), U2U2I, ranking.cluster_weight)
             entries = self.pool.read_queues(codes, hash_id(user_id), now_ms // 1000, ranking.probe_weight)

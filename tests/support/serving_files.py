@@ -64,6 +64,24 @@ def generate_graph(seed, user_count=60, item_count=700):
     )
 
 
+def create_catalog_graph():
+    """Return a graph in which "reader" engaged with "seed", whose neighbors are item-0 to item-499, best first.
+
+    All users but "outsider" are in cluster 0.
+    """
+    neighbors = {f"item-{number}": 1 / (10 + number) for number in range(500)}
+    popular = {f"popular-{number}": 1 / (10 + number) for number in range(1500)}
+    return Graph(
+        items=["seed", "other-seed", *neighbors, *popular],
+        histories={"reader": [("seed", 1, 0)], "outsider": []} | {f"user-{number}": [] for number in range(100)},
+        item_lists={"seed": neighbors, "other-seed": {"item-499": 1, "seed": 0.5}},
+        user_lists={"reader": {"user-0": 0.5, "user-1": 0.25}, "user-0": {"reader": 1}},
+        popular=popular,
+        user_codes={"outsider": [5]},
+        item_codes={"seed": 0, "other-seed": 5},
+    )
+
+
 def encode_ids(ids):
     return Rows.from_buffers([node_id.encode() for node_id in ids])
 
@@ -103,11 +121,15 @@ def write_file(directory, name, arrays):
     return describe_file(name, chunks)
 
 
-def write_graph(graph, directory, shard_count=1, *, replicate_ids=True, build_id="build", **manifest_fields):
-    """Write `graph` with two parts per shard, and return its manifest."""
+def write_graph(
+    graph, directory, shard_count=1, *, replicate_ids=True, build_id="build", first_index=0, **manifest_fields
+):
+    """Write `graph` with two parts per shard, and return its manifest. Indexes below `first_index` are unused."""
     items, item_starts = _order_ids(graph.items)
     users, user_starts = _order_ids(list(graph.histories))
-    item_indexes, user_indexes = ({node_id: index for index, node_id in enumerate(ids)} for ids in (items, users))
+    item_indexes, user_indexes = (
+        {node_id: index for index, node_id in enumerate(ids, first_index)} for ids in (items, users)
+    )
     shard_slots = [get_shard_slots(shard, shard_count) for shard in range(shard_count)]
     boundary_slots = [slots.start for slots in shard_slots] + [256]
 
@@ -115,8 +137,8 @@ def write_graph(graph, directory, shard_count=1, *, replicate_ids=True, build_id
         return write_file(directory, f"{build_id}/{name}", arrays)
 
     common = encoders.encode_common(
-        user_boundaries=user_starts[boundary_slots],
-        item_boundaries=item_starts[boundary_slots],
+        user_boundaries=first_index + user_starts[boundary_slots],
+        item_boundaries=first_index + item_starts[boundary_slots],
         cluster_count=graph.cluster_count,
         branch_count=graph.branch_count,
         popular=_convert_lists({0: graph.popular}, [0], item_indexes),
@@ -131,12 +153,13 @@ def write_graph(graph, directory, shard_count=1, *, replicate_ids=True, build_id
         for start, stop in ((slots.start, middle_slot), (middle_slot, slots.stop)):
             part_items = items[item_starts[start] : item_starts[stop]]
             part_users = users[user_starts[start] : user_starts[stop]]
+            first_item, first_user = first_index + item_starts[start], first_index + user_starts[start]
             codes = np.array([graph.item_codes.get(item, NO_INDEX) for item in part_items], np.uint32)
-            ids = encoders.encode_item_ids(item_starts[start], encode_ids(part_items), codes, np.ones_like(codes))
+            ids = encoders.encode_item_ids(first_item, encode_ids(part_items), codes, np.ones_like(codes))
             lists = _convert_lists(graph.item_lists, part_items, item_indexes)
-            user_arrays = _encode_users(graph, user_starts[start], part_users, user_indexes, item_indexes)
+            user_arrays = _encode_users(graph, first_user, part_users, user_indexes, item_indexes)
             (common_files if replicate_ids else files).append(write(f"item-ids-{start}-{stop}", ids))
-            files.append(write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(item_starts[start], lists)))
+            files.append(write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(first_item, lists)))
             files.append(write(f"users-{start}-{stop}", user_arrays))
     defaults = {
         "log_offset": 0,
@@ -148,8 +171,8 @@ def write_graph(graph, directory, shard_count=1, *, replicate_ids=True, build_id
     }
     return Manifest(
         build_id=build_id,
-        user_count=len(users),
-        item_count=len(items),
+        user_count=first_index + len(users),
+        item_count=first_index + len(items),
         common_files=common_files,
         shard_files=shard_files,
         export_files=[],

@@ -70,7 +70,7 @@ class PackedResponses(NamedTuple):
     degraded_count: int
 
 
-def _pack_requests(requests: Sequence[bytes | Request]) -> tuple[NDArray[np.void], dict[int, Request]]:
+def pack_requests(requests: Sequence[bytes | Request]) -> tuple[NDArray[np.void], dict[int, Request]]:
     records, item_lists = [], {}
     for row, value in enumerate(requests):
         request = value if isinstance(value, Request) else Request(value)
@@ -160,7 +160,7 @@ class Engine:
         `get_envelope` is called after the last round.
         """
         output, _, bounds, degraded_count = yield from self.recommend_packed(
-            *_pack_requests(requests), get_envelope, now_ms
+            *pack_requests(requests), get_envelope, now_ms
         )
         return Responses([output[start:end] for start, end in bounds.reshape(-1, 2).tolist()], degraded_count)
 
@@ -198,7 +198,7 @@ class Engine:
 
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[Candidates]:
         """Return what `recommend` would, as indexes."""
-        batch = yield from self._rank_batch(*_pack_requests(requests), now_ms)
+        batch = yield from self._rank_batch(*pack_requests(requests), now_ms)
         ends = batch.requests["results_end"][: len(requests)]
         offsets = np.concatenate([[0], (ends - batch.results_address) // RESULT_SIZE])
         results = batch.results[: offsets[-1]]

@@ -33,7 +33,7 @@ from coengage.retrieval.messages import (
     reset_outbox,
 )
 from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED, SEED_SIZE, locate_seen_items
-from coengage.retrieval.requests import MAX_COUNT, U2I2I, U2U2I
+from coengage.retrieval.requests import DEFAULT_COUNT, FALLBACK, MAX_COUNT, U2I2I, U2U2I
 from coengage.retrieval.selection import RESULT, RESULT_SIZE
 from coengage.retrieval.tables import (
     LOCAL,
@@ -59,6 +59,7 @@ REQUEST = define_struct(
 # A seed's list. `row` is 0 while it is on the shard of `part`.
 SEED_LIST = define_struct("row", "part", index=np.uint32, weight=np.float32, length=np.int64)
 REQUEST_SIZE, SEED_LIST_SIZE = REQUEST.itemsize, SEED_LIST.itemsize
+MAX_ENTRY_BUDGET = 32768
 MIN_PREFIX_LENGTH = 4
 _ROUNDING_OFFSET = 0.2371  # Far from simple fractions, so that a rounding error never changes a prefix length.
 
@@ -101,12 +102,15 @@ def _add_seeds(context_address: int, profile: int, target: int) -> int:
 
 
 @compile_helper
-def _route_seeds(context_address: int, lists: int, lists_end: int) -> None:
+def _route_seeds(context_address: int, request_address: int) -> None:
     """Divide the entry budget among the seeds by weight. Locate the local lists and request the others."""
-    context, total_weight = view_struct(context_address, CONTEXT), 0.0
+    context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
+    lists, lists_end, total_weight = request.lists, request.lists_end, 0.0
+    # Without the fallback, a small budget would shorten the response although the lists have more items.
+    budget = context.entry_budget * max(1.0, request.count / DEFAULT_COUNT) if request.sources & FALLBACK else np.inf
     for address in range(lists, lists_end, SEED_LIST_SIZE):
         total_weight += view_struct(address, SEED_LIST).weight
-    entries_per_weight = context.entry_budget / total_weight
+    entries_per_weight = min(budget, MAX_ENTRY_BUDGET) / total_weight
     for address in range(lists, lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         index, shard = to_int64(seed_list.index), view_struct(seed_list.part, PART).shard
@@ -149,7 +153,7 @@ def plan_list_reads(context_address: int, requests: int, request_count: int, lis
                 lists = _add_seeds(context_address, profile, lists)
         request.lists_end = lists
     for address in addresses:
-        _route_seeds(context_address, view_struct(address, REQUEST).lists, view_struct(address, REQUEST).lists_end)
+        _route_seeds(context_address, address)
     for address in addresses:
         _plan_cluster_reads(context_address, address)
 

@@ -1,0 +1,51 @@
+from coengage.core.events import Action
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
+
+
+def test_hidden_items_are_absent_from_every_route_until_unhidden(deploy):
+    deployment = deploy()
+    deployment.send_events([(f"user-{number}", "trend") for number in range(20)])
+    expected = deployment.recommend("reader")
+    hidden = [*expected["items"], "other-seed"]
+    assert {"trend", "item-0", "popular-0"} <= set(hidden)
+    deployment.send_directives(Action.HIDE_ITEM, hidden * 2)
+    for user_id in ("reader", "unknown"):
+        items = deployment.get_items(user_id)
+        assert len(items) == 200 and not set(items) & set(hidden)
+    similar_items = deployment.engine.find_similar_items(b"seed", 10).ids
+    assert len(similar_items) == 10 and not set(similar_items) & set(hidden)
+    assert deployment.engine.find_similar_items(b"other-seed", 10).ids == []
+    deployment.send_directives(Action.UNHIDE_ITEM, [*hidden, "never-hidden"])
+    assert deployment.recommend("reader") == expected
+
+
+def test_item_can_be_hidden_before_its_first_event(deploy):
+    deployment = deploy()
+    deployment.send_directives(Action.HIDE_ITEM, ["new-item"])
+    deployment.send_events([("user-0", "new-item"), ("user-1", "visible")])
+    assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
+
+
+def test_deleted_user_is_unknown_and_no_source(deploy):
+    deployment = deploy()
+    deployment.send_events([("reader", "private"), ("new-user", "before-code")], offset=1)
+    deployment.send_events([("new-user", "seed")], offset=2)
+    deployment.send_directives(Action.DELETE_USER, ["reader", "new-user"], offset=3)
+    for user_id in ("reader", "new-user", "user-0", "outsider"):
+        assert set(deployment.recommend(user_id)["sources"]) == {FALLBACK}
+    for user_id in (b"reader", b"user-0"):
+        assert deployment.engine.find_similar_users(user_id, 10).ids == []
+
+
+def test_deletion_covers_only_events_up_to_its_offset(deploy):
+    deployment = deploy()
+    deployment.send_directives(Action.DELETE_USER, ["reader"], offset=5)
+    deployment.send_events([("reader", "seed"), {"user_id": "reader", "item_id": "other-seed", "offset": 6}], offset=5)
+    deployment.send_directives(Action.DELETE_USER, ["reader"], offset=5)
+    assert deployment.get_items("reader", sources=U2I2I) == ["item-499", "seed"]
+
+
+def test_version_built_after_a_deletion_keeps_the_user(deploy):
+    deployment = deploy(log_offset=10)
+    deployment.send_directives(Action.DELETE_USER, ["reader"], offset=10)
+    assert deployment.get_items("reader")[0] == "item-0"

@@ -1,0 +1,92 @@
+import json
+
+import numpy as np
+import pytest
+
+from coengage.core.array_file import encode_arrays, map_arrays
+from coengage.core.errors import CorruptFileError
+from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.validation import validate_shard
+from tests.support.live_events import NOW_MS, create_events
+from tests.support.serving_files import create_catalog_graph, encode_ids, generate_graph, write_file, write_graph
+
+
+def copy_arrays(path):
+    return {name: array.copy() for name, array in map_arrays(path).items()}
+
+
+@pytest.mark.parametrize(("shard_count", "replicate_ids"), [(1, True), (3, False), (40, True)])
+def test_encoded_files_are_valid(tmp_path, shard_count, replicate_ids):
+    manifest = write_graph(generate_graph(1), tmp_path, shard_count, replicate_ids=replicate_ids)
+    for shard in range(shard_count):
+        assert validate_shard(manifest, shard, tmp_path) is None
+
+
+@pytest.mark.parametrize(
+    ("file_name", "array_name", "position", "value", "message"),
+    [
+        ("common", "format_version", 0, 99, "format_version"),
+        ("common", "item_boundaries", 1, 5, "item_boundaries"),
+        ("common", "hot_items", 0, 10**6, "hot_items"),
+        ("common", "popular", 9, 255, "row 0 of popular"),
+        ("clusters", "cluster_lists.range", 1, 5, "parts of cluster_lists"),
+        ("item-lists-0-128", "item_lists.offsets", 1, 10**9, "wrong row size"),
+        ("item-lists-0-128", "item_lists.data", 5, 9, "row 0 of item_lists"),
+        ("item-ids-0-128", "item_ids.cells", 1, 9, "malformed ID"),
+        ("item-ids-0-128", "item_ids.directory", 3, 10**6, "wrong directory"),
+        ("users-0-128", "user_ids.codes", 0, 6, "wrong codes"),
+        ("users-0-128", "user_ids.shape", 1, 250, "wrong slots"),
+    ],
+)
+def test_malformed_file_is_rejected(tmp_path, file_name, array_name, position, value, message):
+    manifest = write_graph(generate_graph(1), tmp_path)
+    arrays = copy_arrays(tmp_path / "build" / file_name)
+    arrays[array_name][position] = value
+    write_file(tmp_path / "build", file_name, arrays)
+    with pytest.raises(CorruptFileError, match=message):
+        validate_shard(manifest, 0, tmp_path)
+
+
+@pytest.mark.parametrize("weight", [np.nan, np.inf])
+def test_non_finite_weight_is_rejected(tmp_path, weight):
+    graph = create_catalog_graph()
+    graph.item_lists["seed"]["item-7"] = weight
+    with pytest.raises(CorruptFileError, match="non-finite weight"):
+        validate_shard(write_graph(graph, tmp_path), 0, tmp_path)
+
+
+def test_missing_part_is_rejected(tmp_path):
+    manifest = write_graph(generate_graph(1), tmp_path)
+    manifest.shard_files[0].pop()
+    with pytest.raises(CorruptFileError, match="don't cover"):
+        validate_shard(manifest, 0, tmp_path)
+
+
+def move_rows(path, distance):
+    """Insert a hole of `distance` bytes before the item lists in the file at `path`."""
+    arrays = copy_arrays(path)
+    rows = arrays["item_lists.data"]
+    arrays["item_lists.offsets"] += distance
+    arrays["item_lists.data"] = np.memmap(path.with_name("hole"), np.uint8, "w+", shape=distance + len(rows))
+    with path.open("wb") as file:
+        file.writelines(encode_arrays(arrays)[:-1])
+        file.seek(distance, 1)
+        file.write(rows)
+
+
+@pytest.mark.parametrize(("shard_count", "replicate_ids"), [(1, True), (4, False)])
+def test_indexes_above_2_to_31_and_offsets_above_2_to_32(tmp_path, shard_count, replicate_ids):
+    graph, first_index = generate_graph(2), 2**31 + 2**29
+    small = write_graph(graph, tmp_path, build_id="small")
+    large = write_graph(graph, tmp_path, shard_count, replicate_ids=replicate_ids, first_index=first_index)
+    for path in (tmp_path / "build").glob("item-lists-*"):
+        move_rows(path, 2**32 + 1)
+    engines = [LocalEngine(manifest, tmp_path) for manifest in (small, large)]
+    events = create_events(zip(graph.histories, ["item-1", "item-2", "new-item"] * 20, strict=True))
+    results = []
+    for engine in engines:
+        engine.apply_events(events, NOW_MS)
+        user_ids = [user_id.encode() for user_id in graph.histories]
+        results.append(engine.recommend(user_ids, NOW_MS) + [engine.find_similar_users(user, 9) for user in user_ids])
+    assert results[0] == results[1] and len(json.loads(results[1][0])["items"]) == 200
+    assert engines[1].resolve_items(encode_ids(graph.items)).min() == first_index
