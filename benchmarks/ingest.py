@@ -7,16 +7,15 @@ import asyncio
 import signal
 import tempfile
 import time
-from collections import Counter
 from pathlib import Path
 
 import aiohttp
 import click
 import numpy as np
-import psutil
 import pyarrow as pa
 import uvloop
 
+from benchmarks.cluster_setup import measure_cpu_seconds
 from benchmarks.ingest_workload import MEDIA_TYPES, encode_body, generate_batch
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
@@ -35,15 +34,6 @@ def compute_event_checksum(events: pa.Table) -> int:
     for seed, field in enumerate(("user_id", "item_id", "event_type")):
         hashes ^= hash_ids(events[field].cast(pa.string()), seed)
     return int(hashes.sum())
-
-
-def measure_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
-    seconds: Counter[str] = Counter()
-    for node in cluster.get_nodes("server") + cluster.get_nodes("storage"):
-        leader = psutil.Process(node["pid"])
-        for process in (leader, *leader.children(recursive=True)):
-            seconds["etcd" if process.name() == "etcd" else node["role"]] += sum(process.cpu_times()[:2])
-    return seconds
 
 
 async def send_batches(
