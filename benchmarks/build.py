@@ -49,11 +49,13 @@ def measure_build(cluster, node_count, fault):
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=5_000_000)
 @click.option("--workers", default=4)
+@click.option("--threads", default=4, help="Per worker.")
 @click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
 @click.option("--runs", default=3)
 @click.option("--fault", type=click.Choice(list(FAULT_SIGNALS)), help="Alternate with builds that lose a worker.")
-def main(nodes, workers, outliers, runs, fault):
-    with start_loaded_cluster(Population(nodes, outliers=outliers), {}, workers=workers) as (cluster, _):
+def main(nodes, workers, threads, outliers, runs, fault):
+    config = {"node": {"threads": threads}}
+    with start_loaded_cluster(Population(nodes, outliers=outliers), config, workers=workers) as (cluster, _):
         for run_fault in ([None, fault] if fault else [None]) * runs:
             print(json.dumps({"fault": run_fault} | measure_build(cluster, nodes, run_fault)), flush=True)
 

@@ -12,6 +12,7 @@ from coengage.core.array_file import encode_arrays
 from coengage.core.config import Config, parse_config
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import describe_file
+from coengage.core.row_gather import copy_rows
 from coengage.core.rows import Rows
 
 
@@ -62,8 +63,8 @@ async def test_row_multi_get_matches_the_source_rows(client, stores):
         indexes = generator.integers(0, len(buffers), row_count)
         requests.append((file, indexes))
         expected.append([buffers[index] for index in indexes])
-    assert [rows.to_arrow().to_pylist() for rows in await client.read_rows(requests)] == expected
-    assert (await client.read_rows(requests[1:2]))[0].row_count == 0
+    assert [copy_rows(rows).to_arrow().to_pylist() for rows in await client.read_rows(requests)] == expected
+    assert copy_rows((await client.read_rows(requests[1:2]))[0]).row_count == 0
     with pytest.raises(UnavailableError, match="row index 500"):
         await client.read_rows([(file, np.array([500]))])
 
@@ -88,7 +89,7 @@ async def test_corrupt_copy_is_never_returned_and_can_be_repaired(client, stores
     async with FileClient(Config()) as reader:
         assert await reader.get(file) == content
     async with FileClient(Config()) as reader:
-        assert (await reader.read_rows([(file, np.array([0]))]))[0].get_row(0) == b"right"
+        assert copy_rows((await reader.read_rows([(file, np.array([0]))]))[0]).get_row(0) == b"right"
     async with FileClient(Config()) as reader:
         assert await reader.read_ranges([(file, 0, file.size)], verify_range) == [content]
     assert not await client.verify(corrupt_address, file)

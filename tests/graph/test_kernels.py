@@ -8,8 +8,9 @@ from hypothesis import strategies as st
 from coengage.core.rows import compute_offsets
 from coengage.graph.lists import sum_rows, take_rows
 from coengage.graph.packing import pack_lists, pack_operand, unpack_lists
-from coengage.graph.products import NO_INDEX, Operand, References, multiply_capped
+from coengage.graph.products import NO_INDEX, References, multiply_capped
 from coengage.graph.selection import select_top
+from coengage.graph.single_block import create_operand
 from coengage.graph.sorting import find_distinct, sort_lexically
 from tests.support.graph_reference import convert_to_rows, create_lists
 
@@ -67,13 +68,18 @@ def test_rows_are_taken_and_summed(rows, selection, max_length):
 def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, block_size, is_timed):
     proximity = np.array([1, 0.5, 0.25], np.float32) if is_timed else None
     time_steps = np.array([position % 2 for row in right for position in range(len(row))], np.uint8)
-    operand = Operand(pack_operand(create_lists(right), time_steps if is_timed else None).take, NO_INDEX, block_size)
+    operand = create_operand(pack_operand(create_lists(right), time_steps if is_timed else None), NO_INDEX)
     offsets, rows, weights = create_lists(left)
     references = References(offsets, rows.astype(np.int64), weights, time_positions=rows.astype(np.uint16))
     addend = addend[: len(left)]
 
     product = multiply_capped(
-        references, operand, cap, excluded=excluded, addend=create_lists(addend), proximity=proximity
+        references,
+        operand._replace(block_size=block_size),
+        cap,
+        excluded=excluded,
+        addend=create_lists(addend),
+        proximity=proximity,
     )
 
     for actual, left_row, addend_row in zip(convert_to_rows(product), left, addend, strict=True):
@@ -91,7 +97,7 @@ def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, bl
 
 def test_operand_weights_have_a_bounded_relative_error():
     weights = np.geomspace(1e-9, 1, 1000)
-    operand = Operand(pack_operand(create_lists([[(0, weight)] for weight in weights])).take, column_count=1)
+    operand = create_operand(pack_operand(create_lists([[(0, weight)] for weight in weights])), column_count=1)
     references = References(np.arange(1001), np.arange(1000), np.ones(1000, np.float32))
     np.testing.assert_allclose(multiply_capped(references, operand, 1).weights, weights, rtol=0.047)
 

@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from coengage.core.array_file import Arrays, encode_arrays
 from coengage.core.files import FileReference, describe_file
-from coengage.core.rows import Buffer, Rows
+from coengage.core.row_ranges import RowRanges
+from coengage.core.rows import Buffer
 
 Inputs = TypeVar("Inputs")
 Result = TypeVar("Result")
@@ -32,8 +33,8 @@ class Store(Protocol):
     def read_arrays(self, file: FileReference) -> Arrays:
         """Map a whole file. A worker downloads it once, and its tasks share the copy."""
 
-    def read_rows(self, requests: Sequence[RowRequest]) -> list[Rows]:
-        """Fetch the given rows of several row files concurrently."""
+    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
+        """Fetch the given rows of several row files concurrently, and return them in order."""
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         """Free the space of files that no later task reads."""

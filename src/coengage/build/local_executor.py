@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +11,8 @@ from threadpoolctl import threadpool_limits
 from coengage.build.executor import Inputs, Result, RowRequest, Store, encode_output
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.files import FileReference, write_atomically
+from coengage.core.row_gather import locate_rows
+from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Rows
 
 
@@ -18,6 +20,7 @@ from coengage.core.rows import Rows
 class LocalStore:
     directory: Path
     build_id: str
+    _row_files: dict[str, Rows] = field(default_factory=dict)
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
         file, chunks = encode_output(self.build_id, name, arrays)
@@ -27,11 +30,15 @@ class LocalStore:
     def read_arrays(self, file: FileReference) -> Arrays:
         return map_arrays(self.directory / file.name)
 
-    def read_rows(self, requests: Sequence[RowRequest]) -> list[Rows]:
-        return [Rows(**self.read_arrays(file)).take(indexes) for file, indexes in requests]
+    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
+        for file, _ in requests:
+            if file.name not in self._row_files:
+                self._row_files[file.name] = Rows(**self.read_arrays(file))
+        return locate_rows([(self._row_files[file.name], indexes) for file, indexes in requests])
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         for file in files:
+            self._row_files.pop(file.name, None)
             (self.directory / file.name).unlink(missing_ok=True)
 
 

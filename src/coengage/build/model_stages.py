@@ -12,7 +12,8 @@ from coengage.build.executor import Store
 from coengage.build.plan import Plan
 from coengage.build.tables import concatenate_columns, fetch_rows, read_messages, write_columns, write_messages
 from coengage.core.files import FileReference
-from coengage.core.rows import NeighborLists
+from coengage.core.row_gather import copy_rows
+from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.lists import truncate_rows
 from coengage.graph.packing import unpack_lists
 from coengage.graph.pagerank import NodeType
@@ -47,10 +48,12 @@ def create_encoder_features(
 def _fetch_features(
     store: Store, inputs: RecordInputs, node_type: NodeType, indexes: NDArray[np.uint32]
 ) -> NodeFeatures:
-    fetch = partial(fetch_rows, store, boundaries=inputs.plan.boundaries[node_type], rows=indexes)
-    degrees = fetch([result.degrees[node_type] for result in inputs.ranks]).data.view(np.uint32).copy()
+    def fetch_table(files: Sequence[FileReference]) -> Rows:
+        return copy_rows(fetch_rows(store, files, inputs.plan.boundaries[node_type], indexes))
+
+    degrees = fetch_table([result.degrees[node_type] for result in inputs.ranks]).data.view(np.uint32)
     neighbors = [
-        unpack_lists(fetch([result.neighbors[node_type][target_type] for result in inputs.ranks]))
+        unpack_lists(fetch_table([result.neighbors[node_type][target_type] for result in inputs.ranks]))
         for target_type in NodeType
     ]
     return create_encoder_features(node_type, indexes, degrees, neighbors)

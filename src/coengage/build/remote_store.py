@@ -14,12 +14,15 @@ from coengage.cluster.file_store import FileStore
 from coengage.core.array_file import Arrays
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference, compute_file_checksum
-from coengage.core.rows import Buffer, Rows
+from coengage.core.row_gather import locate_rows
+from coengage.core.row_ranges import RowRanges, concatenate_ranges
+from coengage.core.rows import Buffer
 
 COPY_COUNT = 2
 _HEDGE_DELAY = 1.0
 _MIN_BYTES_PER_SECOND = 30e6  # A slower upload is hedged to another worker.
 _DELETE_TIMEOUT = 1.0
+_ROW_OVERHEAD = 8  # Bytes of a row's index and length in a multi-get.
 
 
 @dataclass
@@ -109,15 +112,19 @@ class RemoteStore:
             self.network_bytes += file.size
         return self._open_locally([file]).read_arrays(file)
 
-    def read_rows(self, requests: Sequence[RowRequest]) -> list[Rows]:
+    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
         is_local = [self.exchange.address in file.addresses for file, _ in requests]
         local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
         remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.client.read_rows(remote_requests), self.exchange.loop)
-        local_rows = iter(self._open_locally([file for file, _ in local_requests]).read_rows(local_requests))
-        self.network_bytes += sum(rows.offsets.nbytes + rows.data.nbytes for rows in fetch.result())
-        remote_rows = iter(fetch.result())
-        return [next(local_rows if local else remote_rows) for local in is_local]
+        self._open_locally([file for file, _ in local_requests])
+        open_rows = self.exchange.disk.open_rows
+        local_rows = locate_rows([(open_rows(file.name, file.checksum), indexes) for file, indexes in local_requests])
+        local_parts = iter(local_rows.split([len(indexes) for _, indexes in local_requests]))
+        remote_parts = iter(fetch.result())
+        rows = concatenate_ranges([next(local_parts if local else remote_parts) for local in is_local])
+        self.network_bytes += int((rows.lengths + _ROW_OVERHEAD).sum() - (local_rows.lengths + _ROW_OVERHEAD).sum())
+        return rows
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         self._run(self.exchange.delete_files(self.peers, [file.name for file in files]))

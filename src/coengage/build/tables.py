@@ -10,8 +10,10 @@ from numpy.typing import NDArray
 from coengage.build.executor import Store
 from coengage.core.array_file import Arrays, decode_arrays, encode_arrays
 from coengage.core.files import FileReference
+from coengage.core.row_gather import copy_rows
+from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import NeighborLists, Rows
-from coengage.graph.packing import concatenate_rows, pack_lists, unpack_lists
+from coengage.graph.packing import pack_lists, unpack_lists
 from coengage.graph.sorting import Integers
 
 Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
@@ -71,27 +73,31 @@ def read_lists(store: Store, file: FileReference) -> NeighborLists:
 
 def write_messages(store: Store, name: str, partition: int, messages: Iterable[NamedTuple]) -> FileReference:
     """Write one side of a shuffle: message `i` is for the task with index `i`."""
-    buffers = [b"".join(encode_arrays(flatten_columns(message))) for message in messages]
-    return write_columns(store, name, partition, Rows.from_buffers(buffers))
+    buffers = (b"".join(encode_arrays(flatten_columns(message))) for message in messages)
+    aligned_buffers = [buffer + bytes(-len(buffer) % 8) for buffer in buffers]
+    return write_columns(store, name, partition, Rows.from_buffers(aligned_buffers))
 
 
 def read_messages(
     store: Store, files: Sequence[FileReference], index: int, message_type: type[Columns]
 ) -> list[Columns]:
     """Return message `index` of each of `files`."""
-    replies = store.read_rows([(file, np.array([index])) for file in files])
-    return [restore_columns(message_type, decode_arrays(rows.data.copy().data)) for rows in replies]
+    indexes = np.array([index], np.uint32)
+    rows = copy_rows(store.read_rows([(file, indexes) for file in files]))
+    return [restore_columns(message_type, decode_arrays(rows.get_row(row))) for row in range(len(files))]
 
 
 def split_rows(rows: Integers, boundaries: NDArray[np.int64]) -> list[tuple[int, NDArray[np.uint32]]]:
     """Group sorted `rows` by part, relative to the part's start. Part `i` starts at row `boundaries[i]`."""
-    ranges = enumerate(pairwise(np.searchsorted(rows, boundaries)))
-    return [
-        (part, (rows[start:end] - boundaries[part]).astype(np.uint32)) for part, (start, end) in ranges if end > start
-    ]
+    offsets = np.searchsorted(rows, boundaries)
+    relative_rows = (rows - np.repeat(boundaries[:-1], np.diff(offsets))).astype(np.uint32)
+    ranges = enumerate(pairwise(offsets.tolist()))
+    return [(part, relative_rows[start:end]) for part, (start, end) in ranges if end > start]
 
 
-def fetch_rows(store: Store, files: Sequence[FileReference], boundaries: NDArray[np.int64], rows: Integers) -> Rows:
+def fetch_rows(
+    store: Store, files: Sequence[FileReference], boundaries: NDArray[np.int64], rows: Integers
+) -> RowRanges:
     """Fetch the sorted `rows` of a table whose file `i` starts at row `boundaries[i]`."""
     requests = [(files[part], part_rows) for part, part_rows in split_rows(rows, boundaries)]
-    return concatenate_rows(store.read_rows(requests))
+    return store.read_rows(requests)

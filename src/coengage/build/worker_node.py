@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import pickle
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import pyarrow as pa
 import structlog
 from distributed import Status, Worker, get_worker
 
@@ -24,6 +26,9 @@ from coengage.log.cut import LogCut
 _EXCHANGE_EXTENSION = "coengage"
 _POLL_INTERVAL = 1.0
 _CONNECT_TIMEOUT = 10.0
+_IDLE_POLLS_BEFORE_TRIM = 30
+_LIBC = ctypes.CDLL(None)
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8  # From <malloc.h>.
 
 logger = structlog.get_logger(__name__)
 
@@ -63,8 +68,12 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
     try:
         await asyncio.wait_for(worker.start(), _CONNECT_TIMEOUT)
         logger.info("connected to scheduler", address=scheduler.value.decode())
+        idle_poll_count = 0
         while worker.status == Status.running:
             await asyncio.sleep(_POLL_INTERVAL)
+            idle_poll_count = 0 if worker.state.executing_count else idle_poll_count + 1
+            if idle_poll_count == _IDLE_POLLS_BEFORE_TRIM:
+                await asyncio.to_thread(_LIBC.malloc_trim, 0)
             with contextlib.suppress(UnavailableError):
                 if await etcd.get(SCHEDULER_KEY) != scheduler:
                     return
@@ -72,7 +81,15 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
         await asyncio.wait_for(worker.close(timeout=1, executor_wait=False), _CONNECT_TIMEOUT)
 
 
+def _retain_freed_memory() -> None:
+    """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time."""
+    for parameter, value in (_M_ARENA_MAX, 1), (_M_MMAP_MAX, 0), (_M_TRIM_THRESHOLD, -1):
+        _LIBC.mallopt(parameter, value)
+    pa.set_memory_pool(pa.system_memory_pool())
+
+
 async def run_node(config: Config) -> None:
+    _retain_freed_memory()
     LogCut.process_config = config
     async with (
         EtcdClient(config) as etcd,

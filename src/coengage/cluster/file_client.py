@@ -21,7 +21,8 @@ from coengage.cluster.peer_session import create_peer_session
 from coengage.core.config import Config
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
-from coengage.core.rows import Buffer, Rows
+from coengage.core.row_ranges import RowRanges
+from coengage.core.rows import Buffer
 
 Result = TypeVar("Result")
 # Returns one result for each of the given request indexes, from one address.
@@ -148,11 +149,11 @@ class FileClient:
 
         return await self._fetch_all([file for file, _, _ in requests], fetch)
 
-    async def read_rows(self, requests: Sequence[tuple[FileReference, NDArray[np.integer[Any]]]]) -> list[Rows]:
+    async def read_rows(self, requests: Sequence[tuple[FileReference, NDArray[np.integer[Any]]]]) -> list[RowRanges]:
         """Return the given rows of each row file."""
         queries = [(file.name, file.checksum, np.ascontiguousarray(rows, np.uint32).data) for file, rows in requests]
 
-        async def fetch(address: str, indexes: list[int], progress: Progress) -> list[Rows]:
+        async def fetch(address: str, indexes: list[int], progress: Progress) -> list[RowRanges]:
             body = await self._read_body("POST", address, "rows", progress, [queries[index] for index in indexes])
             return decode_rows(body, [len(requests[index][1]) for index in indexes])
 

@@ -12,7 +12,8 @@ import xxhash
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, write_atomically
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.row_ranges import RowRanges
+from coengage.core.rows import compute_offsets
 
 # Requests are MessagePack lists of these.
 RangeQuery: TypeAlias = tuple[str, int, int]  # name, start, end
@@ -24,15 +25,13 @@ _BLOCK_TIMEOUT = 60.0
 _TRANSFER_EXECUTOR = ThreadPoolExecutor(256, "file-transfer")
 
 
-def decode_rows(body: memoryview, row_counts: Sequence[int]) -> list[Rows]:
+def decode_rows(body: memoryview, row_counts: Sequence[int]) -> list[RowRanges]:
     """Split a multi-get response: the uint32 lengths of all rows, then the rows."""
     lengths = np.frombuffer(body, np.uint32, sum(row_counts))
-    position, results = lengths.nbytes, []
-    for file_lengths in np.split(lengths, np.cumsum(row_counts)[:-1]):
-        offsets = compute_offsets(file_lengths)
-        results.append(Rows(offsets, np.frombuffer(body, np.uint8, offsets[-1], position)))
-        position += offsets[-1]
-    return results
+    offsets, data = compute_offsets(lengths), np.frombuffer(body, np.uint8, offset=lengths.nbytes)
+    if offsets[-1] != len(data):
+        raise CorruptFileError(f"a multi-get response has {len(data)} bytes of rows, expected {offsets[-1]}")
+    return RowRanges(offsets[:-1] + data.ctypes.data, lengths.astype(np.int64), data).split(row_counts)
 
 
 async def iterate_chunks(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Any, Self
 
@@ -19,7 +20,7 @@ from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_file_checksum
-from coengage.core.rows import Buffer
+from coengage.core.rows import Buffer, compute_offsets
 
 _MAX_QUERY_BYTES = 1 << 30
 
@@ -97,38 +98,22 @@ class FileService:
         response.content_length, chunks = await asyncio.to_thread(_plan_row_response, self.store, queries)
         with contextlib.suppress(ConnectionError):  # The client cancels the slower of two hedged requests.
             await response.prepare(request)
-            while block := await asyncio.to_thread(_take_block, chunks):
-                for chunk in block:
-                    await response.write(chunk)
+            while chunk := await asyncio.to_thread(next, chunks, b""):
+                await response.write(chunk)
         return response
 
 
 def _plan_row_response(store: FileStore, queries: Sequence[RowQuery]) -> tuple[int, Iterator[Buffer]]:
     """Return the response's size and its chunks, which are gathered on demand so that memory stays bounded."""
-    selections = []
-    for name, checksum, index_buffer in queries:
-        rows = store.open_rows(name, checksum)
-        indexes = np.frombuffer(index_buffer, np.uint32).astype(np.int64)
-        if indexes.max(initial=-1) >= rows.row_count:
-            raise InvalidInputError(f"row index {indexes.max()} is outside {name} with row_count={rows.row_count}")
-        selections.append((rows, indexes, rows.offsets[1:][indexes] - rows.offsets[indexes]))
-    all_lengths = np.concatenate([lengths for _, _, lengths in selections]).astype(np.uint32)
+    from coengage.core.row_gather import copy_rows, locate_rows  # Only workers need numba.
 
-    def gather_chunks() -> Iterator[Buffer]:
-        yield all_lengths.view(np.uint8).data
-        for rows, indexes, lengths in selections:
-            for block_indexes in np.array_split(indexes, lengths.sum() // BLOCK_SIZE + 1):
-                yield rows.take(block_indexes).data.data
-
-    return all_lengths.nbytes + int(all_lengths.sum()), gather_chunks()
-
-
-def _take_block(chunks: Iterator[Buffer]) -> list[Buffer]:
-    block, size = [], 0
-    while size < BLOCK_SIZE // 2 and (chunk := next(chunks, None)) is not None:
-        block.append(chunk)
-        size += len(chunk)
-    return block
+    rows = locate_rows(
+        [(store.open_rows(name, checksum), np.frombuffer(indexes, np.uint32)) for name, checksum, indexes in queries]
+    )
+    lengths, offsets = rows.lengths.astype(np.uint32), compute_offsets(rows.lengths)
+    block_starts = np.searchsorted(offsets, np.arange(0, offsets[-1], BLOCK_SIZE))
+    blocks = (copy_rows(rows.select(slice(*bounds))).data.data for bounds in pairwise([*block_starts, len(lengths)]))
+    return lengths.nbytes + int(offsets[-1]), filter(len, chain([lengths.view(np.uint8).data], blocks))
 
 
 async def _decode_request(request: web.Request, body_type: Any) -> Any:

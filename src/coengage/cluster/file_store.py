@@ -15,7 +15,7 @@ from coengage.core.rows import Buffer, Rows
 
 _COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
 _NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
-_MAPPED_FILE_LIMIT = 512
+_MAPPED_FILE_LIMIT = 4096
 _CHECKSUM_CACHE_SIZE = 16384
 
 

@@ -4,7 +4,6 @@ Layout: magic, format version, header length, a JSON header, then each array at 
 """
 
 import math
-import mmap
 import struct
 from collections.abc import Mapping
 from pathlib import Path
@@ -12,6 +11,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.core.errors import CorruptFileError
@@ -57,5 +57,5 @@ def map_arrays(path: Path) -> dict[str, NDArray[Any]]:
     """Return read-only, memory-mapped views of the arrays in the file at `path`."""
     if path.stat().st_size == 0:
         raise CorruptFileError(f"array file {path} is empty")
-    with path.open("rb") as file:
-        return decode_arrays(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
+    with pa.memory_map(str(path)) as file:  # Unlike the mmap module, this keeps no file descriptor open.
+        return decode_arrays(memoryview(file.read_buffer()).cast("B").toreadonly())

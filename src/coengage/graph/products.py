@@ -8,9 +8,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import compile_helper, compile_inline, get_address, load_u8, load_u32, prefetch
+from coengage.core.intrinsics import compile_helper, compile_inline, load_u8, load_u32, prefetch
 from coengage.core.kernels import compile_kernel
-from coengage.core.rows import NeighborLists, Rows
+from coengage.core.row_ranges import RowRanges
+from coengage.core.rows import NeighborLists
 from coengage.graph.lists import concatenate_lists, create_empty_lists, slice_rows, sum_rows
 from coengage.graph.packing import CODE_WEIGHTS, OPERAND_ENTRY, TIMED_OPERAND_ENTRY
 from coengage.graph.selection import Candidates, allocate_candidates, write_top
@@ -25,7 +26,7 @@ _PREFETCH_DISTANCE = 6  # In rows.
 class Operand(NamedTuple):
     """A right operand, whose rows come from `pack_operand`."""
 
-    fetch_rows: Callable[[NDArray[np.int64]], Rows]  # Receives sorted, distinct row numbers.
+    fetch_rows: Callable[[NDArray[np.int64]], RowRanges]  # Receives sorted, distinct row numbers.
     column_count: int
     block_size: int = 1 << 21  # References per fetch. It bounds memory, and does not change results.
 
@@ -40,14 +41,13 @@ class References(NamedTuple):
 
 
 class _Block(NamedTuple):
-    """References whose rows were fetched, as address ranges within `data`."""
+    """References whose rows were fetched, as address ranges."""
 
     offsets: NDArray[np.int64]
     starts: NDArray[np.int64]
     ends: NDArray[np.int64]
     weights: NDArray[np.float32]
     time_positions: NDArray[np.uint16]
-    data: NDArray[np.uint8]
 
 
 class _Table(NamedTuple):
@@ -132,14 +132,14 @@ def _multiply_sources(
         output.offsets[source + 1] = start + length
 
 
-def _fetch_block(references: References, operand: Operand, sources: slice) -> _Block:
+def _fetch_block(references: References, operand: Operand, sources: slice) -> tuple[_Block, object]:
+    """Return a block, and the object that keeps its rows alive."""
     offsets = references.offsets[sources.start : sources.stop + 1]
     entries = slice(offsets[0], offsets[-1])
     distinct_rows, positions = find_distinct(references.rows[entries])
-    row_offsets, data = operand.fetch_rows(distinct_rows)
-    addresses = row_offsets + get_address(data.data)
-    ranges = addresses[positions], addresses[1:][positions]
-    return _Block(offsets - offsets[0], *ranges, references.weights[entries], references.time_positions[entries], data)
+    starts, lengths, owner = operand.fetch_rows(distinct_rows).select(positions)
+    columns = starts, starts + lengths, references.weights[entries], references.time_positions[entries]
+    return _Block(offsets - offsets[0], *columns), owner
 
 
 def _multiply_block(
@@ -186,11 +186,11 @@ def multiply_capped(
     blocks = [slice(*bounds) for bounds in pairwise([0, *np.searchsorted(references.offsets, limits), source_count])]
     parts = []
     with ThreadPoolExecutor(1, thread_name_prefix="fetch") as pool:
-        block = _fetch_block(references, operand, blocks[0])
+        block, _owner = _fetch_block(references, operand, blocks[0])
         for sources, next_sources in zip(blocks, [*blocks[1:], None], strict=True):
             next_block = next_sources and pool.submit(_fetch_block, references, operand, next_sources)
             arguments = slice_rows(addend, sources.start, sources.stop), row_excluded[sources], row_caps[sources]
             parts.append(_multiply_block(block, proximity, *arguments, operand.column_count))
             if next_block:
-                block = next_block.result()
+                block, _owner = next_block.result()
     return concatenate_lists(parts)

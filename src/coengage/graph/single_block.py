@@ -7,7 +7,8 @@ from functools import cached_property
 import numpy as np
 
 from coengage.core.config.ranking import RankingConfig
-from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.core.row_gather import locate_rows
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget
 from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
@@ -18,6 +19,10 @@ from coengage.graph.products import NO_INDEX, Operand
 from coengage.graph.sampling import ItemFeatures, count_windows, sample_users
 from coengage.graph.sorting import Integers
 from coengage.graph.weights import compute_item_statistics, compute_target_factors
+
+
+def create_operand(rows: Rows, column_count: int) -> Operand:
+    return Operand(lambda indexes: locate_rows([(rows, indexes)]), column_count)
 
 
 @dataclass(frozen=True)
@@ -31,7 +36,7 @@ class TypedGraph:
         """The PageRank operands, by target type."""
         parts = [pack_transitions(nodes, self.budget) for nodes in self.nodes]
         return [
-            Operand(concatenate_rows([part[target] for part in parts]).take, len(self.nodes[target].indexes))
+            create_operand(concatenate_rows([part[target] for part in parts]), len(self.nodes[target].indexes))
             for target in NodeType
         ]
 
@@ -61,7 +66,10 @@ def build_typed_graph(
     item_sample = group_engagements(
         user_sample.engagements, 0, item_degrees, ranking, sampling, budget.cross_type_edges, seed
     )
-    segments, windows = Operand(user_sample.segments.take, len(items)), Operand(item_sample.windows.take, len(users))
+    segments, windows = (
+        create_operand(user_sample.segments, len(items)),
+        create_operand(item_sample.windows, len(users)),
+    )
     item_edges = compute_item_edges(items, item_degrees, item_sample.segment_references, segments, ranking, budget)
     user_edges = compute_user_edges(users, user_sample.window_references, windows, budget)
     nodes = (
