@@ -1,9 +1,17 @@
+import asyncio
 import contextlib
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import pytest
 
 from coengage import Client, UnavailableError
+from coengage.cli.node_files import override_config, write_config
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.membership import list_nodes
 from coengage.core.config import load_config
 from tests.support.cluster import COMMAND, run_cli
 from tests.support.waiting import wait_until
@@ -37,26 +45,100 @@ def test_invalid_arguments_write_nothing(tmp_path, arguments):
     assert list(tmp_path.iterdir()) == []
 
 
-def test_nodes_form_a_cluster_with_credentials(tmp_path, first_port):
-    (tmp_path / "base.toml").write_text("node.threads = 2")
-    arguments = ["--output-directory", tmp_path / "config", "--data-directory", tmp_path / "data"]
-    arguments += ["--port", first_port, "--internal-port", first_port + 10, "--config", tmp_path / "base.toml"]
-    assert run_cli("init", *arguments, *ROLE_ARGUMENTS).returncode == 0
-    api_key = load_config(tmp_path / "config/cluster.toml").security.api_keys["admin"][0]
-    events = [{"user_id": user, "item_id": item, "timestamp": 1_700_000_000_000} for user, item in ["ax", "ay", "bx"]]
+class Deployment:
+    """Nodes with credentials, operated as docs/operations.md describes."""
 
-    def send_events():
+    def __init__(self, directory, first_port):
+        self.directory, self.processes = directory / "config", {}
+        (directory / "base.toml").write_text("node.threads = 2")
+        arguments = ["--data-directory", directory / "data", "--config", directory / "base.toml"]
+        self.add_nodes(*arguments, "--port", first_port, "--internal-port", first_port + 10, *ROLE_ARGUMENTS)
+        self.api_key = load_config(self.directory / "cluster.toml").security.api_keys["admin"][0]
+        self.urls = [f"http://{HOST}:{first_port + index}" for index in range(2)]
+
+    def add_nodes(self, *arguments):
+        assert run_cli("init", "--output-directory", self.directory, *arguments).returncode == 0
+        for path in self.directory.glob("hosts/*/*.toml"):
+            if path.stem not in self.processes:
+                self.start_node(path.stem)
+
+    def get_config_path(self, name):
+        return self.directory / "hosts" / HOST / f"{name}.toml"
+
+    def start_node(self, name):
+        arguments = ["node", name.partition("-")[0], "--config", self.get_config_path(name)]
+        self.processes[name] = subprocess.Popen([*COMMAND, *arguments])
+
+    def stop_node(self, name):
+        self.processes[name].terminate()
+        assert self.processes.pop(name).wait(30) == 0, name
+
+    def restart_node(self, name):
+        self.stop_node(name)
+        stopped_at = time.time()
+        self.start_node(name)
+        self.wait_for_node(name, stopped_at)
+
+    def wait_for_node(self, name, started_after=0):
+        config = load_config(self.get_config_path(name))
+
+        async def is_ready():
+            with contextlib.suppress(UnavailableError, httpx.TransportError):
+                if name.startswith("server"):
+                    return httpx.get(f"http://{HOST}:{config.node.http_port}/readyz", trust_env=False).is_success
+                async with EtcdClient(config) as etcd:
+                    return any(node.name == name and node.started_at > started_after for node in await list_nodes(etcd))
+
+        wait_until(lambda: asyncio.run(is_ready()), name, 300)
+
+    def build_version(self):
+        result = run_cli("build", "--url", ",".join(self.urls), "--api-key", self.api_key)
+        assert result.returncode == 0, result.stderr
+
+
+@pytest.fixture
+def deployment(tmp_path, first_port):
+    deployment = Deployment(tmp_path, first_port)
+    yield deployment
+    for process in deployment.processes.values():
+        process.terminate()
+    for process in deployment.processes.values():
+        process.wait(30)
+
+
+def test_resizing_and_a_rolling_restart_fail_no_request(deployment):
+    events = [{"user_id": user, "item_id": item, "timestamp": 1_700_000_000_000} for user, item in ["ax", "ay", "bx"]]
+    is_finished = threading.Event()
+
+    def send_first_events():
         with contextlib.suppress(UnavailableError):
             return client.send_events(events)
 
-    with contextlib.ExitStack() as stack:
-        for path in sorted(tmp_path.glob("config/hosts/*/*.toml"), key=lambda path: "storage" not in path.stem):
-            process = subprocess.Popen([*COMMAND, "node", path.stem.partition("-")[0], "--config", path])
-            stack.enter_context(process)
-            stack.callback(process.terminate)
-        url = f"http://{HOST}:{first_port}"
-        client = stack.enter_context(Client([url], api_key=api_key))
-        wait_until(send_events, "ingest", 120)
-        result = run_cli("build", "--url", url, "--api-key", api_key)
-        assert result.returncode == 0, result.stderr
-        assert client.recommend("b").items == ["y"]
+    def send_requests():
+        versions = []
+        while not is_finished.wait(0.02):
+            client.send_events(events)
+            result = client.recommend("b")
+            assert result.items == ["y"]
+            versions.append(result.version)
+        return versions
+
+    with Client(deployment.urls, api_key=deployment.api_key) as client, ThreadPoolExecutor(1) as executor:
+        wait_until(send_first_events, "ingest", 120)
+        deployment.build_version()
+        load = executor.submit(send_requests)
+        try:
+            deployment.add_nodes("--servers", HOST, "--workers", HOST)
+            deployment.wait_for_node("server-2")
+            deployment.stop_node("worker-0")
+            path = deployment.get_config_path("controller-0")
+            write_config(path, override_config(load_config(path), serving={"shards": 1}))
+            deployment.restart_node("controller-0")
+            deployment.build_version()
+            deployment.stop_node("server-2")
+            for name in sorted(deployment.processes):
+                deployment.restart_node(name)
+        finally:
+            is_finished.set()
+        versions = load.result()
+    assert versions == sorted(versions) and versions[0] < versions[-1]

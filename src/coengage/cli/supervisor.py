@@ -85,13 +85,17 @@ class Supervisor:
         for check in (self._is_storage_ready, *server_checks):
             while not check():
                 self._restart_exited_nodes()
-                for node, exit_count in self._exit_counts.items():
-                    if exit_count >= _MAX_START_FAILURES:
-                        cause = node.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
-                        raise CoengageError(f"a node fails to start: {cause.removeprefix('Error: ')} ({node.log_path})")
+                self._check_start_failures()
                 if time.monotonic() > deadline:
                     raise CoengageError(f"start-up exceeded {_START_TIMEOUT} s: see {node.log_path.parent}")
                 time.sleep(_POLL_INTERVAL)
+
+    def _check_start_failures(self) -> None:
+        for node, exit_count in self._exit_counts.items():
+            # A storage node depends on no other role, so its first failure is final.
+            if exit_count >= (1 if node.role == "storage" else _MAX_START_FAILURES):
+                cause = node.log_path.read_text(errors="replace").strip().rpartition("\n")[2]
+                raise CoengageError(f"a node fails to start: {cause.removeprefix('Error: ')} ({node.log_path})")
 
     def publish_description(self) -> None:
         """Write cluster.json, and from now on restart nodes and rewrite it in the background."""
