@@ -1,6 +1,6 @@
 """Durable ingest through HTTP on a local cluster with 3 storage nodes, with open-loop Poisson arrivals.
 
-Latency counts from the scheduled send time. Afterwards, the log must hold exactly the acknowledged events.
+Latency counts from the scheduled send time. Afterwards, the log must hold every acknowledged event, and no other.
 """
 
 import asyncio
@@ -29,11 +29,11 @@ from tests.support.cluster import LocalCluster
 DISTINCT_EVENT_LIMIT = 8_000_000  # More than a merged segment holds, so that repetition does not aid compression.
 
 
-def compute_event_checksum(events: pa.Table) -> int:
+def hash_events(events: pa.Table) -> np.ndarray:
     hashes = events["timestamp"].to_numpy().astype(np.uint64)
     for seed, field in enumerate(("user_id", "item_id", "event_type")):
         hashes ^= hash_ids(events[field].cast(pa.string()), seed)
-    return int(hashes.sum())
+    return hashes
 
 
 async def send_batches(
@@ -60,19 +60,25 @@ async def send_batches(
     return latencies
 
 
-async def read_log_checksum(config: Config) -> int:
+async def read_log_hashes(config: Config) -> np.ndarray:
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         segments = (await read_catalog(etcd)).event_segments
         reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
-        checksums = [
-            compute_event_checksum(await reader.read_group(group)) for group in reader.group_segments(segments)
-        ]
+        hashes = [hash_events(await reader.read_group(group)) for group in reader.group_segments(segments)]
     for label, is_merged in (("merged", True), ("unmerged", False)):
         selected = [segment for segment in segments if segment.is_merged == is_merged]
         if row_count := sum(segment.row_count for segment in selected):
             size = sum(segment.size for segment in selected)
             print(f"{label}: {row_count:,} events in {len(selected)} segments, {size / row_count:.1f} bytes per event")
-    return sum(checksums) % 2**64
+    return np.concatenate(hashes)
+
+
+def check_log(log_hashes: np.ndarray, acknowledged_hashes: np.ndarray) -> None:
+    values, counts = np.unique(log_hashes, return_counts=True)
+    expected_values, expected_counts = np.unique(acknowledged_hashes, return_counts=True)
+    if not np.array_equal(values, expected_values) or (counts < expected_counts).any():
+        raise click.ClickException("the log differs from the acknowledged events")
+    print(f"the log holds every acknowledged event, and {len(log_hashes) - len(acknowledged_hashes)} repeated rows")
 
 
 @click.command(help=__doc__)
@@ -85,11 +91,11 @@ async def read_log_checksum(config: Config) -> int:
 def main(rate: int, seconds: float, batch_size: int, format_name: str, shards: int, replicas: int) -> None:
     generator = np.random.default_rng()
     send_times = np.sort(generator.uniform(0, seconds, int(rate * seconds / batch_size)))
-    bodies, checksums = [], []
+    bodies, hashes = [], []
     for _ in range(min(len(send_times), DISTINCT_EVENT_LIMIT // batch_size)):
         events = generate_batch(generator, batch_size)
         bodies.append(encode_body(events, format_name))
-        checksums.append(compute_event_checksum(events))
+        hashes.append(hash_events(events))
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(Path(directory), shards=shards, replicas=replicas) as cluster,
@@ -101,7 +107,7 @@ def main(rate: int, seconds: float, batch_size: int, format_name: str, shards: i
         latencies = uvloop.run(send_batches(cluster.endpoints, bodies, MEDIA_TYPES[format_name], send_times))
         cpu_seconds = measure_cpu_seconds(cluster) - initial_cpu_seconds
         cluster.signal_node("controller-0", signal.SIGSTOP)  # Keeps the files in place while they are read.
-        log_checksum = uvloop.run(read_log_checksum(cluster.config))
+        log_hashes = uvloop.run(read_log_hashes(cluster.config))
         cluster.signal_node("controller-0", signal.SIGCONT)
     acknowledged = np.flatnonzero(np.isfinite(latencies))
     event_count = len(acknowledged) * batch_size
@@ -110,8 +116,7 @@ def main(rate: int, seconds: float, batch_size: int, format_name: str, shards: i
     print("acknowledgement: p50 {:.0f} ms, p99 {:.0f} ms, maximum {:.0f} ms".format(*percentiles))
     for role, role_seconds in cpu_seconds.items():
         print(f"{role}: {role_seconds / seconds:.2f} cores, {role_seconds / event_count * 1e6:.2f} µs per event")
-    if log_checksum != sum(checksums[index % len(checksums)] for index in (0, *acknowledged)) % 2**64:
-        raise click.ClickException("the log differs from the acknowledged events")
+    check_log(log_hashes, np.concatenate([hashes[index % len(hashes)] for index in (0, *acknowledged)]))
 
 
 if __name__ == "__main__":
