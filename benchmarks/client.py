@@ -1,6 +1,7 @@
 """The Python clients' CPU cost, and their latency while a server is paused or killed."""
 
 import asyncio
+import gc
 import json
 import os
 import random
@@ -94,6 +95,7 @@ def main(port, rate, seconds):
     ):
         client.send_events(POPULATION.generate_chunk(0, get_time_ms()), backfill=True)
         client.build()
+        gc.freeze()  # A full collection of the imported modules would add 50 ms to the measured latencies.
         asyncio.run(compare_async_clients(cluster.endpoints))
         for _ in range(REPEAT_COUNT):
             measure_blocking_client(client)
