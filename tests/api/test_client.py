@@ -124,12 +124,22 @@ async def test_requests_succeed_while_one_server_works(client, servers, fault):
     assert [result.items for result in results] == [[str(user_id)] for user_id in range(50)]
 
 
-async def test_unresponsive_server_is_avoided(client, servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.client_failover.AVOID_SECONDS", 1000)
+async def test_burst_reuses_connections_while_the_pool_grows(servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.client_connection.CONNECT_INTERVAL_SECONDS", 1000)
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    async with AsyncClient(servers[0].url) as client:
+        results = await asyncio.gather(*map(client.recommend, range(50)))
+    assert [result.items for result in results] == [[str(user_id)] for user_id in range(50)]
+    assert len({request.protocol for request in servers[0].requests}) == 1
+
+
+async def test_unresponsive_server_is_avoided(servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.client_connection.MIN_AVOID_SECONDS", 1000)
     monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1.0)
     servers[0].faults = ["hang"] * 100
-    for user_id in range(30):
-        await client.recommend(user_id)
+    async with AsyncClient([server.url for server in servers]) as client:
+        for user_id in range(30):
+            await client.recommend(user_id)
     assert len(servers[0].requests) == 1
     assert min(len(server.requests) for server in servers[1:]) >= 9
 

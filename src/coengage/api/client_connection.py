@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 import time
+from collections import defaultdict, deque
 from typing import NamedTuple, cast
 from urllib.parse import urlsplit
 
@@ -11,7 +12,10 @@ import httptools
 from coengage.core.errors import InvalidInputError
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
-MAX_IDLE_CONNECTIONS = 256
+CONNECT_TIMEOUT_SECONDS = 5.0
+CONNECT_INTERVAL_SECONDS = 0.008
+MIN_AVOID_SECONDS = 0.02
+MAX_AVOID_SECONDS = 1.0
 
 
 class Request(NamedTuple):
@@ -27,20 +31,19 @@ class Response(NamedTuple):
 
 
 class Connection(asyncio.Protocol):
-    """Carries one request at a time, and adds itself to `idle_connections` between requests."""
+    """Carries one request at a time."""
 
-    def __init__(self, endpoint: "Endpoint") -> None:
+    def __init__(self, endpoint: "Endpoint", pool: "ConnectionPool") -> None:
         self._endpoint = endpoint
-        self._idle_connections = endpoint.idle_connections
+        self._pool = pool
         self._parser = httptools.HttpResponseParser(self)
         self._response: asyncio.Future[Response] | None = None
         self._body_parts: list[bytes] = []
 
-    def send(self, message: bytes) -> asyncio.Future[Response]:
-        self._response = asyncio.get_running_loop().create_future()
-        self._response.add_done_callback(self._abort_if_cancelled)
+    def send(self, message: bytes, response: asyncio.Future[Response]) -> None:
+        self._response = response
+        response.add_done_callback(self._abort_if_cancelled)
         self.transport.write(message)
-        return self._response
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -66,14 +69,86 @@ class Connection(asyncio.Protocol):
             return
         self._response.set_result(Response(self._parser.get_status_code(), b"".join(self._body_parts)))
         self._response, self._body_parts = None, []
-        if self._parser.should_keep_alive() and len(self._idle_connections) < MAX_IDLE_CONNECTIONS:
-            self._idle_connections.append(self)
+        if self._parser.should_keep_alive():
+            self._pool.release(self)
         else:
             self.transport.close()
 
     def _abort_if_cancelled(self, response: asyncio.Future[Response]) -> None:
         if response.cancelled():
             self.transport.abort()
+
+
+class ConnectionPool:
+    """One event loop's connections to one endpoint. A request takes the first connection that becomes free.
+
+    The pool grows at a limited rate. A new connection costs six requests' CPU time, so opening one for each request
+    that arrives during a stall would prolong the stall.
+    """
+
+    def __init__(self, endpoint: "Endpoint") -> None:
+        self._endpoint = endpoint
+        self._loop = asyncio.get_running_loop()
+        self._idle_connections: list[Connection] = []
+        self._waiting_requests: deque[tuple[bytes, asyncio.Future[Response]]] = deque()
+        self._connect_tasks: set[asyncio.Task[None]] = set()
+        self._is_growing = False
+
+    def send(self, message: bytes) -> asyncio.Future[Response]:
+        response = self._loop.create_future()
+        self._waiting_requests.append((message, response))
+        self._dispatch_requests()
+        if self._waiting_requests and not self._is_growing:
+            self._grow()
+        return response
+
+    def release(self, connection: Connection) -> None:
+        self._idle_connections.append(connection)
+        self._dispatch_requests()
+
+    def close(self) -> None:
+        self._fail_waiting_requests(ConnectionError("the client was closed"))
+        for task in self._connect_tasks:
+            task.cancel()
+        while self._idle_connections:
+            self._idle_connections.pop().transport.abort()
+
+    def _dispatch_requests(self) -> None:
+        while self._waiting_requests:
+            if self._waiting_requests[0][1].cancelled():
+                self._waiting_requests.popleft()
+            elif not self._idle_connections:
+                return
+            elif not (connection := self._idle_connections.pop()).transport.is_closing():
+                connection.send(*self._waiting_requests.popleft())
+
+    def _grow(self) -> None:
+        self._dispatch_requests()
+        if len(self._connect_tasks) < len(self._waiting_requests):
+            task = self._loop.create_task(self._open_connection())
+            self._connect_tasks.add(task)
+            task.add_done_callback(self._connect_tasks.discard)
+        self._is_growing = bool(self._waiting_requests)
+        if self._is_growing:
+            self._loop.call_later(CONNECT_INTERVAL_SECONDS, self._grow)
+
+    async def _open_connection(self) -> None:
+        endpoint = self._endpoint
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                _, connection = await self._loop.create_connection(
+                    lambda: Connection(endpoint, self), *endpoint.address, ssl=endpoint.tls_context
+                )
+        except OSError as error:
+            self._fail_waiting_requests(error)
+        else:
+            self.release(connection)
+
+    def _fail_waiting_requests(self, error: OSError) -> None:
+        while self._waiting_requests:
+            _, response = self._waiting_requests.popleft()
+            if not response.cancelled():
+                response.set_exception(error)
 
 
 class Endpoint:
@@ -83,43 +158,36 @@ class Endpoint:
             parts = urlsplit(self.url)
             if parts.scheme not in DEFAULT_PORTS or not parts.hostname:
                 raise ValueError("missing scheme or host")
-            self._address = (parts.hostname, parts.port or DEFAULT_PORTS[parts.scheme])
+            self.address = (parts.hostname, parts.port or DEFAULT_PORTS[parts.scheme])
         except ValueError as error:
             raise InvalidInputError(f"expected a URL such as http://127.0.0.1:8400, got {url!r}") from error
         if api_key and not (api_key.isascii() and api_key.isprintable()):
             raise InvalidInputError("api_key must consist of printable ASCII characters")
-        self._tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
+        self.tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
         self._path_prefix = parts.path
         self._headers = f"Host: {parts.netloc}\r\n" + (f"Authorization: Bearer {api_key}\r\n" if api_key else "")
-        self._idle_connections: dict[asyncio.AbstractEventLoop, list[Connection]] = {}
+        # By event loop, so that a forked process or a second `asyncio.run` opens its own connections.
+        self._pools: dict[asyncio.AbstractEventLoop, ConnectionPool] = defaultdict(lambda: ConnectionPool(self))
         self.received_at = 0.0
         self.avoided_until = 0.0
-
-    @property
-    def idle_connections(self) -> list[Connection]:
-        """Those of the running loop, so that a forked process or a second `asyncio.run` opens its own."""
-        return self._idle_connections.setdefault(asyncio.get_running_loop(), [])
+        self._avoid_seconds = MIN_AVOID_SECONDS
 
     def send(self, request: Request) -> asyncio.Future[Response]:
         """Start `request`. The future fails with OSError, and cancelling it closes the connection."""
         head = f"{request.method} {self._path_prefix}{request.target} HTTP/1.1\r\n{self._headers}"
         if request.method != "GET":
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
-        message = f"{head}\r\n".encode() + request.body
-        idle_connections = self.idle_connections
-        while idle_connections:
-            connection = idle_connections.pop()
-            if not connection.transport.is_closing():
-                return connection.send(message)
-        return asyncio.ensure_future(self._connect_and_send(message))
+        return self._pools[asyncio.get_running_loop()].send(f"{head}\r\n".encode() + request.body)
+
+    def record_failure(self) -> None:
+        """Avoid this endpoint, at first briefly: a stall of several servers must not send all load to one."""
+        now = time.monotonic()
+        if self.avoided_until <= now:
+            self.avoided_until = now + self._avoid_seconds
+            self._avoid_seconds = min(2 * self._avoid_seconds, MAX_AVOID_SECONDS)
+
+    def record_success(self) -> None:
+        self.avoided_until, self._avoid_seconds = 0.0, MIN_AVOID_SECONDS
 
     def close(self) -> None:
-        while self.idle_connections:
-            self.idle_connections.pop().transport.abort()
-
-    async def _connect_and_send(self, message: bytes) -> Response:
-        loop = asyncio.get_running_loop()
-        _, connection = await loop.create_connection(lambda: Connection(self), *self._address, ssl=self._tls_context)
-        if connection.transport.is_closing():
-            raise ConnectionError("the server closed the connection")
-        return await connection.send(message)
+        self._pools[asyncio.get_running_loop()].close()

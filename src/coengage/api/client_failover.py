@@ -13,7 +13,6 @@ from coengage.api.client_connection import Endpoint, Request, Response
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
-AVOID_SECONDS = 1.0  # How long a server that failed or lost a hedge gets requests only if the others fail too.
 INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
@@ -42,8 +41,9 @@ def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
     try:
         response = future.result()
     except OSError as error:
-        raise UnavailableError(f"cannot reach {endpoint.url}: {error or type(error).__name__}") from error
+        raise UnavailableError(f"cannot reach {endpoint.url}: {str(error) or type(error).__name__}") from error
     if response.status < 300:
+        endpoint.record_success()
         return response.body
     if response.status in RETRYABLE_STATUSES:
         raise UnavailableError(f"{endpoint.url} is unavailable: {describe_problem(response)}")
@@ -89,14 +89,15 @@ class EndpointPool:
                     if now < next_attempt_at:
                         continue
                     for attempt in attempts.values():
-                        attempt.endpoint.avoided_until = now + AVOID_SECONDS
+                        attempt.endpoint.record_failure()
                     hedge_delay *= 2
                 tried.append(self._choose_endpoint(tried, now, [attempt.endpoint for attempt in attempts.values()]))
                 attempts[tried[-1].send(request)] = Attempt(tried[-1], now)
                 next_attempt_at = now + hedge_delay
         finally:
             for future in attempts:
-                future.cancel()
+                if not future.cancel():
+                    future.exception()  # Otherwise asyncio logs a failure that arrived together with the result.
         raise failures[-1] if failures else UnavailableError(f"no response from {tried[0].url} within {timeout=} s")
 
     def _choose_endpoint(self, tried: Sequence[Endpoint], now: float, pending: Sequence[Endpoint] = ()) -> Endpoint:
@@ -112,7 +113,7 @@ class EndpointPool:
 
     def _handle_failure(self, endpoint: Endpoint, failures: Sequence[UnavailableError]) -> float:
         """Return the seconds until the next attempt: none until every endpoint has failed once more."""
-        endpoint.avoided_until = time.monotonic() + AVOID_SECONDS
+        endpoint.record_failure()
         round_count, remainder = divmod(len(failures), len(self._endpoints))
         if remainder:
             return 0.0
