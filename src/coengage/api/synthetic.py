@@ -1,8 +1,7 @@
-"""Synthetic engagement with Zipf skew, latent interests, trends, a viral item, bots and new users."""
+"""Synthetic event logs with Zipf skew, latent interests, trends, a viral item and bots."""
 
 import math
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
@@ -10,66 +9,67 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidInputError
-from coengage.core.timestamps import get_time_ms
 
-Indexes = NDArray[np.int64]
+Numbers = NDArray[np.int64]
 
-MIN_NODE_COUNT = 100
-MAX_NODE_COUNT = 4_000_000_000
-USER_PREFIX, ITEM_PREFIX = "user-", "item-"
-VIRAL_ITEM = 0
-HISTORY_MS = 86_400_000
-
-_CHUNK_USER_COUNT = 16_384
-_EVENT_TYPES = pa.array(["click", "like", "share", "purchase"])
-_EVENT_TYPE_BY_PERCENTILE = np.repeat(np.arange(4, dtype=np.int32), [85, 10, 3, 2])
-_ACTIVITY_EXPONENT = 0.55  # Of a log-logistic distribution.
-_MAX_ACTIVITY = 150.0
-_MEAN_ACTIVITY = 1.73
-_TREND_INTERVAL_MS = 1_800_000  # Each topic starts one trend per interval.
-_MEAN_TREND_AGE_MS = 2_700_000
-
-
-def _get_midnight_ms() -> int:
-    return get_time_ms() // HISTORY_MS * HISTORY_MS
-
-
-def _compute_zipf_ranks(quantiles: NDArray[np.float64], count: int, exponent: float) -> Indexes:
-    """Map uniform `quantiles` to ranks below `count`, whose frequency falls as rank ** -exponent."""
-    power = 1 - exponent
-    ranks = (1 + quantiles * ((count + 1) ** power - 1)) ** (1 / power)
-    return np.minimum(ranks.astype(np.int64), count) - 1
+EVENTS_PER_NODE = 16
+LOG_DURATION_MS = 86_400_000
+MIN_NODE_COUNT = 1000
+_EVENTS_PER_CHUNK = 2_000_000
+_NODES_PER_TOPIC = 2500
+_EVENT_TYPE_SHARES = {"click": 0.85, "like": 0.1, "share": 0.03, "purchase": 0.02}
+_INTEREST_SHARES = 0.55, 0.22, 0.11, 0.12  # A user's three topics, then any topic.
+_TREND_SHARE = 0.1
+_TREND_PERIOD_MS = 4 * 3_600_000
+_TRENDS_PER_TOPIC = 3
+_VIRAL_ITEM = 0
+_VIRAL_ENGAGERS_PER_NODE = 0.2
+_CRAWLED_ITEMS_PER_NODE = 0.02
+_FRAUD_BOT_COUNT = 4
+_PROMOTED_ITEM_COUNT = 5
+_PRIME = 2_654_435_761
 
 
 @dataclass(frozen=True)
-class SyntheticLog:
-    """One day of history that ends at `end_time_ms`, and the live traffic of the same population after it.
+class LiveTraffic:
+    """The shares of live events that differ from the log's steady traffic."""
 
-    Every user below `user_count` and every item below `item_count` occurs in the history.
-    Item `i` belongs to topic `i % topic_count`. The last `bot_count` users are bots.
-    """
+    viral_share: float = 0.0  # On one new item, by any user.
+    new_trend_share: float = 0.0  # On a few new items per topic.
+    bot_share: float = 0.0
+    new_user_share: float = 0.0
+
+
+MIXED_TRAFFIC = LiveTraffic(viral_share=0.01, new_trend_share=0.05, bot_share=0.002, new_user_share=0.02)
+
+
+def _draw_zipf(quantiles: NDArray[np.float64], size: int, exponent: float) -> Numbers:
+    power = 1 - exponent
+    return np.minimum(((1 + quantiles * ((size + 1) ** power - 1)) ** (1 / power)).astype(np.int64), size) - 1
+
+
+def _hash_to_quantiles(numbers: Numbers) -> NDArray[np.float64]:
+    mixed = (numbers.astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+    return ((mixed ^ (mixed >> np.uint64(32))) * mixed >> np.uint64(11)) / 2**53
+
+
+@dataclass(frozen=True)
+class Population:
+    """Users and items, numbered from 0. User 0 is the most active, and the last users are the bots."""
 
     node_count: int
     seed: int = 0
+    user_share: float = 0.31
     string_ids: bool = False
-    events_per_node: float = 16.0
-    viral_share: float = 0.2
-    """Engagers of the viral item per node, in addition to its ordinary traffic."""
-    trend_share: float = 0.1
-    """Share of events on short-lived items. Those that start after `end_time_ms` are new items."""
-    bot_count: int = 1
-    """Each bot engages with one item per 50 nodes."""
-    new_user_share: float = 0.02
-    """Share of live events from users that are not in the history."""
-    end_time_ms: int = field(default_factory=_get_midnight_ms)
+    outliers: bool = True  # Whether the log has the viral item and the bots.
 
     def __post_init__(self) -> None:
-        if not MIN_NODE_COUNT <= self.node_count <= MAX_NODE_COUNT:
-            raise InvalidInputError(f"node_count must be {MIN_NODE_COUNT} to {MAX_NODE_COUNT}, got {self.node_count}")
+        if self.node_count < MIN_NODE_COUNT:
+            raise InvalidInputError(f"node_count={self.node_count} must be at least {MIN_NODE_COUNT}")
 
     @property
     def user_count(self) -> int:
-        return self.node_count * 7 // 10
+        return round(self.node_count * self.user_share)
 
     @property
     def item_count(self) -> int:
@@ -77,112 +77,111 @@ class SyntheticLog:
 
     @property
     def topic_count(self) -> int:
-        return math.ceil(self.item_count**0.6 / 6)
+        return max(self.node_count // _NODES_PER_TOPIC, math.isqrt(self.node_count) // 4)
 
     @property
     def chunk_count(self) -> int:
-        return math.ceil(self.user_count / _CHUNK_USER_COUNT)
+        return math.ceil(self.node_count * EVENTS_PER_NODE / _EVENTS_PER_CHUNK)
 
-    def generate_history(self) -> pa.Table:
-        return pa.concat_tables(self.generate_chunk(index) for index in range(self.chunk_count))
+    @property
+    def user_prefix(self) -> str:
+        return "user-" if self.string_ids else ""
 
-    def generate_chunk(self, index: int) -> pa.Table:
-        """Return the whole history of one range of users. Chunks are independent of each other."""
-        generator = np.random.default_rng([self.seed, 0, index])
-        members = np.arange(index * _CHUNK_USER_COUNT, min((index + 1) * _CHUNK_USER_COUNT, self.user_count))
-        fixed_share = self.viral_share + self.item_count / self.node_count
-        mean_count = max(self.events_per_node - fixed_share, 0) * self.node_count / self.user_count
-        counts = 1 + generator.poisson(self._get_activity(members) * max(mean_count - 1, 0) / _MEAN_ACTIVITY)
-        users = np.repeat(members, counts)
-        times = generator.integers(-HISTORY_MS, 0, len(users))
-        items = self._draw_items(users, times, generator)
+    @property
+    def promoted_items(self) -> Numbers:
+        """The unpopular items on which the fraud bots click."""
+        topics = np.arange(_PROMOTED_ITEM_COUNT)
+        return self._get_items(topics, np.full_like(topics, self.item_count // self.topic_count - 1))
 
-        viral_users = members[generator.random(len(members)) < self.viral_share * self.node_count / self.user_count]
-        pairs = [(users, items), (viral_users, np.full(len(viral_users), VIRAL_ITEM))]
-        pairs.append(self._cover_items(members, generator))
-        for bot in members[members >= self.user_count - self.bot_count]:
-            crawled_items = generator.choice(self.item_count, self.node_count // 50, replace=False)
-            pairs.append((np.full(len(crawled_items), bot), crawled_items))
-        users, items = (np.concatenate(column) for column in zip(*pairs, strict=True))
-        times = np.concatenate([times, generator.integers(-HISTORY_MS, 0, len(users) - len(times))])
-        return self._create_table(users, items, times, generator)
+    def generate_chunk(self, chunk: int, end_time_ms: int) -> pa.Table:
+        """Return one of `chunk_count` independent parts of the day before `end_time_ms`. Every node occurs."""
+        generator = np.random.default_rng([self.seed, 0, chunk])
+        chunk_users = np.arange(chunk, self.user_count, self.chunk_count)
+        mean_event_count = (EVENTS_PER_NODE - 1 - _VIRAL_ENGAGERS_PER_NODE) / self.user_share
+        activity = np.log((chunk_users + 0.5) / self.user_count) ** 2 / 2  # Weibull quantiles with mean 1.
+        users = np.repeat(chunk_users, 1 + generator.poisson(mean_event_count * activity))
+        times = generator.integers(LOG_DURATION_MS, size=len(users))
+        pairs = [(users, self._draw_items(generator, users, times)), self._cover_items(generator, chunk)]
+        if self.outliers:
+            engagers = chunk_users[generator.random(len(chunk_users)) < _VIRAL_ENGAGERS_PER_NODE / self.user_share]
+            crawled = np.arange(chunk, int(self.node_count * _CRAWLED_ITEMS_PER_NODE), self.chunk_count)
+            pairs += [
+                (engagers, np.full_like(engagers, _VIRAL_ITEM)),
+                (np.full_like(crawled, self.user_count - 1), crawled),
+                self._draw_fraud(generator, len(crawled)),
+            ]
+        users, items = np.concatenate(pairs, axis=1)
+        times = np.append(times, generator.integers(LOG_DURATION_MS, size=len(users) - len(times)))
+        return self._create_table(generator, users, items, times + end_time_ms - LOG_DURATION_MS)
 
-    def generate_live_events(self, event_count: int, start_ms: int, duration_ms: int, stream: int = 0) -> pa.Table:
-        """Return events from `start_ms` on, in time order. Each `stream` and `start_ms` gives different events."""
-        generator = np.random.default_rng([self.seed, 1 + stream, start_ms])
-        candidates = generator.integers(0, self.user_count, 2 * event_count + 64)
-        activity = self._get_activity(candidates)
-        users = generator.permutation(
-            np.repeat(candidates, generator.multinomial(event_count, activity / activity.sum()))
+    def generate_live_events(
+        self, event_count: int, start_time_ms: int, duration_ms: int, seed: int, traffic: LiveTraffic = MIXED_TRAFFIC
+    ) -> pa.Table:
+        """Return events that follow the log, in time order. New users and items continue the numbering."""
+        generator = np.random.default_rng([self.seed, 1, seed])
+
+        def select_rows(share: float) -> Numbers:
+            return np.flatnonzero(generator.random(event_count) < share)
+
+        users = (np.exp(-generator.gamma(3, size=event_count)) * self.user_count).astype(np.int64)  # By activity.
+        rows = select_rows(traffic.new_user_share)
+        users[rows] = self.user_count + users[rows] * traffic.new_user_share
+        items = self._draw_items(generator, users, np.full_like(users, LOG_DURATION_MS - 1))
+        rows = select_rows(traffic.new_trend_share)
+        trends = generator.integers(_TRENDS_PER_TOPIC, size=len(rows)) * self.topic_count
+        items[rows] = self.item_count + 1 + trends + self._draw_topics(generator, users[rows])
+        items[select_rows(traffic.viral_share)] = self.item_count
+        rows = select_rows(traffic.bot_share)
+        users[rows], items[rows] = self._draw_fraud(generator, len(rows))
+        return self._create_table(
+            generator, users, items, start_time_ms + np.arange(event_count) * duration_ms // max(event_count, 1)
         )
-        is_new = generator.random(event_count) < self.new_user_share
-        users[is_new] = self.user_count + users[is_new] % max(int(self.user_count * self.new_user_share), 1)
-        times = np.sort(generator.integers(0, duration_ms, event_count)) + start_ms - self.end_time_ms
-        items = self._draw_items(users, times, generator)
-        items[generator.random(event_count) < self.viral_share / self.events_per_node] = VIRAL_ITEM
-        bot_rows = np.flatnonzero(generator.random(event_count) < self.bot_count / 50 / self.events_per_node)
-        users[bot_rows] = self.user_count - 1 - bot_rows % max(self.bot_count, 1)
-        items[bot_rows] = generator.integers(0, self.item_count, len(bot_rows))
-        return self._create_table(users, items, times, generator)
 
-    def stream_live_events(self, batch_size: int, stream: int = 0) -> Iterator[pa.Table]:
-        """Yield batches without end, each stamped with the current time. The caller sets the rate."""
-        time_ms = 0
-        while True:
-            time_ms = max(time_ms + 1, get_time_ms())
-            yield self.generate_live_events(batch_size, time_ms, 1, stream)
+    def _get_items(self, topics: Numbers, ranks: Numbers) -> Numbers:
+        """The multiplication permutes the items, so that popular ones don't have shorter IDs."""
+        return (ranks * self.topic_count + topics) * _PRIME % self.item_count
 
-    def _get_quantiles(self, users: Indexes, prime: int | Indexes) -> NDArray[np.float64]:
-        """Return a fixed, equidistributed attribute of each user. Different primes give independent attributes."""
-        values = (users + (1 + self.seed * 7919 % 1_000_003)) * np.sqrt(prime)
-        return values - np.floor(values)
+    def _draw_topics(self, generator: np.random.Generator, users: Numbers) -> Numbers:
+        interests = generator.choice(len(_INTEREST_SHARES), len(users), p=_INTEREST_SHARES)
+        fixed_quantiles = _hash_to_quantiles((users + self.seed * _PRIME) * len(_INTEREST_SHARES) + interests)
+        quantiles = np.where(interests == len(_INTEREST_SHARES) - 1, generator.random(len(users)), fixed_quantiles)
+        return np.where(interests == 0, users % self.topic_count, _draw_zipf(quantiles, self.topic_count, 0.8))
 
-    def _get_activity(self, users: Indexes) -> NDArray[np.float64]:
-        quantiles = self._get_quantiles(users, 5)
-        return np.minimum((quantiles / (1 - quantiles)) ** _ACTIVITY_EXPONENT, _MAX_ACTIVITY)
+    def _draw_items(self, generator: np.random.Generator, users: Numbers, times: Numbers) -> Numbers:
+        topics, topic_size = self._draw_topics(generator, users), self.item_count // self.topic_count
+        ranks = _draw_zipf(generator.random(len(users)), topic_size, 1.05)
+        rows = np.flatnonzero(generator.random(len(users)) < _TREND_SHARE)
+        periods = times[rows] // _TREND_PERIOD_MS + self.seed * _PRIME
+        trends = periods * _TRENDS_PER_TOPIC + generator.integers(_TRENDS_PER_TOPIC, size=len(rows))
+        ranks[rows] = _hash_to_quantiles(trends * self.topic_count + topics[rows]) * (topic_size - 1)
+        return self._get_items(topics, ranks)
 
-    def _get_topics(self, users: Indexes, is_secondary: bool | NDArray[np.bool_] = False) -> Indexes:
-        return _compute_zipf_ranks(self._get_quantiles(users, np.where(is_secondary, 3, 2)), self.topic_count, 0.5)
+    def _cover_items(self, generator: np.random.Generator, chunk: int) -> tuple[Numbers, Numbers]:
+        """Give each of the chunk's items one engager whose main interest is the item's topic."""
+        ranks, topics = np.divmod(np.arange(chunk, self.item_count, self.chunk_count), self.topic_count)
+        user_ranks = generator.integers(self.user_count // self.topic_count, size=len(topics))
+        return user_ranks * self.topic_count + topics, self._get_items(topics, ranks)
 
-    def _draw_items(self, users: Indexes, times: Indexes, generator: np.random.Generator) -> Indexes:
-        """Draw 55% from the user's primary topic, 10% from adjacent topics, 20% from the secondary, 15% from any."""
-        choices, quantiles = generator.random((2, len(users)))
-        topics = self._get_topics(users, choices < 0.2)
-        adjacent_rows = np.flatnonzero((choices >= 0.2) & (choices < 0.3))
-        topics[adjacent_rows] = (
-            topics[adjacent_rows] + generator.choice([-1, 1], len(adjacent_rows))
-        ) % self.topic_count
-        global_rows = np.flatnonzero(choices >= 0.85)
-        topics[global_rows] = _compute_zipf_ranks(generator.random(len(global_rows)), self.topic_count, 0.95)
-        topic_size = self.item_count // self.topic_count
-        ranks = _compute_zipf_ranks(quantiles, topic_size, 0.9)
+    def _draw_fraud(self, generator: np.random.Generator, event_count: int) -> tuple[Numbers, Numbers]:
+        """Click on the promoted items, and on popular items in order to become their neighbors."""
+        popular_items = self._get_items(
+            generator.integers(5, size=event_count), generator.integers(4, size=event_count)
+        )
+        promoted_items = generator.choice(self.promoted_items, event_count)
+        bots = self.user_count - 2 - generator.integers(_FRAUD_BOT_COUNT, size=event_count)
+        return bots, np.where(generator.random(event_count) < 0.8, promoted_items, popular_items)
 
-        trend_rows = np.flatnonzero(generator.random(len(users)) < self.trend_share)
-        start_times = times[trend_rows] - generator.exponential(_MEAN_TREND_AGE_MS, len(trend_rows)).astype(np.int64)
-        intervals = start_times // _TREND_INTERVAL_MS
-        ranks[trend_rows] = np.where(intervals < 0, intervals % topic_size, topic_size + 1 + intervals)
-        return ranks * self.topic_count + topics
+    def _create_table(self, generator: np.random.Generator, users: Numbers, items: Numbers, times: Numbers) -> pa.Table:
+        def format_ids(prefix: str, numbers: Numbers) -> pa.Array:
+            ids = pa.array(numbers)
+            return pc.binary_join_element_wise(prefix, ids.cast(pa.string()), "") if self.string_ids else ids
 
-    def _cover_items(self, members: Indexes, generator: np.random.Generator) -> tuple[Indexes, Indexes]:
-        """Pair each item of this chunk's share with one of `members` whose primary topic is nearest to the item's."""
-        start, end = (int(user) * self.item_count // self.user_count for user in (members[0], members[-1] + 1))
-        items = np.arange(start, end)
-        keys = self._get_topics(members) + generator.random(len(members))
-        order = np.argsort(keys)
-        positions = np.searchsorted(keys[order], items % self.topic_count + generator.random(len(items)))
-        return members[order[np.minimum(positions, len(members) - 1)]], items
-
-    def _create_table(self, users: Indexes, items: Indexes, times: Indexes, generator: np.random.Generator) -> pa.Table:
-        type_indexes = _EVENT_TYPE_BY_PERCENTILE[generator.integers(0, 100, len(users), np.uint8)]
+        types = generator.choice(len(_EVENT_TYPE_SHARES), len(users), p=list(_EVENT_TYPE_SHARES.values()))
         return pa.table(
             {
-                "user_id": self._format_ids(users, USER_PREFIX),
-                "item_id": self._format_ids(items, ITEM_PREFIX),
-                "event_type": pa.DictionaryArray.from_arrays(type_indexes, _EVENT_TYPES),
-                "timestamp": times + self.end_time_ms,
+                "user_id": format_ids(self.user_prefix, users),
+                "item_id": format_ids("item-", items),
+                "event_type": pa.DictionaryArray.from_arrays(types.astype(np.int8), list(_EVENT_TYPE_SHARES)),
+                "timestamp": times,
             }
         )
-
-    def _format_ids(self, indexes: Indexes, prefix: str) -> pa.Array:
-        ids = pa.array(indexes)
-        return pc.binary_join_element_wise(prefix, ids.cast(pa.string()), "") if self.string_ids else ids
