@@ -36,6 +36,7 @@ def fault_directory(tmp_path_factory):
 def cluster(tmp_path_factory, fault_directory):
     config = {
         "build": {"encoder": "tests.support.faulty_encoder:FaultyEncoder"},
+        "ranking": {"tune": False},
         "serving": {"stale_after": f"{STALE_AFTER}s"},
     }
     with pytest.MonkeyPatch.context() as patch:
@@ -124,10 +125,12 @@ def test_failed_builds_name_their_cause_and_the_graph_turns_stale(cluster, clien
             build_new_graph(client)
         status = client.get_status()
         assert status["build"]["last_error"]["stage"] in STAGE_NAMES
-        assert "injected write error" in (cluster.data_directory / "logs" / f"{status['leader']}.log").read_text()
+        log_path = cluster.data_directory / "logs" / f"{status['leader']}.log"
+        assert "injected write error" in log_path.read_text()
         time.sleep(max(STALE_AFTER - status["graph_age_seconds"], 0))
         for response in map(send_request, cluster.endpoints):
             assert (response["version"], response["stale"]) == (version, True)
+        wait_until(lambda: "resigned" in log_path.read_text(), "the failing leader to resign")
     finally:
         (fault_directory / "fail").unlink()
     wait_until(lambda: client.get_status()["build"]["last_error"] is None, "a successful retry")

@@ -10,6 +10,7 @@ import pytest
 from coengage.build.progress import BuildError
 from coengage.cluster.etcd import EtcdClient, Put
 from coengage.controller import publisher
+from coengage.controller.build_runner import check_manifest
 from coengage.controller.leadership import LeadershipLostError, acquire_leadership
 from coengage.controller.store import encode_manifest, read_manifest
 from coengage.core.errors import UnavailableError
@@ -142,6 +143,25 @@ async def test_malformed_graph_is_rejected(cluster):
     for server in servers:
         assert await server.agent.confirm() and server.host.shards.keys() == {1}
     assert await cluster.publish_graph("good") == 3
+
+
+async def test_graph_with_a_wrong_checksum_is_rejected(cluster, tmp_path):
+    await start_servers(cluster, "ab")
+    graph = await cluster.store_graph("bad")
+    path = tmp_path / "worker/bad/common"
+    path.write_bytes(path.read_bytes()[::-1])
+    with pytest.raises(BuildError, match="checksum"):
+        await cluster.loop.publish_graph(graph)
+    assert cluster.loop.publication.current.version == 1
+
+
+def test_manifest_counts_must_fit_the_cut(tmp_path):
+    manifest = write_graph(generate_graph(0, 20, 30), tmp_path, event_count=100)
+    check_manifest(manifest, row_count=100, shard_count=1)
+    with pytest.raises(BuildError, match="row_count=99"):
+        check_manifest(manifest, row_count=99, shard_count=1)
+    with pytest.raises(BuildError, match="shard_count=1"):
+        check_manifest(manifest, row_count=100, shard_count=2)
 
 
 async def test_too_few_servers_are_reported(cluster):

@@ -25,6 +25,7 @@ from coengage.log.cut import LogCut, open_cut, read_newest_offset
 
 CUT_STAGE = "cut"
 PROJECTION_INTERVAL = 0.5
+PROGRESS_TIMEOUT = 1800.0
 
 logger = structlog.get_logger(__name__)
 
@@ -50,6 +51,7 @@ class BuildRunner:
         publication_loop: PublicationLoop,
     ) -> None:
         self.status = BuildStatus()
+        self._progress_time = 0.0
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -134,6 +136,8 @@ class BuildRunner:
 
         try:
             while not (await asyncio.wait([task], timeout=PROJECTION_INTERVAL))[0]:
+                if read_clock() - self._progress_time > PROGRESS_TIMEOUT:
+                    raise TimeoutError(f"no task finished within {PROGRESS_TIMEOUT:.0f} s")
                 must_restart = budget.observe_progress(read_clock() - cut_clock_time, self.status.progress)
                 self.status = replace(self.status, projected_seconds=budget.projected_seconds)
                 if must_restart:
@@ -143,9 +147,11 @@ class BuildRunner:
             task.cancel()
 
     def _reset_progress(self) -> None:
+        self._progress_time = read_clock()
         self.status = replace(self.status, stage=CUT_STAGE, stages=[], progress=0.0, projected_seconds=None)
 
     def _record_progress(self, latest: StageProgress) -> None:
+        self._progress_time = read_clock()
         stages = list({stage.name: stage for stage in [*self.status.stages, latest]}.values())
         progress = sum(
             STAGE_SHARES.get(stage.name, 0.0) * stage.finished_count / max(stage.task_count, 1) for stage in stages

@@ -10,7 +10,7 @@ from coengage.build.progress import BuildError
 from coengage.cluster.etcd import Compare, KeyValue, Put
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
-from coengage.controller.leadership import Leadership
+from coengage.controller.leadership import Leadership, LeadershipLostError
 from coengage.controller.polling import IDLE_POLL_INTERVAL, wait_for_event
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.records import BuildStatus, RollbackRequest
@@ -27,6 +27,7 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.log.cut import read_newest_offset
 
+MAX_TERM_FAILURES = 3  # The cause may be this controller, for example if it is cut off from the workers.
 CLEANUP_INTERVAL = 60.0  # For workers that missed the cleanup after a build.
 
 logger = structlog.get_logger(__name__)
@@ -42,6 +43,7 @@ class Coordinator:
         self._schedule = Schedule(config.build.refresh_interval)
         self._keys: dict[str, KeyValue] = {}  # Those under CONTROLLER_PREFIX, as of `_revision`.
         self._revision = 0
+        self._term_failure_count = 0
         self._cleanup_time = float("-inf")
         self._build_ended = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
@@ -52,11 +54,15 @@ class Coordinator:
         await self._read_keys()
         if stored := self._keys.get(BUILD_STATUS_KEY):
             self._runner.status = replace(decode_record(stored.value, BuildStatus), state="idle", stage=None)
+        self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
         async with self._tasks:
             while True:
                 try:
                     await self._read_keys()
+                    should_resign = self._term_failure_count >= MAX_TERM_FAILURES
                     await self._write_status()
+                    if should_resign:
+                        raise LeadershipLostError(f"resigned after {MAX_TERM_FAILURES} consecutive failed builds")
                     await self._start_job()
                 except UnavailableError as error:
                     logger.warning("cannot schedule builds", cause=str(error))
@@ -94,6 +100,7 @@ class Coordinator:
     async def _run_build(self, reason: str, request_id: int) -> None:
         await self._runner.run_build(reason, request_id)
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
+        self._term_failure_count = min(self._term_failure_count + 1, self._runner.status.failure_count)
         self._build_ended.set()
         await self._delete_unused_builds()
 

@@ -28,7 +28,7 @@ async def run_node(config: Config) -> None:
                     logger.info("leadership acquired")
                     await _run_term(config, leadership, files)
             except* (LeadershipLostError, UnavailableError) as errors:
-                logger.warning("not leading", cause=str(errors.exceptions[0]))
+                logger.warning("not leading", cause=repr(errors.exceptions[0]))
             await asyncio.sleep(RENEWAL_INTERVAL)
 
 
