@@ -19,12 +19,13 @@ def list_processes(node):
 
 
 def measure_cpu_seconds(cluster):
-    """Return the user and system time so far by role, with etcd apart from the storage nodes that run it."""
+    """Return the user and system time so far by role, with etcd and the request processes apart from their nodes."""
     seconds = Counter()
     for node in cluster.get_nodes():
-        for process in list_processes(node):
+        for index, process in enumerate(list_processes(node)):
+            role = "request" if index and node["role"] == "server" else node["role"]
             with contextlib.suppress(psutil.NoSuchProcess):
-                seconds["etcd" if process.name() == "etcd" else node["role"]] += sum(process.cpu_times()[:4])
+                seconds["etcd" if process.name() == "etcd" else role] += sum(process.cpu_times()[:4])
     return seconds
 
 

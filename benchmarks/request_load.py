@@ -31,6 +31,12 @@ def sample_users(user_count, sample_size, seed):
     return ranks.astype(np.int64) * 2_654_435_761 % user_count  # The prime multiplier permutes the users.
 
 
+def sample_user_ids(population, sample_size, seed, hot_user_share=0.0):
+    users = sample_users(population.user_count, sample_size, seed)
+    users[np.random.default_rng([seed, 1]).random(sample_size) < hot_user_share] = users[0]
+    return [f"{population.user_prefix}{user}" for user in users.tolist()]
+
+
 def compute_quantile(latency_counts, quantile):
     if not latency_counts:
         return None

@@ -6,7 +6,9 @@ response are failures.
 
 import json
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
 
 import click
 import numpy as np
@@ -15,8 +17,9 @@ import uvloop
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.ingest import send_batches
 from benchmarks.redis_peer_setup import measure_peer
-from benchmarks.request_load import RequestLoad, sample_users
-from coengage.api.synthetic import Population
+from benchmarks.reference_check import check_against_reference
+from benchmarks.request_load import RequestLoad, sample_user_ids, sample_users
+from coengage.api.synthetic import MIXED_TRAFFIC, Population
 from coengage.core.event_decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.core.timestamps import get_time_ms
 
@@ -26,27 +29,44 @@ WARMUP_SECONDS = 5
 PEER_REQUEST_COUNT = 10_000
 
 
-def generate_event_bodies(population, events_per_second, seconds, seed):
+@dataclass
+class Workload:
+    population: Population
+    rate: int
+    seconds: int
+    seed: int
+    hot_user_share: float = 0.0
+    viral_item_share: float = MIXED_TRAFFIC.viral_share
+    disturb: Callable = lambda cluster: None  # Called in a thread when the measurement starts.
+
+
+def generate_event_bodies(workload, seconds):
     """Return Arrow bodies, and their send times as a Poisson process."""
-    batch_count = int(events_per_second * seconds / EVENTS_PER_BATCH)
-    events = population.generate_live_events(batch_count * EVENTS_PER_BATCH, get_time_ms(), seconds * 1000, seed)
+    population, seed = workload.population, workload.seed
+    traffic = replace(MIXED_TRAFFIC, viral_share=workload.viral_item_share)
+    batch_count = int(workload.rate * EVENTS_PER_REQUEST * seconds / EVENTS_PER_BATCH)
+    events = population.generate_live_events(
+        batch_count * EVENTS_PER_BATCH, get_time_ms(), seconds * 1000, seed, traffic
+    )
     bodies = [encode_events(events.slice(index * EVENTS_PER_BATCH, EVENTS_PER_BATCH)) for index in range(batch_count)]
     return bodies, np.sort(np.random.default_rng(seed).uniform(0, seconds, batch_count))
 
 
-def measure_serving(cluster, population, rate, seconds, seed):
+def measure_serving(cluster, workload):
+    rate, seconds, seed = workload.rate, workload.seconds, workload.seed
     duration = WARMUP_SECONDS + seconds
-    users = sample_users(population.user_count, rate * duration, seed)
-    user_ids = [f"{population.user_prefix}{user}" for user in users.tolist()]
-    bodies, send_times = generate_event_bodies(population, rate * EVENTS_PER_REQUEST, duration, seed)
+    user_ids = sample_user_ids(workload.population, rate * duration, seed, workload.hot_user_share)
+    bodies, send_times = generate_event_bodies(workload, duration)
     with ThreadPoolExecutor() as pool:
         load = RequestLoad(cluster.endpoints, user_ids, rate, duration, seed=seed)
         ingest = pool.submit(uvloop.run, send_batches(cluster.endpoints, bodies, ARROW_MEDIA_TYPE, send_times))
         time.sleep(WARMUP_SECONDS)
         initial_cpu_seconds = measure_cpu_seconds(cluster)
+        disturbance = pool.submit(workload.disturb, cluster)
         time.sleep(seconds)
         cpu_seconds = measure_cpu_seconds(cluster) - initial_cpu_seconds
     summary = load.wait_for_result().summarize(WARMUP_SECONDS)
+    disturbance.result()
     return summary | {
         "rate": rate,
         "refused_event_batches": int(np.isinf(ingest.result()).sum()),
@@ -68,11 +88,13 @@ def main(nodes, shards, replicas, processes, rates, seconds, string_ids, peer):
     population = Population(nodes, string_ids=string_ids)
     config = {"serving": {"processes": processes}}
     with start_loaded_cluster(population, config, shards=shards, replicas=replicas) as (cluster, log_directory):
+        print("responses equal to the reference:", check_against_reference(cluster, population, rates[0]))
         if peer:
             users = sample_users(population.user_count, PEER_REQUEST_COUNT, seed=0)
             print("peer", json.dumps(measure_peer(cluster.endpoints, log_directory, users)), flush=True)
         for seed, rate in enumerate(rates):
-            print("coengage", json.dumps(measure_serving(cluster, population, rate, seconds, seed)), flush=True)
+            result = measure_serving(cluster, Workload(population, rate, seconds, seed))
+            print("coengage", json.dumps(result), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,37 +1,13 @@
-import itertools
-
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.server.http_parser import MAX_HEADER_BYTES, MAX_URL_BYTES, RequestParser
+from coengage.server.http_parser import MAX_HEADER_BYTES, MAX_URL_BYTES
 from coengage.server.problems import HttpError
-from tests.support.http_socket import encode_request
+from tests.support.http_socket import encode_request, parse_stream
 
 UPGRADE_HEADERS = ["Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c"]
 CHUNKED_HEAD = encode_request("/", "POST", headers=["Transfer-Encoding: chunked"])
-
-
-class RequestRecorder:
-    def __init__(self):
-        self.requests = []
-
-    def receive_head(self, request):
-        assert not request.body
-
-    def receive_body_chunk(self, request, chunk):
-        request.body += chunk
-
-    def receive_request(self, request):
-        self.requests.append(request)
-
-
-def parse_stream(stream, split_offsets=()):
-    recorder = RequestRecorder()
-    parser = RequestParser(recorder)
-    for start, end in itertools.pairwise([0, *sorted(split_offsets), None]):
-        parser.feed_data(stream[start:end])
-    return recorder.requests
 
 
 def encode_variant(path, body, is_chunked, has_upgrade):

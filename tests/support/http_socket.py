@@ -1,9 +1,12 @@
 """A minimal HTTP client on a blocking socket, for tests that control the exact bytes on the wire."""
 
 import http.client
+import itertools
 import json
 import socket
 from typing import NamedTuple
+
+from coengage.server.http_parser import RequestParser
 
 
 class HttpResponse(NamedTuple):
@@ -51,3 +54,25 @@ class HttpSocket:
     def send_request(self, target, method="GET", body=b"", headers=()):
         self.send_bytes(encode_request(target, method, body, headers))
         return self.read_response(has_body=method != "HEAD")
+
+
+class RequestRecorder:
+    def __init__(self):
+        self.requests = []
+
+    def receive_head(self, request):
+        assert not request.body
+
+    def receive_body_chunk(self, request, chunk):
+        request.body += chunk
+
+    def receive_request(self, request):
+        self.requests.append(request)
+
+
+def parse_stream(stream, split_offsets=()):
+    recorder = RequestRecorder()
+    parser = RequestParser(recorder)
+    for start, end in itertools.pairwise([0, *sorted(split_offsets), None]):
+        parser.feed_data(stream[start:end])
+    return recorder.requests

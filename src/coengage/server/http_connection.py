@@ -1,14 +1,20 @@
 """A client's connection: response order, flow control, timeouts and closing."""
 
 import asyncio
+import itertools
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from types import AsyncGeneratorType
 from typing import Protocol, cast
 
+from coengage.retrieval.requests import Request
+from coengage.server.direct_sockets import DirectSockets, RequestTemplate
 from coengage.server.http_parser import HttpRequest, RequestParser
 from coengage.server.metrics import Counter, SharedMetrics
 from coengage.server.problems import HttpError, convert_error, encode_error_response
+from coengage.server.request_pattern import create_pattern
+from coengage.server.request_queue import ReplyAddress, create_record
+from coengage.server.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.server.tasks import start_task
 
 MAX_PIPELINED_REQUESTS = 256
@@ -31,12 +37,13 @@ class RequestHandler(Protocol):
 class ConnectionGroup:
     """The client connections of one process, and the limits that they share."""
 
-    def __init__(self, handler: RequestHandler, metrics: SharedMetrics, max_connections: int, timeout: float) -> None:
-        self.handler = handler
+    def __init__(self, metrics: SharedMetrics, max_connections: int, timeout: float) -> None:
         self.metrics = metrics
         self.max_connections = max_connections
         self.timeout = timeout
-        self.connections: set[HttpConnection] = set()
+        self.connections: dict[int, HttpConnection] = {}
+        self.connection_ids = itertools.count(1)
+        self.sockets = DirectSockets()
         self.buffered_body_bytes = 0
 
     async def enforce_timeouts(self) -> None:
@@ -44,20 +51,28 @@ class ConnectionGroup:
         interval = self.timeout / 10
         while True:
             await asyncio.sleep(interval)
-            for connection in list(self.connections):
+            for connection in list(self.connections.values()):
                 connection.check_timeouts(interval)
 
     async def drain_connections(self) -> None:
         """Close each connection once it has no request in progress."""
         while self.connections:
-            for connection in list(self.connections):
+            for connection in list(self.connections.values()):
                 connection.close_between_requests()
             await asyncio.sleep(0.01)
 
 
 class HttpConnection(asyncio.Protocol):
-    def __init__(self, group: ConnectionGroup) -> None:
+    """In direct mode, kernels read and write the socket. Anything that they can't handle ends that mode."""
+
+    def __init__(self, group: ConnectionGroup, handler: RequestHandler) -> None:
         self._group = group
+        self._handler = handler
+        self._id = next(group.connection_ids)
+        self._template: RequestTemplate | None = None
+        self._is_direct = False
+        self._parsed_count = 0  # Recommendation requests parsed in Python since a kernel last matched one.
+        self._is_streaming = False
         self._parser: RequestParser | None = RequestParser(self)  # None once no further request is accepted.
         self._request_count = self._response_count = 0
         self._early_responses: dict[int, Response] = {}
@@ -70,13 +85,17 @@ class HttpConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         group = self._group
-        group.connections.add(self)
+        group.connections[self._id] = self
+        sock = transport.get_extra_info("socket")
+        is_plain = sock is not None and transport.get_extra_info("sslcontext") is None
+        self._descriptor: int = sock.fileno() if is_plain else DESCRIPTOR_LIMIT
         group.metrics.increment(Counter.CONNECTIONS)
         if len(group.connections) > group.max_connections:
             self._refuse(HttpError(503, f"serving.max_connections={group.max_connections} is reached"))
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._group.connections.discard(self)
+        self._leave_direct_mode()
+        self._group.connections.pop(self._id, None)
         self._parser = None
         self._early_responses.clear()
         self._group.buffered_body_bytes -= self._body_size + sum(self._body_sizes.values())
@@ -92,6 +111,8 @@ class HttpConnection(asyncio.Protocol):
             self._refuse(convert_error(error))
         if self._request_count - self._response_count >= MAX_PIPELINED_REQUESTS:
             self._update_reading()
+        if self._template:
+            self._enter_direct_mode(self._template)
 
     def eof_received(self) -> bool:
         self._parser, self._is_input_unread = None, False
@@ -108,7 +129,7 @@ class HttpConnection(asyncio.Protocol):
         self._update_reading()
 
     def receive_head(self, request: HttpRequest) -> None:
-        self._body_limit = self._group.handler.admit_request(request)
+        self._body_limit = self._handler.admit_request(request)
         self._check_body_size(int(request.headers.get(b"content-length", b"").strip().lstrip(b"0") or 0))
         if request.headers.get(b"expect", b"").lower() == b"100-continue":
             self._is_continue_due = True
@@ -132,12 +153,13 @@ class HttpConnection(asyncio.Protocol):
             self._body_sizes[self._request_count] = self._body_size
         self._body_size, self._is_continue_due, self._receiving_seconds = 0, False, 0.0
         self._request_count += 1
-        self._group.handler.handle_request(request, self, self._request_count - 1)
+        self._handler.handle_request(request, self, self._request_count - 1)
 
     def send_response(self, sequence: int, response: Response) -> None:
         """Write the response to the request with number `sequence`, after those to all earlier requests."""
         if self._transport.is_closing():
             return
+        self._leave_direct_mode()
         if sequence != self._response_count:
             self._early_responses[sequence] = response
             return
@@ -149,13 +171,26 @@ class HttpConnection(asyncio.Protocol):
             self._response_count += 1
             next_response = self._early_responses.pop(self._response_count, None)
         if isinstance(next_response, AsyncGeneratorType):
+            self._is_streaming = True
             start_task(self._stream_response(next_response))
         elif self._response_count == self._request_count:
             self._handle_completion()
         if self._is_reading_paused:
             self._update_reading()
 
+    def get_reply_address(self, sequence: int) -> ReplyAddress:
+        return ReplyAddress(self._id, self._descriptor, sequence)
+
+    def learn_template(self, http_request: HttpRequest, request: Request, min_version: int | None) -> None:
+        """Expect more requests like this valid one. The attempts back off exponentially while none matches."""
+        self._parsed_count += 1
+        if self._template is None and self._parsed_count.bit_count() == 1 and 0 <= self._descriptor < DESCRIPTOR_LIMIT:
+            record = create_record(self.get_reply_address(0), request, min_version)
+            if pattern := create_pattern(http_request):
+                self._template = RequestTemplate(pattern, record)
+
     def close_between_requests(self) -> None:
+        self._leave_direct_mode()
         if self._parser and self._parser.is_idle:
             self._parser = None
             if self._response_count == self._request_count:
@@ -163,6 +198,8 @@ class HttpConnection(asyncio.Protocol):
 
     def check_timeouts(self, elapsed: float) -> None:
         timeout = self._group.timeout
+        if self._is_direct:
+            self._copy_direct_counts()
         if self._write_resumed:
             self._blocked_seconds += elapsed
             if self._blocked_seconds > timeout:
@@ -177,7 +214,34 @@ class HttpConnection(asyncio.Protocol):
                         HttpError(408, f"the request was not sent within serving.client_timeout={timeout:g} s")
                     )
             elif self._idle_seconds > (IDLE_TIMEOUT if self._parser else timeout):
+                self._leave_direct_mode()
                 self._transport.abort()
+
+    def _enter_direct_mode(self, template: RequestTemplate) -> None:
+        transport = self._transport
+        is_writing = self._early_responses or self._is_streaming or transport.get_write_buffer_size()
+        if self._parser and self._parser.is_idle and not is_writing and not transport.is_closing():
+            counts = self._request_count, self._response_count
+            self._group.sockets.add_socket(self._descriptor, self._id, counts, template, self._handle_mismatch)
+            self._is_direct = True
+            self._update_reading()
+
+    def _leave_direct_mode(self) -> None:
+        if self._is_direct:
+            self._copy_direct_counts()
+            self._group.sockets.remove_socket(self._descriptor)
+            self._is_direct = False
+            self._update_reading()
+
+    def _copy_direct_counts(self) -> None:
+        request_count, self._response_count = self._group.sockets.get_counts(self._descriptor)
+        if request_count > self._request_count:
+            self._request_count, self._parsed_count, self._idle_seconds = request_count, 0, 0.0
+
+    def _handle_mismatch(self, data: bytes) -> None:
+        self._leave_direct_mode()
+        self._template = None
+        self.data_received(data)
 
     async def _stream_response(self, chunks: AsyncGenerator[bytes, None]) -> None:
         try:
@@ -191,6 +255,7 @@ class HttpConnection(asyncio.Protocol):
         except Exception:
             self._transport.abort()  # The response is incomplete.
             raise
+        self._is_streaming = False
         self.send_response(self._response_count, b"")
 
     def _handle_completion(self) -> None:
@@ -221,7 +286,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _update_reading(self) -> None:
         outstanding_count = self._request_count - self._response_count
-        must_pause = self._write_resumed is not None or outstanding_count >= MAX_PIPELINED_REQUESTS
+        must_pause = self._is_direct or self._write_resumed is not None or outstanding_count >= MAX_PIPELINED_REQUESTS
         if must_pause != self._is_reading_paused and not self._transport.is_closing():
             self._is_reading_paused = must_pause
             if must_pause:

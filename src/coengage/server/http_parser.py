@@ -17,6 +17,7 @@ class HttpRequest:
     path: str  # Not percent-decoded.
     query: bytes
     headers: dict[bytes, bytes]  # By lowercase name.
+    header_lines: list[tuple[bytes, bytes]]  # As received.
     keep_alive: bool
     body: bytearray = field(default_factory=bytearray)
 
@@ -37,7 +38,7 @@ class RequestParser:
         self._receiver = receiver
         self._parser = httptools.HttpRequestParser(self)
         self._url = b""
-        self._headers: dict[bytes, bytes] = {}
+        self._header_lines: list[tuple[bytes, bytes]] = []
         self._header_size = 0
         self._unreported_size = 0  # Bounds what httptools buffers of an unfinished header or trailer.
         self._request: HttpRequest | None = None
@@ -60,15 +61,16 @@ class RequestParser:
     def _restart_without_upgrade(self) -> bytes:
         """Return the current head without its Upgrade header, for which httptools would skip the body."""
         method = self._parser.get_method()
-        if self._headers.pop(b"upgrade", None) is None:
+        lines = [b": ".join(line) for line in self._header_lines if line[0].lower() != b"upgrade"]
+        if len(lines) == len(self._header_lines):
             raise HttpError(400, f"method {method.decode()} is not supported")
         request_line = b"%b %b HTTP/%b" % (method, self._url, self._parser.get_http_version().encode())
         self._parser = httptools.HttpRequestParser(self)
-        return b"\r\n".join([request_line, *map(b": ".join, self._headers.items()), b"", b""])
+        return b"\r\n".join([request_line, *lines, b"", b""])
 
     def on_message_begin(self) -> None:
         self.is_idle = False
-        self._url, self._headers = b"", {}
+        self._url, self._header_lines = b"", []
         self._header_size = self._unreported_size = 0
 
     def on_url(self, fragment: bytes) -> None:
@@ -80,7 +82,7 @@ class RequestParser:
         self._header_size += len(name) + len(value) + 4
         _check_header_size(self._header_size)
         if self._request is None:  # Otherwise it is a trailer.
-            self._headers[name.lower()] = value
+            self._header_lines.append((name, value))
 
     def on_headers_complete(self) -> None:
         parser = self._parser
@@ -92,7 +94,8 @@ class RequestParser:
             raise HttpError(400, f"malformed HTTP request: {error}") from error
         keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
         path = (url.path or b"/").decode("latin-1")
-        self._request = HttpRequest(parser.get_method().decode(), path, url.query or b"", self._headers, keep_alive)
+        method, headers = parser.get_method().decode(), {name.lower(): value for name, value in self._header_lines}
+        self._request = HttpRequest(method, path, url.query or b"", headers, self._header_lines, keep_alive)
         self._receiver.receive_head(self._request)
 
     def on_body(self, chunk: bytes) -> None:

@@ -18,6 +18,7 @@ from coengage.core.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.logging import configure_logging
 from coengage.server.access import AccessPolicy
+from coengage.server.batcher import Batcher
 from coengage.server.control_channel import ControlChannel
 from coengage.server.http_connection import ConnectionGroup, HttpConnection
 from coengage.server.listener import Acceptor, ListenerHandles
@@ -25,6 +26,7 @@ from coengage.server.loaded_version import LoadedVersion, VersionFiles, open_ver
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node_state import NodeState
 from coengage.server.proxy import ApplicationProxy
+from coengage.server.responder import Responder
 from coengage.server.retriever import Retriever
 from coengage.server.router import Router
 from coengage.server.shard_client import ShardClient
@@ -83,8 +85,9 @@ class RequestProcess:
             config.serving, settings.node_state, self._versions, self._shards, lambda: self.channel.call("confirm")
         )
         proxy = ApplicationProxy(settings.application_socket_path)
-        router = Router(AccessPolicy(config.security.api_keys), retriever, proxy, metrics)
-        self._clients = ConnectionGroup(router, metrics, config.serving.max_connections, config.serving.client_timeout)
+        self._clients = ConnectionGroup(metrics, config.serving.max_connections, config.serving.client_timeout)
+        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients), config.serving.max_batch_delay)
+        self._router = Router(AccessPolicy(config.security.api_keys), retriever, batcher, proxy, metrics)
         self._tls_context = create_public_tls_context(config.security)
         self._peer_transport = PeerTransport(config)
         self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
@@ -114,7 +117,7 @@ class RequestProcess:
 
     async def _serve_client(self, connection: socket.socket) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(
-            lambda: HttpConnection(self._clients),
+            lambda: HttpConnection(self._clients, self._router),
             connection,
             ssl=self._tls_context,
             ssl_handshake_timeout=self._clients.timeout if self._tls_context else None,

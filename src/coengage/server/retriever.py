@@ -3,8 +3,12 @@
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 from coengage.core.config.serving import ServingConfig
 from coengage.core.errors import UnavailableError
+from coengage.retrieval.engine import PackedResponses
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import Envelope, Request, Responses
@@ -76,10 +80,16 @@ class Snapshot:
             )
         return is_stale
 
-    async def recommend(self, requests: Sequence[bytes | Request], http_head: bytes = b"") -> Responses:
+    async def recommend(self, requests: Sequence[Request]) -> Responses:
         now_ms = self._retriever.clock.get_time_ms()
-        exchange = self.loaded.engine.recommend(requests, lambda: self._create_envelope(http_head), now_ms)
-        return await self._run_exchange(exchange)
+        return await self._run_exchange(self.loaded.engine.recommend(requests, self._create_envelope, now_ms))
+
+    async def recommend_packed(
+        self, records: NDArray[np.void], item_lists: Mapping[int, Request], http_head: bytes
+    ) -> PackedResponses:
+        """The result is valid until the caller next yields to the event loop."""
+        now_ms, get_envelope = self._retriever.clock.get_time_ms(), lambda: self._create_envelope(http_head)
+        return await self._run_exchange(self.loaded.engine.recommend_packed(records, item_lists, get_envelope, now_ms))
 
     async def explain(self, request: Request) -> dict[str, Any]:
         now_ms = self._retriever.clock.get_time_ms()

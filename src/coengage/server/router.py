@@ -34,13 +34,18 @@ _RETRIEVAL_METHODS = {
 
 class Router:
     def __init__(
-        self, access: AccessPolicy, retriever: Retriever, proxy: ApplicationProxy, metrics: SharedMetrics
+        self,
+        access: AccessPolicy,
+        retriever: Retriever,
+        batcher: Batcher,
+        proxy: ApplicationProxy,
+        metrics: SharedMetrics,
     ) -> None:
         self._access = access
         self._retriever = retriever
         self._proxy = proxy
         self._metrics = metrics
-        self._batcher = Batcher(retriever, metrics)
+        self._batcher = batcher
 
     def admit_request(self, request: HttpRequest) -> int:
         self._access.check_access(request.path, request.headers)
@@ -55,9 +60,9 @@ class Router:
                 raise HttpError(405, f"method {request.method} is not allowed", f"allow: {', '.join(methods)}\r\n")
             elif request.path == "/v1/recommendations":
                 parameters = _parse_recommendation(request)
-                self._batcher.submit(
-                    parameters.to_request(), parameters.min_version, connection.send_response, sequence
-                )
+                arguments = parameters.to_request(), parameters.min_version
+                connection.learn_template(request, *arguments)
+                self._batcher.submit_request(connection.get_reply_address(sequence), *arguments)
             else:
                 connection.send_response(sequence, self._find_similar(*_parse_similarity(request)))
         except Exception as error:

@@ -1,0 +1,42 @@
+"""Decides the interval between batches. See journal/request-batching.md."""
+
+_MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
+_PROBE_PERIOD = 0.2
+_MIN_EXPECTED_BATCH_SIZE = 3
+
+
+class BatchInterval:
+    """Keeps an interval only while requests continue to arrive throughout it.
+
+    The arrival rate alone can't decide that: clients that wait for each response before they send
+    the next request reach a high rate too, and waiting only slows them down.
+    """
+
+    def __init__(self, max_interval: float) -> None:
+        self.seconds = 0.0  # At 0, every request starts a batch at once.
+        self._max_interval = max_interval
+        self._period_start = 0.0
+        self._request_count = 0
+        self._has_concurrency = False
+
+    def observe_interval(self, early_count: int, late_count: int, full_size: int) -> None:
+        """Adapt to the arrivals in the two halves of an interval. A batch gains nothing beyond `full_size`."""
+        if late_count == 0:
+            factor = 0.5
+        elif 2 * late_count < early_count or early_count + late_count > full_size:
+            factor = 0.8
+        else:
+            factor = 1.25
+        seconds = min(self.seconds * factor, self._max_interval)
+        self.seconds = seconds if seconds >= _MIN_INTERVAL else _MIN_INTERVAL if late_count > full_size // 4 else 0.0
+
+    def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
+        """Periodically try the longest interval, if requests overlap and are frequent enough to gain from it."""
+        self._request_count += size
+        self._has_concurrency |= overlaps_previous or size > 1
+        if (elapsed := now - self._period_start) < _PROBE_PERIOD:
+            return
+        expected_size = self._request_count / elapsed * self._max_interval
+        if not self.seconds and self._has_concurrency and expected_size >= _MIN_EXPECTED_BATCH_SIZE:
+            self.seconds = self._max_interval
+        self._period_start, self._request_count, self._has_concurrency = now, 0, False

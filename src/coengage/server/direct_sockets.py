@@ -1,0 +1,85 @@
+"""Client sockets that kernels read and write directly, while their requests match a pattern."""
+
+import select
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.intrinsics import get_address
+from coengage.retrieval.memory import fill_struct
+from coengage.server.request_queue import MAX_QUEUE_LENGTH, QUEUED_REQUEST, RequestQueue
+from coengage.server.socket_kernels import (
+    DESCRIPTOR_LIMIT,
+    EVENT_CAPACITY,
+    EVENT_SIZE,
+    POLLER,
+    RECEIVE_BYTES,
+    SOCKET,
+    receive_requests,
+    send_responses,
+)
+
+
+class RequestTemplate:
+    """A pattern, and the record from which those of the matching requests are copied."""
+
+    def __init__(self, pattern: bytes, record: tuple[object, ...]) -> None:
+        self._pattern, self._prototype = pattern, np.array(record, QUEUED_REQUEST).tobytes()
+        self.fields = get_address(pattern), len(pattern), get_address(self._prototype)
+
+
+class DirectSockets:
+    def __init__(self) -> None:
+        self.epoll = select.epoll()
+        self._sockets = np.zeros(DESCRIPTOR_LIMIT, SOCKET)
+        self._events = np.zeros(EVENT_CAPACITY * EVENT_SIZE, np.uint8)
+        self._buffer = np.zeros(RECEIVE_BYTES, np.uint8)
+        self._sockets_address = self._sockets.ctypes.data
+        addresses = {"events": self._events.ctypes.data, "buffer": self._buffer.ctypes.data}
+        poller = fill_struct(POLLER, epoll=self.epoll.fileno(), sockets=self._sockets_address, **addresses)
+        self._poller, self._poller_address = poller[0], poller.ctypes.data
+        self._registrations: dict[int, tuple[RequestTemplate, Callable[[bytes], None]]] = {}
+        # Calls without work compile the kernels before the first request.
+        receive_requests(self._poller_address, 0, 0, 0.0)
+        send_responses(self._sockets_address, get_address(b""), 0, 0)
+
+    def add_socket(
+        self,
+        descriptor: int,
+        connection_id: int,
+        counts: tuple[int, int],
+        template: RequestTemplate,
+        on_mismatch: Callable[[bytes], None],
+    ) -> None:
+        """`counts` is as in `get_counts`. `on_mismatch` gets the unmatched input, and must remove the socket."""
+        self._sockets[descriptor] = connection_id, *counts, *template.fields
+        self._registrations[descriptor] = template, on_mismatch
+        self.epoll.register(descriptor, select.EPOLLIN)
+
+    def remove_socket(self, descriptor: int) -> None:
+        self.epoll.unregister(descriptor)
+        self._sockets[descriptor] = 0
+        del self._registrations[descriptor]
+
+    def get_counts(self, descriptor: int) -> tuple[int, int]:
+        """Return the numbers of the socket's received requests and sent responses."""
+        _, request_count, response_count, *_ = self._sockets.item(descriptor)
+        return request_count, response_count
+
+    def read_requests(self, queue: RequestQueue, arrival_time: float) -> None:
+        """Append the requests that have arrived to `queue`, as far as it has space."""
+        poller = self._poller
+        while (free_count := MAX_QUEUE_LENGTH - queue.length) > 0:
+            queue.length += receive_requests(self._poller_address, queue.end_address, free_count, arrival_time)
+            if (descriptor := poller["unmatched_descriptor"]) < 0:
+                return
+            _, on_mismatch = self._registrations[descriptor]
+            on_mismatch(self._buffer[poller["unmatched_start"] : poller["unmatched_end"]].tobytes())
+            if poller["next_event"] == poller["event_count"]:
+                return
+
+    def write_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64]) -> bool:
+        """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
+        count = len(records)
+        return send_responses(self._sockets_address, records.ctypes.data, count, vectors.ctypes.data) == count

@@ -1,0 +1,83 @@
+"""Answers a batch of recommendation requests on the connections that they came from."""
+
+import ctypes
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.intrinsics import get_address
+from coengage.server.http_connection import ConnectionGroup
+from coengage.server.metrics import Counter
+from coengage.server.problems import JSON_RESPONSE_HEAD, HttpError, convert_error, encode_error_response
+from coengage.server.request_queue import NO_MIN_VERSION, Batch
+from coengage.server.retriever import Retriever, Snapshot
+from coengage.server.tasks import start_task
+
+OVERLOAD_DETAIL = "the server is overloaded"
+
+
+def _decode_min_version(value: int) -> int | None:
+    return None if value == NO_MIN_VERSION else value
+
+
+class Responder:
+    def __init__(self, retriever: Retriever, clients: ConnectionGroup) -> None:
+        self._retriever = retriever
+        self._clients = clients
+        self._metrics = clients.metrics
+
+    async def answer_batch(self, batch: Batch) -> None:
+        """Answer together all requests that need no confirmation of the version, and the others by `min_version`."""
+        min_versions = batch.records["min_version"]
+        newest_snapshot, waiting_values = None, []
+        for value in set(min_versions.tolist()):
+            if snapshot := self._retriever.get_snapshot(_decode_min_version(value)):
+                newest_snapshot = snapshot
+            else:
+                waiting_values.append(value)
+        for value in waiting_values:
+            # They wait in the background, so that an outage of etcd doesn't delay the requests that don't need it.
+            start_task(self._answer_after_confirmation(batch.select_rows(min_versions == value), value))
+        if newest_snapshot:
+            permitted = batch.select_rows(~np.isin(min_versions, waiting_values)) if waiting_values else batch
+            await self._answer_group(permitted, newest_snapshot)
+
+    def shed_batch(self, batch: Batch) -> None:
+        self._metrics.increment(Counter.SHED_REQUESTS, len(batch.records))
+        self._refuse_requests(batch.records, HttpError(503, OVERLOAD_DETAIL))
+
+    async def _answer_after_confirmation(self, batch: Batch, min_version: int) -> None:
+        try:
+            snapshot = await self._retriever.confirm_snapshot(_decode_min_version(min_version))
+        except Exception as error:
+            self._refuse_requests(batch.records, convert_error(error))
+        else:
+            await self._answer_group(batch, snapshot)
+
+    async def _answer_group(self, batch: Batch, snapshot: Snapshot) -> None:
+        records = batch.records
+        try:
+            responses = await snapshot.recommend_packed(records, batch.item_lists, JSON_RESPONSE_HEAD)
+        except Exception as error:
+            self._refuse_requests(records, convert_error(error))
+            return
+        vectors = np.add(responses.bounds[: 2 * len(records)], responses.output_address).reshape(-1, 2)
+        vectors[:, 1] -= vectors[:, 0]
+        self._send_responses(records, vectors, 200)
+        self._metrics.increment(Counter.BATCHES)
+        self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
+        self._metrics.increment(Counter.STALE_RESPONSES, len(records) * snapshot.is_stale())
+
+    def _refuse_requests(self, records: NDArray[np.void], error: HttpError) -> None:
+        response = encode_error_response(error)
+        self._send_responses(records, np.full((len(records), 2), (get_address(response), len(response))), error.status)
+
+    def _send_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> None:
+        """Send one response per record. `vectors` has the address and size of each."""
+        if not self._clients.sockets.write_responses(records, vectors):
+            reply_addresses = records[["connection_id", "sequence"]].tolist()
+            for (connection_id, sequence), (address, size) in zip(reply_addresses, vectors.tolist(), strict=True):
+                if size and (connection := self._clients.connections.get(connection_id)):
+                    connection.send_response(sequence, ctypes.string_at(address, size))
+        self._metrics.increment(status, len(records))
+        self._metrics.record_latencies(sorted(records["arrival_time"].tolist()))

@@ -1,0 +1,196 @@
+"""Kernels that receive requests from sockets and send responses to them. See journal/request-path.md."""
+
+import platform
+import socket
+
+import numpy as np
+from numba import types
+
+from coengage.core.events import MAX_ID_BYTES
+from coengage.core.intrinsics import (
+    compile_entry,
+    compile_helper,
+    compile_inline,
+    copy_bytes,
+    load_i64,
+    load_u8,
+    load_u32,
+    store_u8,
+    view_array,
+    view_struct,
+)
+from coengage.retrieval.memory import define_struct
+from coengage.server.request_pattern import HEADER_VALUE_MARKER, MAX_MATCH_BYTES, USER_ID_MARKER
+from coengage.server.request_queue import QUEUED_REQUEST, RECORD_SIZE, USER_ID_END, USER_ID_OFFSET
+
+DESCRIPTOR_LIMIT = 1 << 16
+RECEIVE_BYTES = 128 << 10
+EVENT_CAPACITY = 2048
+# The size of `struct epoll_event`, which is packed on x86-64 only. Its last 8 bytes start with the descriptor.
+EVENT_SIZE = 12 if platform.machine() == "x86_64" else 16
+
+# One per file descriptor. `prototype` is the address of a QUEUED_REQUEST with the options of the pattern.
+SOCKET = define_struct("connection_id", "request_count", "response_count", "pattern", "pattern_size", "prototype")
+# `next_event` and `event_count` delimit the events that remain from the last epoll_wait call.
+POLLER = define_struct(
+    "epoll",
+    "sockets",
+    "events",
+    "next_event",
+    "event_count",
+    "buffer",
+    "unmatched_descriptor",
+    "unmatched_start",
+    "unmatched_end",
+)
+_SOCKET_SIZE = SOCKET.itemsize
+_MAX_VECTOR_COUNT = 1024  # IOV_MAX
+_SEND_FLAGS = int(socket.MSG_NOSIGNAL)
+_SPACE, _HASH, _PERCENT, _AMPERSAND, _PLUS, _TILDE, _DIGIT_ZERO, _LETTER_A = b" #%&+~0a"
+
+_epoll_wait = types.ExternalFunction("epoll_wait", types.int32(types.int32, types.int64, types.int32, types.int32))
+_recv = types.ExternalFunction("recv", types.int64(types.int32, types.int64, types.int64, types.int32))
+_send = types.ExternalFunction("send", types.int64(types.int32, types.int64, types.int64, types.int32))
+_writev = types.ExternalFunction("writev", types.int64(types.int32, types.int64, types.int32))
+
+
+@compile_inline
+def _decode_hex_digit(character: int) -> int:
+    """Return the digit's value, or 256 if `character` is not a hexadecimal digit."""
+    digit, letter = character - _DIGIT_ZERO, (character | 0x20) - _LETTER_A
+    return digit if 0 <= digit < 10 else 10 + letter if 0 <= letter < 6 else 256
+
+
+@compile_helper
+def _decode_user_id(cursor: int, end: int, record_address: int) -> int:
+    """Percent-decode an ASCII ID into the record. Return the address after it, or 0 if Python must parse it."""
+    length = 0
+    while cursor + 2 < end:
+        character = load_u8(cursor)
+        if character in (_SPACE, _AMPERSAND):
+            view_struct(record_address, QUEUED_REQUEST).user_id_length = length
+            return cursor if length else 0
+        if length == MAX_ID_BYTES or character < _SPACE or character == _HASH:
+            break
+        if character == _PERCENT:
+            character = 16 * _decode_hex_digit(load_u8(cursor + 1)) + _decode_hex_digit(load_u8(cursor + 2))
+            cursor += 2
+        elif character == _PLUS:
+            character = _SPACE
+        if character > _TILDE:
+            break
+        store_u8(record_address + USER_ID_OFFSET + length, character)
+        length += 1
+        cursor += 1
+    return 0
+
+
+@compile_helper
+def _match_request(pattern: int, pattern_end: int, cursor: int, end: int, record_address: int) -> int:
+    """Return the address after the request at `cursor`, or 0 if it is incomplete or differs from the pattern."""
+    while pattern < pattern_end:
+        expected = load_u8(pattern)
+        pattern += 1
+        if expected == USER_ID_MARKER:
+            cursor = _decode_user_id(cursor, end, record_address)
+            if cursor == 0:
+                return 0
+        elif expected == HEADER_VALUE_MARKER:
+            while cursor < end and _SPACE <= load_u8(cursor) <= _TILDE:
+                cursor += 1
+        elif cursor < end and load_u8(cursor) == expected:
+            cursor += 1
+        else:
+            return 0
+    return cursor
+
+
+@compile_entry
+def receive_requests(poller_address: int, records: int, free_count: int, arrival_time: float) -> int:
+    """Append the requests of readable sockets at `records` until `free_count` is reached, and return their number.
+
+    It stops at a socket that has failed, has closed or has sent anything else, and sets the `unmatched_` fields.
+    """
+    poller = view_struct(poller_address, POLLER)
+    poller.unmatched_descriptor = -1
+    if poller.next_event >= poller.event_count:
+        poller.next_event, poller.event_count = 0, _epoll_wait(poller.epoll, poller.events, EVENT_CAPACITY, 0)
+    count = 0
+    while poller.next_event < poller.event_count and count < free_count:
+        poller.next_event += 1
+        descriptor = load_u32(poller.events + EVENT_SIZE * poller.next_event - 8)
+        state = view_struct(poller.sockets + _SOCKET_SIZE * descriptor, SOCKET)
+        if state.connection_id == 0:  # It was removed after the epoll_wait call.
+            continue
+        size = max(0, _recv(descriptor, poller.buffer, RECEIVE_BYTES, 0))
+        cursor, end = poller.buffer, poller.buffer + size
+        while cursor < end:
+            record_address = records + RECORD_SIZE * count
+            match_end = min(end, cursor + MAX_MATCH_BYTES)
+            request_end = _match_request(
+                state.pattern, state.pattern + state.pattern_size, cursor, match_end, record_address
+            )
+            if request_end == 0:
+                break
+            copy_bytes(record_address, state.prototype, USER_ID_OFFSET - 8)  # All fields before `user_id_length`.
+            copy_bytes(record_address + USER_ID_END, state.prototype + USER_ID_END, RECORD_SIZE - USER_ID_END)
+            record = view_struct(record_address, QUEUED_REQUEST)
+            record.sequence, record.arrival_time = state.request_count, arrival_time
+            state.request_count += 1
+            count += 1
+            cursor = request_end
+        if cursor < end or size == 0:
+            poller.unmatched_descriptor = descriptor
+            poller.unmatched_start, poller.unmatched_end = cursor - poller.buffer, size
+            break
+    return count
+
+
+@compile_helper
+def _count_sendable(state_address: int, records: int, max_count: int) -> int:
+    """Return the number of leading records that are the next responses of the socket."""
+    state = view_struct(state_address, SOCKET)
+    for row in range(max_count):
+        record = view_struct(records + RECORD_SIZE * row, QUEUED_REQUEST)
+        if record.connection_id != state.connection_id or record.sequence != state.response_count + row:
+            return row
+    return max_count
+
+
+@compile_entry
+def send_responses(sockets: int, records: int, count: int, vectors_address: int) -> int:
+    """Send each record's response, which one `struct iovec` describes, and advance that past the sent bytes.
+
+    Return the number of complete responses. One that is out of order, or not for one of `sockets`, is skipped.
+    """
+    row = sent_count = 0
+    while row < count:
+        record_address, vector_address = records + RECORD_SIZE * row, vectors_address + 16 * row
+        descriptor = view_struct(record_address, QUEUED_REQUEST).descriptor
+        state_address = sockets + _SOCKET_SIZE * (descriptor % DESCRIPTOR_LIMIT)
+        vector_count = _count_sendable(state_address, record_address, min(count - row, _MAX_VECTOR_COUNT))
+        row += max(1, vector_count)
+        if vector_count == 0:
+            continue
+        if vector_count == 1:
+            size = _send(descriptor, load_i64(vector_address), load_i64(vector_address + 8), _SEND_FLAGS)
+        else:
+            size = _writev(descriptor, vector_address, vector_count)
+        complete_count = _advance_vectors(vector_address, vector_count, max(0, size))
+        view_struct(state_address, SOCKET).response_count += complete_count
+        sent_count += complete_count
+    return sent_count
+
+
+@compile_helper
+def _advance_vectors(vectors_address: int, vector_count: int, size: int) -> int:
+    """Remove the first `size` bytes from the vectors, and return how many became empty."""
+    vectors = view_array(vectors_address, np.int64)
+    for index in range(vector_count):
+        step = min(size, vectors[2 * index + 1])
+        vectors[2 * index] += step
+        vectors[2 * index + 1] -= step
+        size -= step
+        if vectors[2 * index + 1]:
+            return index
+    return vector_count

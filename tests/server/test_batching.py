@@ -1,0 +1,81 @@
+import asyncio
+from collections import deque
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from coengage.core.errors import UnavailableError
+from coengage.retrieval.requests import Request
+from coengage.server.batch_interval import BatchInterval
+from coengage.server.batcher import Batcher
+from coengage.server.direct_sockets import DirectSockets
+from coengage.server.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
+from tests.support.waiting import wait_until_async
+
+
+@given(st.lists(st.tuples(st.lists(st.booleans(), max_size=20), st.integers(0, 20))))
+def test_the_queue_keeps_requests_and_their_item_lists_in_order(steps):
+    queue, reference, sequence = RequestQueue(), deque(), 0
+    for seed_flags, max_size in steps:
+        for has_seeds in seed_flags:
+            sequence += 1
+            reference.append(Request(b"%d" % sequence, seed_items=[b"item"] * has_seeds))
+            queue.append_request(ReplyAddress(1, 1, sequence), reference[-1], None)
+        expected = [reference.popleft() for _ in range(min(max_size, len(reference)))]
+        records, item_lists = queue.pop_batch(max_size)
+        assert records["user_id"].tolist() == [request.user_id for request in expected]
+        assert item_lists == {row: request for row, request in enumerate(expected) if request.seed_items}
+
+
+def observe_rate(rate, batch_size):
+    interval = BatchInterval(max_interval=0.01)
+    for now in np.arange(0, 1, batch_size / rate):
+        interval.observe_batch(now, batch_size, overlaps_previous=False)
+    return interval
+
+
+def test_a_sequential_client_and_rare_requests_never_wait():
+    assert observe_rate(5000, batch_size=1).seconds == 0
+    assert observe_rate(100, batch_size=2).seconds == 0
+
+
+def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
+    interval = observe_rate(5000, batch_size=2)
+    for _ in range(10):
+        interval.observe_interval(25, 25, full_size=256)
+    assert interval.seconds == 0.01
+    for _ in range(3):
+        interval.observe_interval(16, 0, full_size=256)
+    assert interval.seconds == 0
+
+
+class BlockedResponder:
+    def __init__(self):
+        self.unblocked = asyncio.Event()
+        self.answered, self.shed = [], []
+
+    async def answer_batch(self, batch):
+        await self.unblocked.wait()
+        self.answered += batch.records["sequence"].tolist()
+
+    def shed_batch(self, batch):
+        self.shed += batch.records["sequence"].tolist()
+        self.unblocked.set()
+
+
+async def test_under_overload_every_request_is_answered_or_shed_once():
+    responder = BlockedResponder()
+    batcher = Batcher(DirectSockets(), responder, max_interval=0.01)
+    for sequence in range(MAX_QUEUE_LENGTH):
+        batcher.submit_request(ReplyAddress(1, 1, sequence), Request(), None)
+    with pytest.raises(UnavailableError, match="overloaded"):
+        batcher.submit_request(ReplyAddress(1, 1, MAX_QUEUE_LENGTH), Request(), None)
+
+    async def is_finished():
+        return len(responder.answered + responder.shed) >= MAX_QUEUE_LENGTH
+
+    await wait_until_async(is_finished, "all responses")
+    assert responder.answered and responder.shed
+    assert sorted(responder.answered + responder.shed) == list(range(MAX_QUEUE_LENGTH))

@@ -1,0 +1,108 @@
+"""The socket kernels, against the HTTP parser and parameter validation as their reference."""
+
+import contextlib
+import ctypes
+import socket
+from urllib.parse import quote, quote_plus
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from coengage.core.intrinsics import get_address
+from coengage.retrieval.requests import Request
+from coengage.server.direct_sockets import DirectSockets, RequestTemplate
+from coengage.server.parameters import RecommendationQuery, parse_query
+from coengage.server.request_pattern import create_pattern
+from coengage.server.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue, create_record
+from tests.support.http_socket import encode_request, parse_stream
+
+CONNECTION_ID = 5
+ASCII_IDS = st.text(st.characters(max_codepoint=126), min_size=1, max_size=256)
+
+
+def encode_recommendation(encoded_id, trace_id="0"):
+    headers = ["Authorization: Bearer key", f"traceparent: {trace_id}"]
+    return encode_request(f"/v1/recommendations?count=7&user_id={encoded_id}&min_version=3", headers=headers)
+
+
+@contextlib.contextmanager
+def open_direct_socket():
+    """Yield the sockets, the client's end, the server's descriptor and a list of the unmatched input."""
+    sockets, unmatched = DirectSockets(), []
+    client, server = socket.socketpair()
+    with client, server, sockets.epoll:
+        server.setblocking(False)
+        (request,) = parse_stream(encode_recommendation("first"))
+        record = create_record(ReplyAddress(CONNECTION_ID, server.fileno(), 0), Request(count=7), 3)
+        template = RequestTemplate(create_pattern(request), record)
+        sockets.add_socket(server.fileno(), CONNECTION_ID, (0, 0), template, unmatched.append)
+        yield sockets, client, server.fileno(), unmatched
+
+
+def match_stream(stream):
+    with open_direct_socket() as (sockets, client, _, unmatched):
+        client.sendall(stream)
+        queue = RequestQueue()
+        sockets.read_requests(queue, 0.0)
+        return queue.pop_batch(MAX_QUEUE_LENGTH).records, b"".join(unmatched)
+
+
+def list_user_ids(records):
+    return [user_id.ljust(length, b"\0")[:length] for user_id, length in records[["user_id", "user_id_length"]]]
+
+
+@given(st.lists(ASCII_IDS | st.just("x" * 256), min_size=1, max_size=5), st.sampled_from([quote, quote_plus]))
+def test_requests_match_whatever_their_user_and_trace_ids(user_ids, encode_id):
+    stream = b"".join(encode_recommendation(encode_id(user_id), 99**row) for row, user_id in enumerate(user_ids))
+    records, unmatched = match_stream(stream)
+    assert (list_user_ids(records), unmatched) == ([user_id.encode() for user_id in user_ids], b"")
+    assert records[["sequence", "count", "min_version"]].tolist() == [(row, 7, 3) for row in range(len(user_ids))]
+
+
+def check_against_parser(stream):
+    records, unmatched = match_stream(stream)
+    assert stream.endswith(unmatched)
+    requests = parse_stream(stream[: len(stream) - len(unmatched)])
+    expected = [RecommendationQuery(user_id=value.decode(), count=7, min_version=3) for value in list_user_ids(records)]
+    assert [parse_query(request.query, RecommendationQuery) for request in requests] == expected
+    assert all(request.headers[b"authorization"] == b"Bearer key" and len(request.headers) == 3 for request in requests)
+
+
+@settings(max_examples=500)
+@given(
+    st.lists(st.text("a4fFg%+&# ", max_size=5) | st.just("x" * 257), min_size=1, max_size=2),
+    st.lists(st.tuples(st.integers(0, 300), st.binary(max_size=2) | st.just(b"\r\n")), max_size=2),
+)
+def test_whatever_matches_has_the_same_meaning_for_the_parser(encoded_ids, mutations):
+    stream = bytearray().join(map(encode_recommendation, encoded_ids))
+    for offset, replacement in mutations:
+        stream[offset : offset + 1] = replacement
+    check_against_parser(bytes(stream))
+
+
+def test_every_byte_value_and_truncation_agrees_with_the_parser():
+    for stream in (encode_recommendation("a$%41"), encode_recommendation("a", "0$0")):
+        for value in range(256):
+            check_against_parser(stream.replace(b"$", bytes([value])))
+        for size in range(len(stream)):
+            check_against_parser(stream[:size])
+
+
+@given(st.lists(st.integers(1, 100) | st.just(150_000), min_size=1, max_size=6), st.integers(0, 6))
+def test_responses_are_sent_in_order_and_the_unsent_bytes_remain(sizes, missing_sequence):
+    responses = [bytes([row]) * size for row, size in enumerate(sizes)]
+    with open_direct_socket() as (sockets, client, descriptor, _):
+        queue = RequestQueue()
+        queue.append_request(ReplyAddress(CONNECTION_ID - 1, descriptor, 0), Request(), None)
+        for row in range(len(sizes)):
+            queue.append_request(
+                ReplyAddress(CONNECTION_ID, descriptor, row + (row > missing_sequence)), Request(), None
+            )
+        closed_response = b"for a closed connection that had the same descriptor"
+        vectors = np.array([(get_address(response), len(response)) for response in [closed_response, *responses]])
+        assert not sockets.write_responses(queue.pop_batch(10).records, vectors)
+        received = client.recv(1 << 20)
+    assert b"".join(responses[: missing_sequence + 1]).startswith(received)
+    unsent = b"".join(ctypes.string_at(*vector) for vector in vectors.tolist())
+    assert unsent == closed_response + b"".join(responses)[len(received) :]
