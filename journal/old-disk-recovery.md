@@ -37,6 +37,16 @@ lost revisions.
 directories. A cluster is therefore created only if all storage nodes answer, all are empty, and
 `cluster.bootstrap_until` has not passed.
 
+## Random faults
+
+One client wrote continuously while a script killed between one and all storage nodes, gave up to a minority of them an
+old disk, an empty disk, a corrupt log or a corrupt database, and restarted them in random order.
+
+| Storage nodes | Rounds | Acknowledged writes | Lost | Seconds until every member answered |
+| --- | --- | --- | --- | --- |
+| 3 | 18 | 10,317 | 0 | 2.6 to 18.1 |
+| 5 | 13 | 8,636 | 0 | 2.4 to 17.0 |
+
 ## Wrong guesses
 
 - We first relied on etcd's `--experimental-initial-corrupt-check`. In a test that compacts and then alters one value in

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import ctypes
 import functools
-import os
 import signal
 import sys
 from collections.abc import AsyncIterator, Sequence
@@ -29,15 +28,15 @@ _FIXED_FLAGS = {
     "heartbeat-interval": 200,
     "max-txn-ops": 4096,
     "max-request-bytes": 8 << 20,
-    # These bound the database, the Raft log in memory, and the files on disk.
+    # These bound the database and the write-ahead log.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
-    "snapshot-count": 5000,
-    "max-snapshots": 2,
     "max-wals": 2,
     # The strict check refuses to replace a member while any other member is down.
     "strict-reconfig-check": "false",
 }
+# These bound the Raft log in memory. etcd 3.6 deprecates them, and it ignores an unknown variable, unlike a flag.
+_FIXED_ENVIRONMENT = {"ETCD_SNAPSHOT_COUNT": "5000", "ETCD_MAX_SNAPSHOTS": "2"}
 
 
 @dataclass(frozen=True)
@@ -104,7 +103,7 @@ def check_etcd_ports(config: Config) -> None:
 @contextlib.asynccontextmanager
 async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
-    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOMAXPROCS": str(config.node.threads or 4)}
+    environment = _FIXED_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
     exit_with_parent = None
     if sys.platform == "linux":
         exit_with_parent = functools.partial(ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGKILL)
