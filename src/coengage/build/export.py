@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from coengage.build.edge_stages import get_table_name
 from coengage.build.index_stages import Nodes
+from coengage.build.model_stages import Codebook
 from coengage.build.serving_stages import Embeddings
 from coengage.build.tables import restore_columns, select_columns, split_rows
 from coengage.core.array_file import Arrays, map_arrays
@@ -21,7 +22,7 @@ from coengage.graph.lists import get_entry_rows, truncate_rows
 from coengage.graph.packing import concatenate_rows, unpack_lists
 from coengage.graph.pagerank import NodeType
 from coengage.graph.sorting import find_distinct
-from coengage.model.quantizer import NO_CODE, Quantizer
+from coengage.model.quantizer import NO_CODE
 
 Indexes = NDArray[np.int64]  # Sorted and distinct.
 Batch = dict[str, pa.Array]
@@ -142,7 +143,8 @@ class GraphExport:
 
     def _generate_codes(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
         codes = self._read_embeddings(node_type, indexes).codes
-        first_level, second_level = np.divmod(codes, Quantizer(**self._map_file("quantizer", 0)).branch_count)
+        _, branch_count, _ = Codebook(**self._map_file("second-level", 0)).centroids.shape
+        first_level, second_level = np.divmod(codes, branch_count)
         columns = {"code": codes, "first_level": first_level, "second_level": second_level}
         nullable_columns = {name: pa.array(column, mask=codes == NO_CODE) for name, column in columns.items()}
         yield self._read_nodes(node_type, indexes) | nullable_columns

@@ -10,7 +10,16 @@ from numpy.typing import NDArray
 from coengage.build.edge_stages import PageRankResult
 from coengage.build.executor import Store
 from coengage.build.plan import Plan
-from coengage.build.tables import concatenate_columns, fetch_rows, read_messages, write_columns, write_messages
+from coengage.build.tables import (
+    concatenate_columns,
+    fetch_rows,
+    read_columns,
+    read_messages,
+    select_columns,
+    split_columns,
+    write_columns,
+    write_messages,
+)
 from coengage.core.files import FileReference
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import NeighborLists, Rows
@@ -18,13 +27,21 @@ from coengage.graph.lists import truncate_rows
 from coengage.graph.packing import unpack_lists
 from coengage.graph.pagerank import NodeType
 from coengage.graph.records import EdgeRecords, Edges, NodeFeatures, concatenate_records, join_records
-from coengage.model.encoder import load_encoder_class
-from coengage.model.quantizer import get_sample_size, train_quantizer
+from coengage.graph.sorting import sort_lexically
+from coengage.model.encoder import Encoder, load_encoder_class
+from coengage.model.quantizer import (
+    SAMPLES_PER_CENTROID,
+    Quantizer,
+    find_parents,
+    get_level_sizes,
+    get_sample_size,
+    train_codebook,
+    train_second_level,
+)
 
-MAX_RECORD_TASKS = 16
+MAX_MODEL_TASKS = 16
 _ENCODER_ITEM_NEIGHBORS = 32
 _ENCODER_USER_NEIGHBORS = 8
-_SAMPLE_BATCH_SIZE = 1 << 17
 
 
 class RecordInputs(NamedTuple):
@@ -60,7 +77,7 @@ def _fetch_features(
 
 
 def write_records(store: Store, inputs: RecordInputs, task: int) -> FileReference:
-    files = [result.sampled_edges for result in inputs.ranks[task::MAX_RECORD_TASKS]]
+    files = [result.sampled_edges for result in inputs.ranks[task::MAX_MODEL_TASKS]]
     edges = concatenate_columns(read_messages(store, files, 0, Edges))
     return write_messages(store, "records", task, [join_records(edges, partial(_fetch_features, store, inputs))])
 
@@ -72,23 +89,82 @@ class TrainInputs(NamedTuple):
 
 class TrainResult(NamedTuple):
     encoder: FileReference
-    quantizer: FileReference
+    first_level: FileReference
+
+
+class Models(NamedTuple):
+    encoder: FileReference
+    first_level: FileReference
+    second_level: Sequence[FileReference]  # For consecutive ranges of first-level centroids.
     cluster_count: int
     branch_count: int
 
 
-def train_models(store: Store, inputs: TrainInputs, task: int) -> TrainResult:
+class Codebook(NamedTuple):
+    centroids: NDArray[np.float32]
+
+
+class _Residuals(NamedTuple):
+    parents: NDArray[np.uint32]
+    vectors: NDArray[np.float32]
+
+
+def read_encoder(store: Store, plan: Plan, file: FileReference) -> Encoder:
+    return load_encoder_class(plan.config.encoder).from_arrays(store.read_arrays(file))
+
+
+def read_quantizer(store: Store, models: Models) -> Quantizer:
+    second_level = concatenate_columns([Codebook(**store.read_arrays(file)) for file in models.second_level])
+    return Quantizer(read_columns(store, models.first_level, Codebook).centroids, second_level.centroids)
+
+
+def _embed_users(store: Store, graph: RecordInputs, encoder: Encoder, start: int, end: int) -> NDArray[np.float32]:
+    """Return the nonzero embeddings of a range of users. Indexes are in hash order, so a range is a random sample."""
+    vectors = encoder.encode(_fetch_features(store, graph, NodeType.USER, np.arange(start, end, dtype=np.uint32)))
+    return vectors[vectors.any(axis=1)]
+
+
+def train_encoder(store: Store, inputs: TrainInputs, task: int) -> TrainResult:
+    """Train the encoder, and the quantizer's first level on its output."""
     config, user_count = inputs.graph.plan.config, inputs.graph.plan.get_node_count(NodeType.USER)
     encoder = load_encoder_class(config.encoder).fit(
         concatenate_records(read_messages(store, inputs.records, 0, EdgeRecords)), config.seed
     )
-    users = np.arange(get_sample_size(user_count), dtype=np.uint32)  # Index order is hash order.
-    batches = np.array_split(users, len(users) // _SAMPLE_BATCH_SIZE + 1)
-    sample = [encoder.encode(_fetch_features(store, inputs.graph, NodeType.USER, batch)) for batch in batches]
-    quantizer = train_quantizer(np.concatenate(sample), user_count, config.seed)
+    parent_count, _ = get_level_sizes(user_count)
+    sample = _embed_users(store, inputs.graph, encoder, 0, min(user_count, parent_count * SAMPLES_PER_CENTROID))
     return TrainResult(
         store.write_arrays(f"encoder/{task}", encoder.to_arrays()),
-        write_columns(store, "quantizer", task, quantizer),
-        quantizer.cluster_count,
-        quantizer.branch_count,
+        write_columns(store, "first-level", task, Codebook(train_codebook(sample, parent_count, config.seed))),
     )
+
+
+class ResidualInputs(NamedTuple):
+    graph: RecordInputs
+    trained: TrainResult
+    parent_boundaries: NDArray[np.int64]  # The first parent of each task that trains codebooks, then their count.
+
+
+def write_residuals(store: Store, inputs: ResidualInputs, task: int) -> FileReference:
+    graph, trained, parent_boundaries = inputs
+    sample_size, task_count = get_sample_size(graph.plan.get_node_count(NodeType.USER)), len(parent_boundaries) - 1
+    start, end = (index * sample_size // task_count for index in (task, task + 1))
+    vectors = _embed_users(store, graph, read_encoder(store, graph.plan, trained.encoder), start, end)
+    first_level = read_columns(store, trained.first_level, Codebook).centroids
+    parents = find_parents(first_level, vectors, 1).ravel()
+    residuals = select_columns(_Residuals(parents, vectors - first_level[parents]), sort_lexically(parents))
+    messages = split_columns(residuals, np.searchsorted(residuals.parents, parent_boundaries))
+    return write_messages(store, "residuals", task, messages)
+
+
+class CodebookInputs(NamedTuple):
+    residuals: Sequence[FileReference]
+    parent_boundaries: NDArray[np.int64]
+    branch_count: int
+    seed: int
+
+
+def train_codebooks(store: Store, inputs: CodebookInputs, task: int) -> FileReference:
+    parents, vectors = concatenate_columns(read_messages(store, inputs.residuals, task, _Residuals))
+    start, end = inputs.parent_boundaries[task : task + 2].tolist()
+    centroids = train_second_level(vectors, parents - start, end - start, inputs.branch_count, inputs.seed)
+    return write_columns(store, "second-level", task, Codebook(centroids))

@@ -17,14 +17,18 @@ from coengage.build.edge_stages import (
 from coengage.build.executor import Executor
 from coengage.build.index_stages import AggregateInputs, IndexInputs, aggregate_partition, index_items
 from coengage.build.model_stages import (
-    MAX_RECORD_TASKS,
+    MAX_MODEL_TASKS,
+    CodebookInputs,
+    Models,
     RecordInputs,
+    ResidualInputs,
     TrainInputs,
-    TrainResult,
-    train_models,
+    train_codebooks,
+    train_encoder,
     write_records,
+    write_residuals,
 )
-from coengage.build.plan import Plan, get_partition_count
+from coengage.build.plan import Plan, get_partition_count, split_evenly
 from coengage.build.serving_stages import (
     CommonInputs,
     EncodeInputs,
@@ -43,6 +47,7 @@ from coengage.graph.aggregation import CHECKSUM_MODULUS
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
 from coengage.graph.pagerank import NodeType
 from coengage.graph.products import NO_INDEX
+from coengage.model.quantizer import get_level_sizes
 from coengage.retrieval.encoders import REPLICATED_ID_BYTES
 
 # Each stage's typical share of a large build's time.
@@ -54,7 +59,9 @@ STAGE_SHARES = {
     "user-edges": 0.07,
     "pagerank": 0.24,
     "records": 0.01,
-    "train": 0.08,
+    "train": 0.06,
+    "residuals": 0.01,
+    "codebooks": 0.01,
     "encode": 0.16,
     "clusters": 0.02,
     "common": 0.01,
@@ -104,13 +111,22 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     return [user_graphs, [join.graph for join in item_joins]], [sample.histories for sample in samples]
 
 
-def _train_models(executor: Executor, inputs: RecordInputs) -> TrainResult:
-    records = executor.run_stage("records", write_records, inputs, min(inputs.plan.partition_count, MAX_RECORD_TASKS))
-    [models] = executor.run_stage("train", train_models, TrainInputs(inputs, records), 1)
-    executor.store.delete_files(
-        records + [file for rank in inputs.ranks for file in (*rank.degrees, rank.sampled_edges)]
+def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
+    plan, ranks = inputs
+    task_count = min(plan.partition_count, MAX_MODEL_TASKS)
+    records = executor.run_stage("records", write_records, inputs, task_count)
+    [trained] = executor.run_stage("train", train_encoder, TrainInputs(inputs, records), 1)
+    parent_count, branch_count = get_level_sizes(plan.get_node_count(NodeType.USER))
+    boundaries = split_evenly(parent_count, task_count)
+    task_count = len(boundaries) - 1
+    residuals = executor.run_stage(
+        "residuals", write_residuals, ResidualInputs(inputs, trained, boundaries), task_count
     )
-    return models
+    codebook_inputs = CodebookInputs(residuals, boundaries, branch_count, plan.config.seed)
+    codebooks = executor.run_stage("codebooks", train_codebooks, codebook_inputs, task_count)
+    rank_files = [file for rank in ranks for file in (*rank.degrees, rank.sampled_edges)]
+    executor.store.delete_files(records + residuals + rank_files)
+    return Models(*trained, codebooks, parent_count * branch_count, branch_count)
 
 
 def _write_serving_files(executor: Executor, inputs: EncodeInputs, popular: Sequence[FileReference]) -> _ServingFiles:
@@ -176,6 +192,7 @@ def build_graph(
             *(file for rank in ranks for files in rank.neighbors for file in files),
             *serving.embeddings,
             models.encoder,
-            models.quantizer,
+            models.first_level,
+            *models.second_level,
         ],
     )

@@ -23,6 +23,12 @@ def get_partition_count(event_count: int, config: BuildConfig) -> int:
     return 1 << min(max(parallel_bits, memory_bits), SLOT_BITS)
 
 
+def split_evenly(count: int, max_part_count: int) -> NDArray[np.int64]:
+    """Return the start of each non-empty part of `range(count)`, then `count`."""
+    part_count = min(count, max_part_count)
+    return np.arange(part_count + 1) * count // part_count
+
+
 def get_partitions(hashes: NDArray[np.uint64], partition_count: int) -> NDArray[np.int64]:
     return (hashes >> 32).view(np.int64) * partition_count >> 32
 

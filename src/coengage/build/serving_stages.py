@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 from coengage.build.edge_stages import PageRankResult
 from coengage.build.executor import Store
 from coengage.build.index_stages import Nodes, ScoredItems
-from coengage.build.model_stages import TrainResult, create_encoder_features
-from coengage.build.plan import Plan
+from coengage.build.model_stages import Models, create_encoder_features, read_encoder, read_quantizer
+from coengage.build.plan import Plan, split_evenly
 from coengage.build.tables import (
     concatenate_columns,
     read_columns,
@@ -42,7 +42,6 @@ from coengage.graph.pagerank import NodeType
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import find_distinct, sort_lexically
 from coengage.graph.weights import compute_decay, compute_popularity_terms
-from coengage.model.encoder import load_encoder_class
 from coengage.model.quantizer import Quantizer, assign_item_codes, assign_user_codes
 from coengage.retrieval.encoders import (
     encode_cluster_lists,
@@ -79,7 +78,7 @@ class EncodeInputs(NamedTuple):
     nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
     histories: Sequence[FileReference]
     ranks: Sequence[PageRankResult]
-    models: TrainResult
+    models: Models
 
 
 class ShardFile(NamedTuple):
@@ -108,10 +107,9 @@ def _split_shards(hashes: NDArray[np.uint64], shard_count: int) -> Iterator[tupl
     return ((shard, start, end) for shard, (start, end) in ranges if end > start)
 
 
-def get_cluster_boundaries(plan: Plan, models: TrainResult) -> NDArray[np.int64]:
+def get_cluster_boundaries(plan: Plan, models: Models) -> NDArray[np.int64]:
     """Return the first cluster of each task that ranks clusters' items, then the cluster count."""
-    task_count = min(plan.partition_count, models.cluster_count)
-    return np.arange(task_count + 1) * models.cluster_count // task_count
+    return split_evenly(models.cluster_count, plan.partition_count)
 
 
 def _embed_partition(
@@ -120,7 +118,7 @@ def _embed_partition(
     """Return a partition's nodes, their same-type PageRank lists and their embeddings."""
     nodes = read_columns(store, inputs.nodes[node_type][partition], Nodes)
     neighbors = [read_lists(store, file) for file in inputs.ranks[partition].neighbors[node_type]]
-    encoder = load_encoder_class(inputs.plan.config.encoder).from_arrays(store.read_arrays(inputs.models.encoder))
+    encoder = read_encoder(store, inputs.plan, inputs.models.encoder)
     indexes = inputs.plan.get_indexes(node_type, partition)
     vectors = encoder.encode(create_encoder_features(node_type, indexes, nodes.degrees, neighbors))
     return nodes, neighbors[node_type], vectors
@@ -186,14 +184,14 @@ def _encode_items(store: Store, inputs: EncodeInputs, quantizer: Quantizer, part
 
 
 def encode_partition(store: Store, inputs: EncodeInputs, partition: int) -> tuple[EncodedUsers, EncodedItems]:
-    quantizer = read_columns(store, inputs.models.quantizer, Quantizer)
+    quantizer = read_quantizer(store, inputs.models)
     return _encode_users(store, inputs, quantizer, partition), _encode_items(store, inputs, quantizer, partition)
 
 
 class CommonInputs(NamedTuple):
     plan: Plan
     shard_count: int
-    models: TrainResult
+    models: Models
     users: Sequence[EncodedUsers]
     items: Sequence[EncodedItems]
     popular: Sequence[FileReference]

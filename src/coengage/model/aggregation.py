@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.intrinsics import compile_inline
 from coengage.core.kernels import compile_kernel
 from coengage.core.rows import NeighborLists
 
@@ -10,15 +11,28 @@ MAX_NEIGHBORS = 32
 _SELF_WEIGHT = 0.5  # Of an item's own table row, beside neighbor weights of unit L2 norm.
 
 
-@compile_kernel(_nrt=False)
-def _find_anchor(anchors: NDArray[np.uint32], item: np.uint32) -> int:
-    """Return the position of `item` in the sorted, non-empty `anchors`, or -1."""
-    start, length = 0, len(anchors)
-    while length > 1:
-        half = length >> 1
-        start += half * (anchors[np.uint64(start + half)] <= item)
-        length -= half
-    return start if anchors[start] == item else -1
+@compile_kernel()
+def _index_anchors(anchors: NDArray[np.uint32]) -> NDArray[np.int64]:
+    """Return a hash table of `position << 32 | item` with linear probing. Item indexes are their own hash."""
+    size = 1
+    while size < 4 * len(anchors):
+        size *= 2
+    slots = np.full(size, -1, np.int64)
+    for position in range(len(anchors)):
+        slot = anchors[position] & (size - 1)
+        while slots[slot] >= 0:
+            slot = (slot + 1) & (size - 1)
+        slots[slot] = position << 32 | anchors[position]
+    return slots
+
+
+@compile_inline
+def _find_anchor(slots: NDArray[np.int64], item: np.uint32) -> int:
+    """Return the position of `item` among the anchors, or -1."""
+    slot = np.int64(item) & (len(slots) - 1)
+    while min(np.uint32(slots[slot]) ^ item, np.uint32(~slots[slot])) != 0:
+        slot = (slot + 1) & (len(slots) - 1)
+    return slots[slot] >> 32
 
 
 @compile_kernel()
@@ -26,6 +40,7 @@ def select_anchors(
     anchors: NDArray[np.uint32], is_item: NDArray[np.bool_], indexes: NDArray[np.uint32], neighbors: NeighborLists
 ) -> NeighborLists:
     """Return each node's table rows. A neighbor's weight is the square root of its share of the PageRank mass."""
+    slots = _index_anchors(anchors)
     offsets = np.zeros(len(indexes) + 1, np.int64)
     rows = np.empty(len(indexes) * (MAX_NEIGHBORS + 1), np.uint32)
     weights = np.empty(len(rows), np.float32)
@@ -37,11 +52,10 @@ def select_anchors(
         for entry in range(start, end):
             total_weight += neighbors.weights[entry]
         for entry in range(start, end):
-            row = _find_anchor(anchors, neighbors.indexes[entry])
-            if row >= 0 and neighbors.weights[entry] > 0:
-                rows[count], weights[count] = row, np.sqrt(neighbors.weights[entry] / total_weight)
-                count += 1
-        row = _find_anchor(anchors, indexes[node]) if is_item[node] else -1
+            row = _find_anchor(slots, neighbors.indexes[entry])
+            rows[count], weights[count] = row, np.sqrt(neighbors.weights[entry] / total_weight)
+            count += (row >= 0) & (neighbors.weights[entry] > 0)
+        row = _find_anchor(slots, indexes[node]) if is_item[node] else -1
         if row >= 0:
             rows[count], weights[count] = row, _SELF_WEIGHT
             count += 1

@@ -1,6 +1,7 @@
 """Two-level residual quantization of embeddings into cluster codes."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import faiss
@@ -14,7 +15,9 @@ PROBE_COUNT = 4
 USERS_PER_CLUSTER = 64
 MAX_CLUSTERS = 250_000
 CAPACITY_FACTOR = 4  # A cluster's capacity, relative to the mean cluster size.
+SAMPLES_PER_CENTROID = 128
 _MAX_BRANCHES = 250
+_BATCH_SIZE = 1024
 _MAX_SAMPLE_SIZE = 1_000_000
 _BEAM_WIDTH = 3  # First-level clusters whose second level is searched.
 _CANDIDATE_COUNT = 8  # Nearest clusters that a user may join.
@@ -39,59 +42,106 @@ def get_sample_size(user_count: int) -> int:
     return min(user_count, _MAX_SAMPLE_SIZE)
 
 
-def _train_codebook(vectors: NDArray[np.float32], size: int, seed: int) -> NDArray[np.float32]:
+def train_codebook(vectors: NDArray[np.float32], size: int, seed: int) -> NDArray[np.float32]:
     if len(vectors) <= size:
         return np.resize(vectors, (size, vectors.shape[1]))
     faiss.omp_set_num_threads(1)
     kmeans = faiss.Kmeans(
-        vectors.shape[1], size, niter=8, seed=seed % 2**31, min_points_per_centroid=1, max_points_per_centroid=128
+        vectors.shape[1],
+        size,
+        niter=8,
+        seed=seed % 2**31,
+        min_points_per_centroid=1,
+        max_points_per_centroid=SAMPLES_PER_CENTROID,
     )
     kmeans.train(vectors)
     return np.asarray(kmeans.centroids)
 
 
-def _search_codebook(
-    vectors: NDArray[np.float32], codebook: NDArray[np.float32], count: int
-) -> tuple[NDArray[np.float32], NDArray[np.int64]]:
-    faiss.omp_set_num_threads(1)  # The setting is per thread.
-    return faiss.knn(vectors, codebook, min(count, len(codebook)))
+@compile_kernel(_nrt=False)
+def _merge_nearest(
+    products: NDArray[np.float32],
+    half_norms: NDArray[np.float32],
+    rows: NDArray[np.int64],
+    first_code: int,
+    scores: NDArray[np.float32],
+    codes: NDArray[np.uint32],
+) -> None:
+    """Insert centroids into the descending `scores` of `rows`. The nearest has the highest `product - norm^2 / 2`."""
+    last_column = scores.shape[1] - 1
+    for position in range(len(rows)):
+        row = np.uint64(rows[position])
+        threshold = scores[row, last_column]
+        for centroid in range(len(half_norms)):
+            score = products[position, centroid] - half_norms[centroid]
+            if score > threshold:
+                column = last_column
+                while column > 0 and scores[row, column - 1] < score:
+                    scores[row, column], codes[row, column] = scores[row, column - 1], codes[row, column - 1]
+                    column -= 1
+                scores[row, column], codes[row, column] = score, first_code + centroid
+                threshold = scores[row, last_column]
 
 
-def _group_positions(labels: NDArray[np.int64], label_count: int) -> list[NDArray[np.int64]]:
+def _search_codebooks(
+    vectors: NDArray[np.float32], searches: Iterable[tuple[NDArray[np.int64], NDArray[np.float32]]], count: int
+) -> NDArray[np.uint32]:
+    """Return each vector's nearest centroids. A search is the rows of `vectors` and the codebook that they visit."""
+    scores = np.full((len(vectors), count), -np.inf, np.float32)
+    codes = np.full(scores.shape, NO_CODE, np.uint32)
+    for index, (rows, codebook) in enumerate(searches):
+        half_norms = np.vecdot(codebook, codebook) / 2
+        for start in range(0, len(rows), _BATCH_SIZE):
+            batch = rows[start : start + _BATCH_SIZE]
+            products = vectors.take(batch, axis=0) @ codebook.T
+            _merge_nearest(products, half_norms, batch, index * len(codebook), scores, codes)
+    return codes
+
+
+def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArray[np.int64]]:
     """Return the positions at which each label occurs in the flattened `labels`."""
     boundaries = np.cumsum(np.bincount(labels.ravel(), minlength=label_count))[:-1]
     return np.split(np.argsort(labels.ravel().astype(np.uint16), kind="stable"), boundaries)
 
 
-def train_quantizer(sample: NDArray[np.float32], user_count: int, seed: int) -> Quantizer:
+def get_level_sizes(user_count: int) -> tuple[int, int]:
+    """Return the number of first-level centroids, and of second-level centroids under each."""
     cluster_count = min(max(user_count // USERS_PER_CLUSTER, 1), MAX_CLUSTERS)
     branch_count = min(max(math.isqrt(cluster_count) // 2, 1), _MAX_BRANCHES)
+    return cluster_count // branch_count, branch_count
+
+
+def find_parents(first_level: NDArray[np.float32], vectors: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
+    return _search_codebooks(vectors, [(np.arange(len(vectors)), first_level)], min(count, len(first_level)))
+
+
+def train_second_level(
+    residuals: NDArray[np.float32], parents: NDArray[np.uint32], parent_count: int, branch_count: int, seed: int
+) -> NDArray[np.float32]:
+    members = _group_positions(parents, parent_count)
+    return np.stack([train_codebook(residuals[rows], branch_count, seed) for rows in members])
+
+
+def train_quantizer(sample: NDArray[np.float32], user_count: int, seed: int) -> Quantizer:
+    """Train both levels in one call. A build spreads the second level over its workers instead."""
+    parent_count, branch_count = get_level_sizes(user_count)
     vectors = sample[sample.any(axis=1)]
-    first_level = _train_codebook(vectors, cluster_count // branch_count, seed)
-    members = _group_positions(_search_codebook(vectors, first_level, 1)[1], len(first_level))
-    second_level = [
-        _train_codebook(vectors[rows] - centroid, branch_count, seed)
-        for rows, centroid in zip(members, first_level, strict=True)
-    ]
-    return Quantizer(first_level, np.stack(second_level))
+    first_level = train_codebook(vectors, parent_count, seed)
+    parents = find_parents(first_level, vectors, 1).ravel()
+    residuals = vectors - first_level[parents]
+    return Quantizer(first_level, train_second_level(residuals, parents, parent_count, branch_count, seed))
 
 
 def find_nearest_codes(quantizer: Quantizer, embeddings: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
     """Return `count` codes per embedding by beam search, nearest first and padded with NO_CODE."""
-    _, parents = _search_codebook(embeddings, quantizer.first_level, _BEAM_WIDTH)
-    beam_width = parents.shape[1]
-    distances = np.full((parents.size, count), np.inf, np.float32)
-    codes = np.full((parents.size, count), NO_CODE, np.uint32)
-    for parent, positions in enumerate(_group_positions(parents, len(quantizer.first_level))):
-        residuals = embeddings[positions // beam_width] - quantizer.first_level[parent]
-        branch_distances, branches = _search_codebook(residuals, quantizer.second_level[parent], count)
-        distances[positions, : branches.shape[1]] = branch_distances
-        codes[positions, : branches.shape[1]] = parent * quantizer.branch_count + branches
-    shape = len(embeddings), beam_width * count
-    order = np.argsort(distances.reshape(shape), axis=1, kind="stable")[:, :count]
-    nearest_codes = np.take_along_axis(codes.reshape(shape), order, axis=1)
-    nearest_codes[~embeddings.any(axis=1)] = NO_CODE
-    return nearest_codes
+    parents = find_parents(quantizer.first_level, embeddings, _BEAM_WIDTH)
+    searches = (
+        (positions // parents.shape[1], quantizer.first_level[parent] + quantizer.second_level[parent])
+        for parent, positions in enumerate(_group_positions(parents, len(quantizer.first_level)))
+    )
+    codes = _search_codebooks(embeddings, searches, count)
+    codes[~embeddings.any(axis=1)] = NO_CODE
+    return codes
 
 
 @compile_kernel()
