@@ -66,8 +66,9 @@ class ReferencePool:
         for stripe in range(16):
             queue = self.queues[codes[0], stripe]
             overflow = queue[BLOCK_LENGTH:]
-            drawn = [overflow[(user_hash % 2**16 + 16 * now + step) % len(overflow)] for step in range(len(overflow))]
-            entries = self._weigh_entries(queue[:BLOCK_LENGTH], now) + self._weigh_entries(drawn[:16], now, 60)
+            start = 16 * ((user_hash % 2**16 + now) % max(1, math.ceil(len(overflow) / 16)))
+            entries = self._weigh_entries(queue[:BLOCK_LENGTH], now)
+            entries += self._weigh_entries(overflow[start : start + 16], now, 60)
             others = [entry for code in codes[1:] for entry in self.queues[code, stripe][:BLOCK_LENGTH]]
             others += [
                 entry for _, entry in sorted(self.first_level_queues[codes[0] // self.branch_count, stripe].items())

@@ -152,7 +152,7 @@ class ReferenceEngine:
     def _compute_trending(self, now):
         user_counts = Counter()
         for item_id, weight in self.pool.read_trending_sample(now):
-            user_counts[item_id] += weight
+            user_counts[item_id] += weight + (item_id in user_counts) / 255**2
         weights = Counter(
             {item_id: round(count * 255**2) // 1024 * 1024 / 255**2 - 2 for item_id, count in user_counts.items()}
         )

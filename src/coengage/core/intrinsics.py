@@ -25,11 +25,11 @@ compile_inline = compile_kernel(
 _BYTE, _INT32, _INT64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
 
 
-def _cast_pointer(builder: Any, address: Any, element_type: Any = _BYTE) -> Any:
+def cast_pointer(builder: Any, address: Any, element_type: Any = _BYTE) -> Any:
     return builder.inttoptr(address, element_type.as_pointer())
 
 
-def _define(signature: Any, generate: Callable[..., Any]) -> Any:
+def define_intrinsic(signature: Any, generate: Callable[..., Any]) -> Any:
     """Return an intrinsic whose code is emitted by `generate(builder, *arguments)`."""
 
     def emit(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
@@ -49,42 +49,51 @@ def _define_integer_access(bit_count: int) -> tuple[Any, Any]:
     integer_type = ir.IntType(bit_count)
 
     def emit_load(builder: Any, address: Any) -> Any:
-        return builder.zext(builder.load(_cast_pointer(builder, address, integer_type), align=1), _INT64)
+        return builder.zext(builder.load(cast_pointer(builder, address, integer_type), align=1), _INT64)
 
     def emit_store(builder: Any, address: Any, value: Any) -> None:
-        builder.store(builder.trunc(value, integer_type), _cast_pointer(builder, address, integer_type), align=1)
+        builder.store(builder.trunc(value, integer_type), cast_pointer(builder, address, integer_type), align=1)
 
-    return _define(types.int64(types.int64), emit_load), _define(types.void(types.int64, types.int64), emit_store)
+    return define_intrinsic(types.int64(types.int64), emit_load), define_intrinsic(
+        types.void(types.int64, types.int64), emit_store
+    )
 
 
 def _emit_prefetch(builder: Any, address: Any) -> None:
     function_type = ir.FunctionType(ir.VoidType(), [_BYTE.as_pointer(), _INT32, _INT32, _INT32])
     function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    builder.call(function, [_cast_pointer(builder, address), _INT32(0), _INT32(3), _INT32(1)])
+    builder.call(function, [cast_pointer(builder, address), _INT32(0), _INT32(3), _INT32(1)])
+
+
+def _emit_likely(builder: Any, condition: Any) -> Any:
+    function_type = ir.FunctionType(condition.type, [condition.type] * 2)
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.expect.i1")
+    return builder.call(function, [condition, cgutils.true_bit])
 
 
 def _emit_copy(builder: Any, target: Any, source: Any, size: Any) -> None:
-    cgutils.raw_memcpy(builder, _cast_pointer(builder, target), _cast_pointer(builder, source), size, 1)
+    cgutils.raw_memcpy(builder, cast_pointer(builder, target), cast_pointer(builder, source), size, 1)
 
 
 load_u8, store_u8 = _define_integer_access(8)
 load_u16, store_u16 = _define_integer_access(16)
 load_u32, store_u32 = _define_integer_access(32)
 load_i64, store_i64 = _define_integer_access(64)
-load_acquire = _define(
+load_acquire = define_intrinsic(
     types.int64(types.int64),
-    lambda builder, address: builder.load_atomic(_cast_pointer(builder, address, _INT64), "acquire", 8),
+    lambda builder, address: builder.load_atomic(cast_pointer(builder, address, _INT64), "acquire", 8),
 )
-store_release = _define(
+store_release = define_intrinsic(
     types.void(types.int64, types.int64),
-    lambda builder, address, value: builder.store_atomic(value, _cast_pointer(builder, address, _INT64), "release", 8),
+    lambda builder, address, value: builder.store_atomic(value, cast_pointer(builder, address, _INT64), "release", 8),
 )
-prefetch = _define(types.void(types.int64), _emit_prefetch)
-copy_bytes = _define(types.void(types.int64, types.int64, types.int64), _emit_copy)
-clear_bytes = _define(
-    types.void(types.int64, types.int64),
-    lambda builder, address, size: cgutils.memset(builder, _cast_pointer(builder, address), size, 0),
+prefetch = define_intrinsic(types.void(types.int64), _emit_prefetch)
+copy_bytes = define_intrinsic(types.void(types.int64, types.int64, types.int64), _emit_copy)
+fill_bytes = define_intrinsic(
+    types.void(types.int64, types.int64, types.uint8),
+    lambda builder, address, size, value: cgutils.memset(builder, cast_pointer(builder, address), size, value),
 )
+is_likely = define_intrinsic(types.boolean(types.boolean), _emit_likely)
 
 
 def _emit_cast(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:

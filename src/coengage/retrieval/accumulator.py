@@ -1,17 +1,16 @@
-"""Sums integer scores by item key.
+"""Sums integer scores by item key (journal/request-kernel.md).
 
-Candidates are stored densely from position 1, in the order of their first entry, which also breaks ties.
-A hash table of 16-bit positions indexes them, and fits in the L1 cache. An item that the version does not
-know gets the key `item_count + n`, where `n` numbers the request's distinct texts.
+A request's entries are first staged in two flat arrays, `keys` and `values`. Each key's sum then goes to
+`scores` at the position of its first entry, which also breaks ties. Other positions score -1.
+An item that the version does not know gets the key `item_count + n`, where `n` numbers the request's
+distinct texts from 1. `item_count` itself stands for all items whose IDs were evicted.
 """
 
-import numpy as np
-
 from coengage.core.intrinsics import (
-    clear_bytes,
     compile_helper,
     compile_inline,
-    copy_bytes,
+    fill_bytes,
+    is_likely,
     load_i64,
     load_u8,
     load_u16,
@@ -20,150 +19,201 @@ from coengage.core.intrinsics import (
     store_u8,
     store_u16,
     store_u32,
-    view_array,
+    to_int64,
     view_struct,
 )
-from coengage.retrieval.formats import ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET
-from coengage.retrieval.live_lists import HASH_SIZE, LIVE_LIST, LIVE_LIST_HEADER_SIZE
+from coengage.core.vectors import (
+    LANE_COUNT,
+    VECTOR_SIZE,
+    find_first_lane,
+    load_packed,
+    load_vector,
+    scale_lanes,
+    store_vector,
+)
+from coengage.retrieval.formats import ENTRY_SIZE
+from coengage.retrieval.live_lists import HASH_SIZE, LIVE_LIST, LIVE_LIST_HEADER_SIZE, MASK_LENGTH, find_live_lanes
 from coengage.retrieval.memory import Allocator, define_struct
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
 from coengage.retrieval.texts import are_texts_equal, get_text_size
 
-MULTIPLIER_BITS = 16
+MAX_FACTOR = 16384.0  # Keeps a value below 2**30.
 _CAPACITY = 1 << 16  # Exceeds the entries of any request.
-_TEXT_BUCKET_MASK = (1 << 15) - 1
-_MIN_BUCKET_COUNT, _MAX_BUCKET_COUNT = 1 << 14, 1 << 17
+_BUCKET_MASK = (1 << 15) - 1
 _ARRAY_SIZES = {
-    "buckets": 2 * _MAX_BUCKET_COUNT,
-    "keys": 4 * _CAPACITY,
-    "scores": 4 * _CAPACITY,
-    "sources": _CAPACITY,
-    "selected": 4 * _CAPACITY,
-    "sort_keys": 4 * _CAPACITY,
-    "staged": ENTRY_SIZE * _CAPACITY,
-    "text_buckets": 2 * (_TEXT_BUCKET_MASK + 1),
-    "texts": 16 * _CAPACITY,  # The address of each hashed text, and of its bucket.
+    "keys": 4,
+    "values": 4,
+    "scores": 4,
+    "sources": 1,
+    "selected": 4,
+    "sort_keys": 4,
+    "first_positions": 2,  # By the low bits of the key, which are random because indexes follow a hash order.
+    "collision_buckets": 2,
+    "text_buckets": 2,
+    "used_buckets": 16,  # Addresses of the nonzero buckets of both hash tables.
+    "texts": 8,
 }
-ACCUMULATOR = define_struct("item_count", "end", "bucket_mask", "text_count", *_ARRAY_SIZES)
+ACCUMULATOR = define_struct("item_count", "end", "text_count", "used_bucket_count", "threshold", *_ARRAY_SIZES)
 
 
 def create_accumulator(item_count: int, allocator: Allocator) -> int:
     # The stagger keeps equal positions of different arrays from aliasing in the store buffer.
     arrays = {
-        name: allocator.allocate(size + 4096) + 448 * number for number, (name, size) in enumerate(_ARRAY_SIZES.items())
+        name: allocator.allocate(size * _CAPACITY + 8192) + 448 * number
+        for number, (name, size) in enumerate(_ARRAY_SIZES.items())
     }
     return allocator.create_struct(ACCUMULATOR, item_count=item_count, **arrays)
 
 
-@compile_helper
-def reset_accumulator(address: int, entry_count: int) -> None:
-    """Prepare for up to `entry_count` entries, and the popular list."""
+@compile_inline
+def _clear_buckets(address: int, kept_count: int) -> None:
     accumulator = view_struct(address, ACCUMULATOR)
-    bucket_count = _MIN_BUCKET_COUNT
-    while bucket_count < min(3 * entry_count, _MAX_BUCKET_COUNT):
-        bucket_count *= 2
-    clear_bytes(accumulator.buckets, 2 * bucket_count)
-    clear_bytes(accumulator.scores, 4 * accumulator.end)
-    clear_bytes(accumulator.sources, accumulator.end)
-    for number in range(1, accumulator.text_count + 1):
-        store_u16(load_i64(accumulator.texts + 16 * number + 8), 0)
-    accumulator.end, accumulator.bucket_mask, accumulator.text_count = 1, bucket_count - 1, 0
+    for number in range(kept_count, accumulator.used_bucket_count):
+        store_u16(load_i64(accumulator.used_buckets + 8 * number), 0)
+    accumulator.used_bucket_count = kept_count
+
+
+@compile_helper
+def reset_accumulator(address: int) -> None:
+    accumulator = view_struct(address, ACCUMULATOR)
+    _clear_buckets(address, to_int64(0))
+    store_u32(accumulator.keys, accumulator.item_count)
+    accumulator.end, accumulator.text_count = 1, 0
 
 
 @compile_inline
-def _find_bucket(buckets: int, bucket_mask: int, keys: int, key: int) -> tuple[int, int]:
-    """Return the bucket of `key` and its position, or 0. Indexes follow a hash order, so their low bits are random."""
-    bucket = key & bucket_mask
-    position = load_u16(buckets + 2 * bucket)
-    # One rarely taken branch: whether the bucket is empty or matches is unpredictable.
-    while min(position, load_u32(keys + 4 * position) ^ key) != 0:
-        bucket = (bucket + (((key * 0x9E3779B1) >> 20) | 1)) & bucket_mask
-        position = load_u16(buckets + 2 * bucket)
-    return bucket, position
+def _fill_bucket(address: int, bucket: int, value: int) -> None:
+    accumulator = view_struct(address, ACCUMULATOR)
+    store_u16(bucket, value)
+    store_i64(accumulator.used_buckets + 8 * accumulator.used_bucket_count, bucket)
+    accumulator.used_bucket_count += 1
+
+
+@compile_inline
+def stage_entries(address: int, entries: int, count: int, factor: float) -> None:
+    """Append entries with the value `level**2 * factor`. This reads up to 15 entries past their end."""
+    accumulator = view_struct(address, ACCUMULATOR)
+    keys, values = accumulator.keys + 4 * accumulator.end, accumulator.values + 4 * accumulator.end
+    accumulator.end += count
+    row = 0
+    while row < count:
+        indexes, levels = load_packed(entries + ENTRY_SIZE * row)
+        store_vector(keys + 4 * row, indexes)
+        store_vector(values + 4 * row, scale_lanes(levels * levels, factor))
+        row += LANE_COUNT
 
 
 @compile_helper
-def add_entries(address: int, entries: int, count: int, multiplier: int, source: int) -> None:
-    """Add `level**2 * multiplier >> MULTIPLIER_BITS` to the score of each entry's key."""
+def _intern_text(address: int, hashed_text: int) -> int:
     accumulator = view_struct(address, ACCUMULATOR)
-    buckets, bucket_mask, end = accumulator.buckets, accumulator.bucket_mask, accumulator.end
-    keys, scores, sources = accumulator.keys, accumulator.scores, accumulator.sources
-    for row in range(count):
-        key, level = load_u32(entries + ENTRY_SIZE * row), load_u8(entries + ENTRY_SIZE * row + LEVEL_OFFSET)
-        bucket, position = _find_bucket(buckets, bucket_mask, keys, key)
-        is_new = (position - 1) >> 63
-        position |= end & is_new
-        store_u32(keys + 4 * end, key)
-        end -= is_new
-        store_u16(buckets + 2 * bucket, position)
-        score = (level * level * multiplier) >> MULTIPLIER_BITS
-        store_u32(scores + 4 * position, load_u32(scores + 4 * position) + score)
-        store_u8(sources + position, load_u8(sources + position) | source)
-    accumulator.end = end
-
-
-@compile_helper
-def normalize_scores(address: int, total: float) -> None:
-    """Scale the scores so that they sum to `total`."""
-    accumulator = view_struct(address, ACCUMULATOR)
-    scores, end, current_total = view_array(accumulator.scores, np.int32), accumulator.end, 1
-    for position in range(end):
-        current_total += scores[position]
-    factor = np.float32(total / current_total)
-    for position in range(end):
-        scores[position] = np.int32(np.float32(scores[position]) * factor)
-
-
-@compile_helper
-def exclude_entries(address: int, entries: int, count: int) -> None:
-    """Give the entries' candidates a negative score."""
-    accumulator = view_struct(address, ACCUMULATOR)
-    buckets, bucket_mask = accumulator.buckets, accumulator.bucket_mask
-    keys, scores = accumulator.keys, accumulator.scores
-    for row in range(count):
-        _, position = _find_bucket(buckets, bucket_mask, keys, load_u32(entries + ENTRY_SIZE * row))
-        store_u32(scores + 4 * position, -1)
+    probe = load_u32(hashed_text)
+    while True:
+        bucket = accumulator.text_buckets + 2 * (probe % _CAPACITY)
+        number = load_u16(bucket)
+        if number == 0:
+            break
+        if are_texts_equal(hashed_text + HASH_SIZE, load_i64(accumulator.texts + 8 * number) + HASH_SIZE):
+            return number
+        probe += 1
+    accumulator.text_count += 1
+    _fill_bucket(address, bucket, accumulator.text_count)
+    store_i64(accumulator.texts + 8 * accumulator.text_count, hashed_text)
+    return accumulator.text_count
 
 
 @compile_inline
 def get_hashed_text(address: int, key: int) -> int:
     accumulator = view_struct(address, ACCUMULATOR)
-    return load_i64(accumulator.texts + 16 * (key - accumulator.item_count))
-
-
-@compile_inline
-def _intern_text(address: int, hashed_text: int) -> int:
-    accumulator = view_struct(address, ACCUMULATOR)
-    probe = load_u32(hashed_text)
-    while True:
-        bucket = accumulator.text_buckets + 2 * (probe & _TEXT_BUCKET_MASK)
-        number = load_u16(bucket)
-        if number == 0:
-            break
-        if are_texts_equal(hashed_text + HASH_SIZE, load_i64(accumulator.texts + 16 * number) + HASH_SIZE):
-            return accumulator.item_count + number
-        probe += 1
-    accumulator.text_count += 1
-    store_u16(bucket, accumulator.text_count)
-    store_i64(accumulator.texts + 16 * accumulator.text_count, hashed_text)
-    store_i64(accumulator.texts + 16 * accumulator.text_count + 8, bucket)
-    return accumulator.item_count + accumulator.text_count
+    return load_i64(accumulator.texts + 8 * (key - accumulator.item_count))
 
 
 @compile_helper
-def stage_live_list(address: int, live_list: int, staged_count: int) -> int:
-    """Append the entries to the first `staged_count` of `staged`, with this request's keys. Return the new count."""
-    header, staged = view_struct(live_list, LIVE_LIST), view_struct(address, ACCUMULATOR).staged
-    entry, end = live_list + LIVE_LIST_HEADER_SIZE, live_list + header.byte_count
-    entries_end = hashed_text = entry + ENTRY_SIZE * header.entry_count
-    target = staged + ENTRY_SIZE * staged_count
+def stage_live_list(address: int, live_list: int) -> None:
+    """Append the entries with the value `level**2`, and with this request's keys."""
+    accumulator, header = view_struct(address, ACCUMULATOR), view_struct(live_list, LIVE_LIST)
+    keys, entries = accumulator.keys + 4 * accumulator.end, live_list + LIVE_LIST_HEADER_SIZE
+    stage_entries(address, entries, to_int64(header.entry_count), 1.0)
+    entries_end, end = entries + ENTRY_SIZE * header.entry_count, live_list + header.byte_count
+    hashed_text = entries_end
     while hashed_text < end:
-        store_i64(target, load_i64(entry))
-        if load_u32(entry) >= FIRST_LIVE_KEY:
-            if load_u16(hashed_text + HASH_SIZE) != 0:
-                store_u32(target, _intern_text(address, hashed_text))
-            else:
-                target -= ENTRY_SIZE
+        mask = find_live_lanes(entries, entries_end)
+        while mask != 0:
+            number = _intern_text(address, hashed_text) if load_u16(hashed_text + HASH_SIZE) != 0 else 0
+            store_u32(keys + 4 * find_first_lane(mask), accumulator.item_count + number)
             hashed_text += HASH_SIZE + get_text_size(hashed_text + HASH_SIZE)
-        entry, target = entry + ENTRY_SIZE, target + ENTRY_SIZE
-    copy_bytes(target, entry, entries_end - entry)
-    return (target + entries_end - entry - staged) // ENTRY_SIZE
+            mask &= mask - 1
+        keys, entries = keys + 4 * MASK_LENGTH, entries + ENTRY_SIZE * MASK_LENGTH
+
+
+@compile_helper
+def normalize_values(address: int, start: int, share: float, min_total: float) -> None:
+    """Scale the values from `start` on by `share / max(their total, min_total)`."""
+    accumulator, total = view_struct(address, ACCUMULATOR), 1
+    values, length = accumulator.values + 4 * start, accumulator.end - start
+    for row in range(length):
+        total += load_u32(values + 4 * row)
+    factor = share / max(total, min_total)
+    for block in range(values, values + 4 * length, VECTOR_SIZE):
+        store_vector(block, scale_lanes(load_vector(block), factor))
+
+
+@compile_helper
+def _index_entries(address: int) -> None:
+    """Storing in reverse leaves the first position of each bucket, without reading or clearing the table."""
+    accumulator = view_struct(address, ACCUMULATOR)
+    keys, first_positions, end = accumulator.keys, accumulator.first_positions, accumulator.end
+    for block in range((end - 1) & -LANE_COUNT, -1, -LANE_COUNT):
+        for lane in range(LANE_COUNT):
+            row = block + LANE_COUNT - 1 - lane
+            store_u16(first_positions + 2 * (load_u16(keys + 4 * row) & _BUCKET_MASK), row)
+
+
+@compile_inline
+def _find_position(address: int, keys: int, first_positions: int, row: int) -> int:
+    key = load_u32(keys + 4 * row)
+    position = load_u16(first_positions + 2 * (key & _BUCKET_MASK))
+    if is_likely(load_u32(keys + 4 * position) == key):
+        return position
+    probe = (key * 0x9E3779B1 >> 20) & 0xFFF
+    while True:
+        bucket = view_struct(address, ACCUMULATOR).collision_buckets + 2 * (probe % _CAPACITY)
+        position = load_u16(bucket)
+        if position == 0:
+            _fill_bucket(address, bucket, row)
+            return row
+        if load_u32(keys + 4 * position) == key:
+            return position
+        probe += key | 1
+
+
+@compile_inline
+def _add_entries(address: int, start: int, end: int, source: int) -> None:
+    """Add the staged values from `start` to `end` to their keys' scores, plus one, so that none stays negative."""
+    accumulator = view_struct(address, ACCUMULATOR)
+    keys, first_positions, values = accumulator.keys, accumulator.first_positions, accumulator.values
+    scores, sources, row = accumulator.scores, accumulator.sources, start
+    while row < end:
+        position = _find_position(address, keys, first_positions, row)
+        store_u32(scores + 4 * position, load_u32(scores + 4 * position) + load_u32(values + 4 * row) + 1)
+        if source != 0:
+            store_u8(sources + position, load_u8(sources + position) | source)
+        row += 1
+
+
+@compile_helper
+def sum_entries(address: int, u2i2i_end: int, u2u2i_end: int, fallback_end: int) -> None:
+    """Compute `scores` and `sources`. The entries after `fallback_end` are exclusions, and are removed."""
+    accumulator = view_struct(address, ACCUMULATOR)
+    keys, first_positions, scores = accumulator.keys, accumulator.first_positions, accumulator.scores
+    text_bucket_count = accumulator.used_bucket_count
+    _index_entries(address)
+    fill_bytes(scores, 4 * fallback_end, 0xFF)
+    fill_bytes(accumulator.sources, u2i2i_end, U2I2I)
+    fill_bytes(accumulator.sources + u2i2i_end, fallback_end - u2i2i_end, 0)
+    _add_entries(address, to_int64(1), u2i2i_end, to_int64(0))
+    _add_entries(address, u2i2i_end, u2u2i_end, to_int64(U2U2I))
+    _add_entries(address, u2u2i_end, fallback_end, to_int64(FALLBACK))
+    for row in range(fallback_end, accumulator.end):
+        store_u32(scores + 4 * _find_position(address, keys, first_positions, row), -1)
+    _clear_buckets(address, text_bucket_count)
+    accumulator.end = fallback_end

@@ -26,6 +26,7 @@ from coengage.retrieval.formats import (
     NO_INDEX,
     ROW_HEADER,
     ROW_HEADER_SIZE,
+    ROW_PADDING,
     TIE_FLAG,
     compute_seed_levels,
 )
@@ -153,7 +154,7 @@ def _encode_rows(
     if lengths.max(initial=0) > MAX_ROW_LENGTH:
         raise InvalidInputError(f"a list's length must be at most {MAX_ROW_LENGTH}, got {lengths.max()}")
     byte_offsets = compute_offsets(ROW_HEADER_SIZE + ENTRY_SIZE * lengths)
-    data = np.empty(byte_offsets[-1], np.uint8)
+    data = np.zeros(byte_offsets[-1] + ROW_PADDING, np.uint8)
     _pack_rows(get_address(data.data), _freeze(offsets, np.int64), scales, _freeze(indexes, np.uint32), levels)
     return {"offsets": byte_offsets, "data": data}
 

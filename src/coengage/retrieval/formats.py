@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from coengage.core.rows import Buffer
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", "cluster_lists")
 ITEM_IDS, USER_IDS, ITEM_LISTS, USER_LISTS, HISTORIES, CLUSTER_LISTS = range(len(TABLE_NAMES))
@@ -34,6 +34,7 @@ ENTRY_SIZE = ENTRY.itemsize
 LEVEL_OFFSET = 4
 MAX_LEVEL = 255
 MAX_ROW_LENGTH = 0xFFFF
+ROW_PADDING = 16 * ENTRY_SIZE  # Follows the last row, because entries are read 16 at a time.
 
 HISTORY_LIMIT = 1000
 TIE_FLAG = 0x80  # The next older entry has the same timestamp.

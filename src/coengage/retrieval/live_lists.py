@@ -10,18 +10,19 @@ from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
     load_u32,
-    prefetch,
     store_i64,
     store_u32,
     view_struct,
 )
+from coengage.core.vectors import LANE_COUNT, find_first_lane, load_packed
 from coengage.retrieval.formats import ENTRY_SIZE, FIRST_LIVE_KEY
-from coengage.retrieval.record_store import RECORD, RECORD_HEADER_SIZE, find_live_key, locate_live_key
+from coengage.retrieval.record_store import RECORD, RECORD_HEADER_SIZE, find_live_key
 from coengage.retrieval.texts import TEXT_HEADER_SIZE, copy_text
 
 LIVE_LIST = np.dtype([("byte_count", "<i4"), ("entry_count", "<i2"), ("is_degraded", "?")])
 LIVE_LIST_HEADER_SIZE = LIVE_LIST.itemsize
 HASH_SIZE = 4
+MASK_LENGTH = 3 * LANE_COUNT
 
 
 @compile_inline
@@ -38,20 +39,29 @@ def write_live_list_header(live_list: int, entries_end: int, end: int, is_degrad
     return end
 
 
+@compile_inline
+def find_live_lanes(entries: int, end: int) -> int:
+    """Return a bit for each live key among the next MASK_LENGTH entries before `end`."""
+    mask = 0
+    for lane in range(0, MASK_LENGTH, LANE_COUNT):
+        keys, _ = load_packed(min(entries + ENTRY_SIZE * lane, end))
+        mask |= (keys >> 1 >= FIRST_LIVE_KEY >> 1) << lane
+    return mask & ((1 << min(MASK_LENGTH, (end - entries) // ENTRY_SIZE)) - 1)
+
+
 @compile_helper
 def finish_live_list(new_items: int, live_list: int, live_end: int, entries_end: int, is_degraded: bool) -> int:
     """Add the header and the texts to the entries, and return the end. No live key follows `live_end`."""
-    target, first_live_entry = entries_end, live_end
-    for entry in range(live_end - ENTRY_SIZE, live_list + LIVE_LIST_HEADER_SIZE - 1, -ENTRY_SIZE):
-        if load_u32(entry) >= FIRST_LIVE_KEY:
-            prefetch(locate_live_key(new_items, load_u32(entry)))
-            first_live_entry = entry
-    for entry in range(first_live_entry, live_end, ENTRY_SIZE):
-        if load_u32(entry) >= FIRST_LIVE_KEY:
-            record = find_live_key(new_items, load_u32(entry))
+    target, entries = entries_end, live_list + LIVE_LIST_HEADER_SIZE
+    while entries < live_end:
+        mask = find_live_lanes(entries, live_end)
+        while mask != 0:
+            record = find_live_key(new_items, load_u32(entries + ENTRY_SIZE * find_first_lane(mask)))
             if record != 0:
                 target = write_hashed_text(target, view_struct(record, RECORD).id_hash, record + RECORD_HEADER_SIZE)
             else:
                 store_i64(target, 0)
                 target, is_degraded = target + HASH_SIZE + TEXT_HEADER_SIZE, True
+            mask &= mask - 1
+        entries += ENTRY_SIZE * MASK_LENGTH
     return write_live_list_header(live_list, entries_end, target, is_degraded)

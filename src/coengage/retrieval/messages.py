@@ -8,7 +8,7 @@
 
 READ_LISTS continues with `queue_count` QUEUE_QUERY records. Its reply starts with the 64-bit offset of the
 live lists that follow the rows: the trending sample if requested, then one per QUEUE_QUERY.
-Messages and replies end with PADDING.
+A message ends with COPY_SIZE bytes of padding, and a reply with ROW_PADDING.
 """
 
 from collections.abc import Generator, Mapping
@@ -46,7 +46,6 @@ LIST_QUERY = np.dtype([("index", "<u4"), ("length", "<u2")])
 MESSAGE_HEADER_SIZE, NODE_SIZE, LIST_QUERY_SIZE = MESSAGE.itemsize, NODE.itemsize, LIST_QUERY.itemsize
 CODES_SIZE = 4 * CODE_COUNT
 QUEUE_QUERY_SIZE = CODES_SIZE + 2  # The user's codes, and a salt that selects overflow entries.
-PADDING = bytes(COPY_SIZE)
 # The distance between the shards' messages in the outbox. The odd number of cache lines avoids set conflicts.
 OUTBOX_STRIDE = 4 * MAX_BATCH_SIZE * MAX_COUNT + 5 * 64
 
@@ -80,4 +79,4 @@ def append_queue_query(outbox: int, shard: int) -> int:
 
 def encode_message(kind: int, table: int, count: int, queries: Buffer) -> bytes:
     header = np.array((PROTOCOL_VERSION, kind, table, False, 0, 0, count, MESSAGE_HEADER_SIZE + len(queries)), MESSAGE)
-    return b"".join([header.tobytes(), queries, PADDING])
+    return b"".join([header.tobytes(), queries, bytes(COPY_SIZE)])

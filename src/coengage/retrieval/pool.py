@@ -13,14 +13,14 @@ from coengage.core.intrinsics import (
     load_acquire,
     load_u32,
     prefetch,
-    store_i64,
     store_release,
-    store_u8,
     store_u32,
+    to_int64,
     view_struct,
 )
 from coengage.core.slots import SLOT_COUNT
-from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, LEVEL_OFFSET, NO_INDEX
+from coengage.core.vectors import compress_lanes, count_lanes, load_halves, store_packed
+from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, NO_INDEX
 from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
 from coengage.retrieval.texts import get_slot
 
@@ -160,61 +160,71 @@ def remove_from_pool(pool_address: int, cluster: int, user_hash: int) -> None:
 
 
 @compile_inline
-def _copy_entry(target: int, word: int, now: int, max_age: int, level_factor: int) -> int:
-    store_i64(target, word)
-    store_u8(target + LEVEL_OFFSET, (((word >> 32) & 0xFF) * level_factor + 255) >> 8)
-    return target + ENTRY_SIZE * ((word != 0) & (_get_age(word, now) & _TIME_MASK <= max_age))
+def _copy_block(target: int, block: int, mask: int, now: int, max_age: int, level_factor: int) -> int:
+    """Copy the entries in `mask` that are at most `max_age` old. A vector load doesn't tear an aligned word."""
+    keys, times_and_levels = load_halves(block)
+    levels = times_and_levels & 0xFF
+    mask &= (levels != 0) & ((now - (times_and_levels >> 8)) & _TIME_MASK <= max_age)
+    store_packed(target, compress_lanes(keys, mask), compress_lanes((levels * level_factor + 255) >> 8, mask))
+    return target + ENTRY_SIZE * count_lanes(mask)
 
 
 @compile_inline
-def _copy_block(target: int, block: int, now: int, max_age: int, level_factor: int) -> int:
-    for position in range(1, BLOCK_LENGTH):
-        target = _copy_entry(target, load_acquire(block + 8 * position), now, max_age, level_factor)
-    return target
-
-
-@compile_inline
-def prefetch_cluster(pool_address: int, cluster: int) -> None:
+def _locate_blocks(pool_address: int, codes: int, column: int) -> int:
+    """Return the first blocks of a code, or of the first-level cluster after the last code, or 0."""
     pool = view_struct(pool_address, POOL)
-    size = BLOCK_SIZE * pool.stripe_count
-    for offset in range(0, size, CACHE_LINE_SIZE):
-        prefetch(pool.words + size * cluster + offset)
+    if column == CODE_COUNT:
+        return pool.first_level_words + BLOCK_SIZE * pool.stripe_count * (load_u32(codes) // pool.branch_count)
+    cluster = load_u32(codes + 4 * column)
+    return pool.words + BLOCK_SIZE * pool.stripe_count * cluster if cluster != NO_INDEX else 0
+
+
+@compile_helper
+def prefetch_queues(pool: int, codes: int, first_column: int, end_column: int) -> None:
+    """Prefetch the queues of some columns. Those after the home cluster's are skipped for stripes that are full."""
+    home, size = _locate_blocks(pool, codes, to_int64(0)), BLOCK_SIZE * view_struct(pool, POOL).stripe_count
+    for column in range(first_column, end_column):
+        blocks = _locate_blocks(pool, codes, column)
+        for offset in range(0, size, BLOCK_SIZE):
+            is_full = column != 0 and load_u32(home + offset + BLOCK_SIZE - 4) != 0
+            block = (home if is_full | (blocks == 0) else blocks) + offset
+            prefetch(block)
+            prefetch(block + CACHE_LINE_SIZE)
 
 
 @compile_helper
 def read_queues(pool_address: int, codes: int, salt: int, probe_factor: int, target: int) -> tuple[int, bool]:
     """Copy the entries that a request of the CODE_COUNT `codes` draws. Return their end, and the degradation.
 
+    One overflow block is drawn, by `salt` and the time.
     A short stripe is filled from the probe and first-level clusters, at `probe_factor / 256` of the level.
     """
     pool = view_struct(pool_address, POOL)
-    now, window, home, is_degraded = load_acquire(pool.clock), pool.window, load_u32(codes), False
+    now, window, is_degraded, unscaled = load_acquire(pool.clock), pool.window, False, to_int64(256)
     for stripe in range(pool.stripe_count):
-        queue, full_target = home * pool.stripe_count + stripe, target + ENTRY_SIZE * (BLOCK_LENGTH - 1)
-        target = _copy_block(target, pool.words + BLOCK_SIZE * queue, now, window, 256)
+        queue, full_target = load_u32(codes) * pool.stripe_count + stripe, target + ENTRY_SIZE * (BLOCK_LENGTH - 1)
+        target = _copy_block(target, pool.words + BLOCK_SIZE * queue, to_int64(~1), now, window, unscaled)
         header = load_acquire(pool.words + BLOCK_SIZE * queue)
         is_degraded |= (header & _EVICTED_FLAG != 0) & (_get_age(header, now) <= PROTECTED_SECONDS)
-        overflow_length = header & _OVERFLOW_MASK
-        for step in range(min(overflow_length, BLOCK_LENGTH)):
-            position = BLOCK_LENGTH + (salt + now * BLOCK_LENGTH + step) % overflow_length
-            word = load_acquire(pool.words + 8 * _get_word_index(pool_address, queue, position))
-            target = _copy_entry(target, word, now, min(window, PROTECTED_SECONDS), 256)
-        for column in range(1, CODE_COUNT + 1):
-            if target >= full_target or probe_factor == 0:
-                break
-            words, cluster = pool.first_level_words, home // pool.branch_count
-            if column < CODE_COUNT:
-                words, cluster = pool.words, load_u32(codes + 4 * column)
-            if cluster != NO_INDEX:
-                block = words + BLOCK_SIZE * (cluster * pool.stripe_count + stripe)
-                target = min(full_target, _copy_block(target, block, now, window, probe_factor))
+        block_count = ((header & _OVERFLOW_MASK) + BLOCK_LENGTH - 1) // BLOCK_LENGTH
+        if block_count != 0:
+            index = _get_word_index(pool_address, queue, BLOCK_LENGTH * (1 + (salt + now) % block_count))
+            max_age = min(window, PROTECTED_SECONDS)
+            target = _copy_block(target, pool.words + 8 * index, to_int64(~0), now, max_age, unscaled)
+        column = to_int64(1)
+        while target < full_target and column <= CODE_COUNT and probe_factor != 0:
+            blocks = _locate_blocks(pool_address, codes, column)
+            if blocks != 0:
+                end = _copy_block(target, blocks + BLOCK_SIZE * stripe, to_int64(~1), now, window, probe_factor)
+                target = min(full_target, end)
+            column += 1
     return target, is_degraded
 
 
 @compile_helper
 def read_trending_sample(pool_address: int, target: int) -> int:
     pool = view_struct(pool_address, POOL)
-    now = load_acquire(pool.clock)
-    for index in range(pool.slot_count * TRENDING_ENTRIES_PER_SLOT):
-        target = _copy_entry(target, load_acquire(pool.trending_words + 8 * index), now, pool.window, 256)
+    now, end = load_acquire(pool.clock), pool.trending_words + 8 * pool.slot_count * TRENDING_ENTRIES_PER_SLOT
+    for block in range(pool.trending_words, end, BLOCK_SIZE):
+        target = _copy_block(target, block, to_int64(~0), now, pool.window, to_int64(256))
     return target

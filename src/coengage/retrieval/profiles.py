@@ -7,10 +7,10 @@ as a live list.
 import numpy as np
 
 from coengage.core.intrinsics import (
-    clear_bytes,
     compile_helper,
     compile_inline,
     copy_bytes,
+    fill_bytes,
     load_acquire,
     load_u8,
     load_u16,
@@ -100,7 +100,7 @@ def _write_seeds(context_address: int, seeds: int, events: int, event_count: int
     """
     context = view_struct(context_address, CONTEXT)
     positions, rank_limit = context.seed_positions, context.seed_rank_limit
-    clear_bytes(positions, 2 * SEED_TABLE_LENGTH)
+    fill_bytes(positions, 2 * SEED_TABLE_LENGTH, 0)
     live_count, seed_count, newer_count = min(event_count, MAX_SEEDS), 0, 0
     for step in range(live_count + length):
         is_live = step < live_count

@@ -10,7 +10,6 @@ from coengage.core.intrinsics import (
     compile_inline,
     load_acquire,
     load_i64,
-    load_u8,
     load_u32,
     prefetch,
     store_u8,
@@ -19,16 +18,15 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
-from coengage.core.slots import SLOT_COUNT
 from coengage.retrieval.accumulator import (
     ACCUMULATOR,
-    MULTIPLIER_BITS,
-    add_entries,
-    exclude_entries,
+    MAX_FACTOR,
     get_hashed_text,
-    normalize_scores,
+    normalize_values,
     reset_accumulator,
+    stage_entries,
     stage_live_list,
+    sum_entries,
 )
 from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.formats import (
@@ -52,10 +50,9 @@ from coengage.retrieval.live_lists import (
 from coengage.retrieval.live_state import LIVE_STATE, is_bit_set
 from coengage.retrieval.memory import CACHE_LINE_SIZE
 from coengage.retrieval.planning import REQUEST, REQUEST_SIZE, SEED_LIST, SEED_LIST_SIZE
-from coengage.retrieval.pool import BLOCK_LENGTH, TRENDING_ENTRIES_PER_SLOT
 from coengage.retrieval.profiles import locate_seen_items
 from coengage.retrieval.record_store import find_record
-from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
+from coengage.retrieval.requests import FALLBACK
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SCORE_SHIFT, SOURCE_BIT_COUNT, select_results
 from coengage.retrieval.tables import LOCAL, PART, find_part, get_table, locate_cell
 from coengage.retrieval.texts import hash_text
@@ -67,39 +64,26 @@ MIN_POOL_WEIGHT = 32
 MIN_TRENDING_WEIGHT = 256
 TRENDING_USER_DISCOUNT = 2  # An item trends by the number of its users beyond these.
 
-_FULL_WEIGHT = MAX_LEVEL**2
-_MULTIPLIER_ONE = 1 << MULTIPLIER_BITS
+_FULL_VALUE = float(MAX_LEVEL**2)
 
 
 @compile_helper
-def _stage_replies(context_address: int) -> tuple[int, bool]:
-    """Stage the next live list of every shard. Return the entry count, and whether a list is degraded."""
+def _stage_replies(context_address: int) -> bool:
+    """Stage the next live list of every shard, and return whether one is degraded."""
     context = view_struct(context_address, CONTEXT)
-    cursors, count, is_degraded = view_array(context.queue_cursors, np.int64), to_int64(0), False
+    cursors, is_degraded = view_array(context.queue_cursors, np.int64), False
     for shard in range(context.shard_count):
         header = view_struct(cursors[shard], LIVE_LIST)
-        count = stage_live_list(context.accumulator, cursors[shard], count)
+        stage_live_list(context.accumulator, cursors[shard])
         is_degraded |= header.is_degraded
         cursors[shard] += header.byte_count
-    return count, is_degraded
+    return is_degraded
 
 
 @compile_helper
-def _add_staged(accumulator: int, count: int, share: float, min_weight: float, source: int) -> None:
-    staged, total = view_struct(accumulator, ACCUMULATOR).staged, 0
-    for row in range(count):
-        total += load_u8(staged + ENTRY_SIZE * row + LEVEL_OFFSET) ** 2
-    multiplier = int(share * _MULTIPLIER_ONE / max(1.0, total, min_weight * _FULL_WEIGHT))
-    add_entries(accumulator, staged, count, multiplier, to_int64(source))
-
-
-@compile_helper
-def _add_row(accumulator: int, row: int, max_length: int, weight: float, source: int) -> None:
+def _stage_row(accumulator: int, row: int, max_length: int, weight: float) -> None:
     header = view_struct(row, ROW_HEADER)
-    multiplier = int(weight * header.scale * _MULTIPLIER_ONE)
-    add_entries(
-        accumulator, row + ROW_HEADER_SIZE, min(max_length, to_int64(header.length)), multiplier, to_int64(source)
-    )
+    stage_entries(accumulator, row + ROW_HEADER_SIZE, min(max_length, to_int64(header.length)), weight * header.scale)
 
 
 @compile_helper
@@ -107,16 +91,16 @@ def _refresh_trending(context_address: int, results: int) -> None:
     """Merge the shards' trending samples into the context's trending list."""
     context = view_struct(context_address, CONTEXT)
     accumulator = context.accumulator
-    reset_accumulator(accumulator, SLOT_COUNT * TRENDING_ENTRIES_PER_SLOT)
-    multiplier = to_int64(_MULTIPLIER_ONE)
-    staged_count, _ = _stage_replies(context_address)
-    add_entries(accumulator, view_struct(accumulator, ACCUMULATOR).staged, staged_count, multiplier, to_int64(0))
+    reset_accumulator(accumulator)
+    _stage_replies(context_address)
+    end = view_struct(accumulator, ACCUMULATOR).end
+    sum_entries(accumulator, end, end, end)
     count = select_results(accumulator, to_int64(TRENDING_LENGTH), results)
     entries_end, max_weight = context.trending + LIVE_LIST_HEADER_SIZE, 0.0
     for row in range(count):
         result = view_struct(results + RESULT_SIZE * row, RESULT)
         score = ((result.score_and_sources >> SOURCE_BIT_COUNT) - 1) << SCORE_SHIFT
-        weight = score / _FULL_WEIGHT - TRENDING_USER_DISCOUNT
+        weight = score / _FULL_VALUE - TRENDING_USER_DISCOUNT
         if weight <= 0:
             count = row
             break
@@ -156,34 +140,26 @@ def _prefetch_entries(row: int, length: int) -> None:
 
 
 @compile_helper
-def _add_seed_lists(context_address: int, request_address: int) -> None:
+def _stage_seed_lists(context_address: int, request_address: int) -> None:
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
-    entry_count, total_scale = MAX_CLUSTER_LIST_LENGTH + 2 * BLOCK_LENGTH * context.shard_count, 1e-300
+    max_scale = 1e-100
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         header = view_struct(seed_list.row, ROW_HEADER)
-        seed_list.length = min(seed_list.length, to_int64(header.length))
-        entry_count += seed_list.length
-        total_scale += np.float64(seed_list.weight) * header.scale
-        _prefetch_entries(seed_list.row, seed_list.length)
-    reset_accumulator(context.accumulator, entry_count)
-    # Before normalization, an item that leads every list would score 2**30.
-    factor = (1 << 30) / (total_scale * _FULL_WEIGHT) if total_scale > 1e-200 else 0.0
+        max_scale = max(max_scale, np.float64(seed_list.weight) * header.scale)
+        _prefetch_entries(seed_list.row, min(seed_list.length, to_int64(header.length)))
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
-        _add_row(context.accumulator, seed_list.row, seed_list.length, seed_list.weight * factor, U2I2I)
-    normalize_scores(context.accumulator, context.item_share)
+        _stage_row(context.accumulator, seed_list.row, seed_list.length, seed_list.weight * (MAX_FACTOR / max_scale))
+    normalize_values(context.accumulator, to_int64(1), context.item_share, 0.0)
 
 
 @compile_helper
-def _add_fallback(context_address: int, trending_share: float, popular_share: float, popular_length: int) -> None:
-    """Add the lists with a share that is not negative."""
+def _stage_trending(context_address: int, share: float) -> None:
     context = view_struct(context_address, CONTEXT)
-    if trending_share >= 0:
-        count = stage_live_list(context.accumulator, context.trending, to_int64(0))
-        _add_staged(context.accumulator, count, trending_share, context.min_trending_weight, FALLBACK)
-    if popular_share >= 0:
-        _add_row(context.accumulator, context.popular, popular_length, popular_share, FALLBACK)
+    start = view_struct(context.accumulator, ACCUMULATOR).end
+    stage_live_list(context.accumulator, context.trending)
+    normalize_values(context.accumulator, start, share, context.min_trending_weight * _FULL_VALUE)
 
 
 @compile_helper
@@ -197,42 +173,50 @@ def _is_hidden(context_address: int, key: int) -> bool:
 
 
 @compile_helper
-def _select_visible(context_address: int, request_address: int, hidden_count: int) -> tuple[int, int]:
-    """Apply the exclusions and select. Return the number of results and of excluded items."""
+def _select_visible(context_address: int, request_address: int, hidden_count: int) -> int:
+    """Select the results. All candidates are checked only if a result is hidden."""
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
-    accumulator, excluded_count = view_struct(context.accumulator, ACCUMULATOR), to_int64(0)
-    for profile in (request.profile * request.exclude_seen, request.request_profile):
-        if profile != 0:
-            excluded_count = stage_live_list(context.accumulator, locate_seen_items(profile), excluded_count)
-    exclude_entries(context.accumulator, accumulator.staged, excluded_count)
+    accumulator = view_struct(context.accumulator, ACCUMULATOR)
     count = select_results(context.accumulator, request.count, request.results)
     for row in range(count if hidden_count != 0 else 0):
         if _is_hidden(context_address, to_int64(view_struct(request.results + RESULT_SIZE * row, RESULT).key)):
             for position in range(1, accumulator.end):
                 if _is_hidden(context_address, load_u32(accumulator.keys + 4 * position)):
                     store_u32(accumulator.scores + 4 * position, -1)
-            return select_results(context.accumulator, request.count, request.results), excluded_count
-    return count, excluded_count
+            return select_results(context.accumulator, request.count, request.results)
+    return count
 
 
 @compile_helper
 def _rank_request(context_address: int, request_address: int) -> int:
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
-    _add_seed_lists(context_address, request_address)
-    request.is_degraded = False
+    accumulator = view_struct(context.accumulator, ACCUMULATOR)
+    reset_accumulator(context.accumulator)
+    _stage_seed_lists(context_address, request_address)
+    u2i2i_end, request.is_degraded = accumulator.end, False
     if request.codes != 0:
-        _add_row(context.accumulator, request.cluster_list, MAX_CLUSTER_LIST_LENGTH, context.cluster_share, U2U2I)
-        staged_count, request.is_degraded = _stage_replies(context_address)
-        _add_staged(context.accumulator, staged_count, context.pool_share, MIN_POOL_WEIGHT, U2U2I)
-    if request.sources & FALLBACK:
-        trending_share, popular_share = context.trending_share or -1.0, context.popular_share or -1.0
-        _add_fallback(context_address, trending_share, popular_share, to_int64(FUSED_POPULAR_LENGTH))
+        request.is_degraded = _stage_replies(context_address)
+        normalize_values(context.accumulator, u2i2i_end, context.pool_share, MIN_POOL_WEIGHT * _FULL_VALUE)
+        _stage_row(context.accumulator, request.cluster_list, to_int64(MAX_CLUSTER_LIST_LENGTH), context.cluster_share)
+    u2u2i_end, can_fill = accumulator.end, request.sources & FALLBACK != 0
+    if can_fill and context.trending_share > 0:
+        _stage_trending(context_address, context.trending_share)
+    if can_fill and context.popular_share > 0:
+        _stage_row(context.accumulator, context.popular, to_int64(FUSED_POPULAR_LENGTH), context.popular_share)
     hidden_count = load_acquire(view_struct(context.live_state, LIVE_STATE).hidden_count)
-    count, excluded_count = _select_visible(context_address, request_address, hidden_count)
-    if count < request.count and request.sources & FALLBACK:
-        _add_fallback(context_address, 0.0, 0.0, min(request.count + excluded_count + hidden_count, POPULAR_LENGTH))
-        count, _ = _select_visible(context_address, request_address, hidden_count)
-    return count
+    while True:
+        fallback_end = accumulator.end
+        for profile in (request.profile * request.exclude_seen, request.request_profile):
+            if profile != 0:
+                stage_live_list(context.accumulator, locate_seen_items(profile))
+        fill_length = min(request.count + accumulator.end - fallback_end + hidden_count, POPULAR_LENGTH)
+        sum_entries(context.accumulator, u2i2i_end, u2u2i_end, fallback_end)
+        count = _select_visible(context_address, request_address, hidden_count)
+        if count == request.count or not can_fill:
+            return count
+        _stage_trending(context_address, 0.0)
+        _stage_row(context.accumulator, context.popular, fill_length, 0.0)
+        can_fill = False
 
 
 @compile_helper

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
-from coengage.retrieval.formats import CODE_COUNT, ENTRY, ITEM_IDS, NO_INDEX, compute_seed_levels
+from coengage.retrieval.formats import CODE_COUNT, ENTRY, ITEM_IDS, NO_INDEX, ROW_PADDING, compute_seed_levels
 from coengage.retrieval.live_lists import HASH_SIZE, LIVE_LIST
-from coengage.retrieval.messages import PADDING, Exchange
+from coengage.retrieval.messages import Exchange
 from coengage.retrieval.profiles import SEED
 from coengage.retrieval.requests import Request
 from coengage.retrieval.shard import Shard
@@ -42,7 +42,9 @@ def _encode_profile(request: Request, item_ids: list[bytes], nodes: NDArray[np.v
     new_rows = first_excluded + np.flatnonzero(entries["index"] == NO_INDEX)
     hashed_texts = _encode_hashed_texts([item_ids[row] for row in new_rows]) if len(new_rows) else b""
     list_header = np.array((LIVE_LIST.itemsize + entries.nbytes + len(hashed_texts), len(entries), False), LIVE_LIST)
-    return b"".join([*(array.tobytes() for array in (header, seeds, list_header, entries)), hashed_texts, PADDING])
+    return b"".join(
+        [*(array.tobytes() for array in (header, seeds, list_header, entries)), hashed_texts, bytes(ROW_PADDING)]
+    )
 
 
 def _encode_hashed_texts(item_ids: list[bytes]) -> bytes:

@@ -1,4 +1,4 @@
-"""Selects and orders the best candidates of an accumulator, in loops that the compiler vectorizes."""
+"""Selects and orders the best candidates of an accumulator, by a threshold search and a bitonic sort."""
 
 import math
 
@@ -7,11 +7,24 @@ import numpy as np
 from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
+    fill_bytes,
     load_u8,
     load_u32,
-    to_int64,
     view_array,
     view_struct,
+)
+from coengage.core.vectors import (
+    LANE_COUNT,
+    VECTOR_SIZE,
+    compress_lanes,
+    count_lanes,
+    load_vector,
+    number_lanes,
+    order_vectors,
+    reverse_lanes,
+    sort_bitonic_lanes,
+    sort_lanes,
+    store_vector,
 )
 from coengage.retrieval.accumulator import ACCUMULATOR
 from coengage.retrieval.memory import define_struct
@@ -23,40 +36,34 @@ SOURCE_BIT_COUNT = 3
 RESULT = define_struct("text", key=np.uint32, score_and_sources=np.int32)
 RESULT_SIZE = RESULT.itemsize
 _MAX_SCORE = 999_999
-_MAX_SURPLUS = 24  # Candidates beyond `count` that are cheaper to sort than to exclude by another pass.
+_MAX_SURPLUS = 56  # Candidates beyond `count` that are cheaper to sort than to exclude by another pass.
 _ORDER_BITS = 11
-_VECTOR_BLOCK = 64
 
 
 @compile_inline
-def _count_at_least(values_address: int, length: int, threshold: int) -> int:
-    values, limit, count = view_array(values_address, np.int32), np.int32(threshold), np.int32(0)
-    for index in range(length & -_VECTOR_BLOCK):
-        count = np.int32(count + np.int32(values[index] >= limit))
-    return to_int64(count)
-
-
-@compile_inline
-def _pad_values(values_address: int, length: int, value: int) -> int:
-    values = view_array(values_address, np.int32)
-    for index in range(_VECTOR_BLOCK):
-        values[length + index] = value
-    return length + _VECTOR_BLOCK - 1
+def _count_at_least(scores: int, length: int, threshold: int) -> int:
+    count = 0
+    for block in range(0, length, LANE_COUNT):
+        count += count_lanes(load_vector(scores + 4 * block) >= threshold << SCORE_SHIFT)
+    return count
 
 
 @compile_helper
-def _find_threshold(scores: int, length: int, count: int) -> tuple[int, int]:
+def _find_threshold(scores: int, length: int, count: int, guess: int) -> tuple[int, int]:
     """Return a score that `count` candidates reach (or 0), and the number of candidates known to exceed it."""
-    low, high, high_count = 0, 1 << (31 - SCORE_SHIFT), 0
+    low, high, high_count, step_count = 0, 1 << (31 - SCORE_SHIFT), 0, 0
     while high - low > 1:
-        middle = min(high - 1, int(math.sqrt((low + 1) * high)))
-        middle_count = _count_at_least(scores, length, middle << SCORE_SHIFT)
-        if middle_count < count:
-            high, high_count = middle, middle_count
+        if step_count >= 4 or not low < guess < high:
+            guess = min(high - 1, int(math.sqrt((low + 1) * min(high, 4 * low + 4096))))
+        guess_count = _count_at_least(scores, length, guess)
+        if guess_count < count:
+            high, high_count = guess, guess_count
         else:
-            low = middle
-            if middle_count <= count + _MAX_SURPLUS:
+            low = guess
+            if guess_count <= count + _MAX_SURPLUS:
                 break
+        # Scores fall roughly with the inverse of their rank.
+        guess, step_count = guess * (guess_count + 1) // (count + _MAX_SURPLUS // 2), step_count + 1
     return low, high_count
 
 
@@ -64,13 +71,16 @@ def _find_threshold(scores: int, length: int, count: int) -> tuple[int, int]:
 def _select_positions(address: int, count: int) -> int:
     """Store the positions of the best `count` candidates, and up to _MAX_SURPLUS more. Return their number."""
     accumulator = view_struct(address, ACCUMULATOR)
-    scores, selected = view_array(accumulator.scores, np.int32), view_array(accumulator.selected, np.int32)
-    scores[0], end = -1, accumulator.end
-    threshold, better_count = _find_threshold(accumulator.scores, _pad_values(accumulator.scores, end, 0), count)
-    selected_count = 0
-    for position in range(end):
-        selected[selected_count] = position
-        selected_count += scores[position] >= threshold << SCORE_SHIFT
+    scores_address, selected_address, end = accumulator.scores, accumulator.selected, accumulator.end
+    scores, selected = view_array(scores_address, np.int32), view_array(selected_address, np.int32)
+    scores[0] = -1
+    fill_bytes(scores_address + 4 * end, VECTOR_SIZE, 0xFF)
+    threshold, better_count = _find_threshold(scores_address, end, count, accumulator.threshold)
+    accumulator.threshold, selected_count = (7 * accumulator.threshold + threshold) >> 3, 0
+    for block in range(0, end, LANE_COUNT):
+        mask = load_vector(scores_address + 4 * block) >= threshold << SCORE_SHIFT
+        store_vector(selected_address + 4 * selected_count, compress_lanes(number_lanes(block), mask))
+        selected_count += count_lanes(mask)
     if selected_count <= count + _MAX_SURPLUS:
         return selected_count
     kept_count, tie_count = 0, 0
@@ -83,6 +93,36 @@ def _select_positions(address: int, count: int) -> int:
 
 
 @compile_helper
+def _sort_descending(values: int, length: int) -> None:
+    """Sort positive int32 values, which are padded with zeros to a power of two."""
+    size = VECTOR_SIZE
+    while size < 4 * length:
+        size *= 2
+    fill_bytes(values + 4 * length, size - 4 * length, 0)
+    for address in range(values, values + size, VECTOR_SIZE):
+        store_vector(address, sort_lanes(load_vector(address)))
+    run_size = VECTOR_SIZE
+    while run_size < size:
+        for pair in range(0, size >> 1, VECTOR_SIZE):
+            left = pair + (pair & -run_size)
+            right = left ^ (2 * run_size - VECTOR_SIZE)
+            larger, smaller = order_vectors(load_vector(values + left), reverse_lanes(load_vector(values + right)))
+            store_vector(values + left, larger)
+            store_vector(values + right, reverse_lanes(smaller))
+        distance = run_size >> 1
+        while distance >= VECTOR_SIZE:
+            for pair in range(0, size >> 1, VECTOR_SIZE):
+                left = values + pair + (pair & -distance)
+                larger, smaller = order_vectors(load_vector(left), load_vector(left + distance))
+                store_vector(left, larger)
+                store_vector(left + distance, smaller)
+            distance >>= 1
+        for address in range(values, values + size, VECTOR_SIZE):
+            store_vector(address, sort_bitonic_lanes(load_vector(address)))
+        run_size *= 2
+
+
+@compile_helper
 def select_results(address: int, count: int, results: int) -> int:
     """Write up to `count` RESULT records without `text`, best first, and return their number."""
     accumulator = view_struct(address, ACCUMULATOR)
@@ -91,12 +131,11 @@ def select_results(address: int, count: int, results: int) -> int:
     for index in range(selected_count):
         score = min((scores[selected[index]] >> SCORE_SHIFT) + 1, _MAX_SCORE)
         sort_keys[index] = ((score + 1) << _ORDER_BITS) - 1 - index
-    padded_count = _pad_values(accumulator.sort_keys, selected_count, 0)
-    for index in range(selected_count):
-        rank = _count_at_least(accumulator.sort_keys, padded_count, sort_keys[index] + 1)
-        if rank < count:
-            result, position = view_struct(results + RESULT_SIZE * rank, RESULT), selected[index]
-            result.key = load_u32(accumulator.keys + 4 * position)
-            score = sort_keys[index] >> _ORDER_BITS
-            result.score_and_sources = (score << SOURCE_BIT_COUNT) | load_u8(accumulator.sources + position)
+    _sort_descending(accumulator.sort_keys, selected_count)
+    keys, sources = accumulator.keys, accumulator.sources
+    for rank in range(min(count, selected_count)):
+        result, sort_key = view_struct(results + RESULT_SIZE * rank, RESULT), sort_keys[rank]
+        position = selected[~sort_key & ((1 << _ORDER_BITS) - 1)]
+        result.key = load_u32(keys + 4 * position)
+        result.score_and_sources = (sort_key >> _ORDER_BITS << SOURCE_BIT_COUNT) | load_u8(sources + position)
     return min(count, selected_count)

@@ -6,6 +6,7 @@ from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
     copy_bytes,
+    fill_bytes,
     load_u16,
     load_u32,
     prefetch,
@@ -23,6 +24,7 @@ from coengage.retrieval.formats import (
     NO_INDEX,
     ROW_HEADER,
     ROW_HEADER_SIZE,
+    ROW_PADDING,
     USER_IDS,
     USER_LISTS,
 )
@@ -44,7 +46,7 @@ from coengage.retrieval.messages import (
     READ_LISTS,
     READ_PROFILES,
 )
-from coengage.retrieval.pool import POOL, prefetch_cluster, read_queues, read_trending_sample
+from coengage.retrieval.pool import POOL, prefetch_queues, read_queues, read_trending_sample
 from coengage.retrieval.profiles import find_users, write_profiles
 from coengage.retrieval.record_store import get_head, has_overrun_reader
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
@@ -180,9 +182,15 @@ def _write_live_lists(live_state_address: int, message_address: int, target: int
         end = read_trending_sample(live_state.pool, target + LIVE_LIST_HEADER_SIZE)
         target = finish_live_list(live_state.new_items, target, end, end, to_bool(False))
     queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
-    for query in range(queries_end - QUEUE_QUERY_SIZE * message.queue_count, queries_end, QUEUE_QUERY_SIZE):
-        if query + QUEUE_QUERY_SIZE < queries_end:
-            prefetch_cluster(live_state.pool, load_u32(query + QUEUE_QUERY_SIZE))
+    queries = queries_end - QUEUE_QUERY_SIZE * message.queue_count
+    distance = QUEUE_QUERY_SIZE * (1 + 4 // view_struct(live_state.pool, POOL).stripe_count)
+    for query in range(queries - 2 * distance, queries_end, QUEUE_QUERY_SIZE):
+        if query + 2 * distance < queries_end:
+            prefetch_queues(live_state.pool, query + 2 * distance, to_int64(0), to_int64(1))
+        if queries <= query + distance < queries_end and probe_factor != 0:
+            prefetch_queues(live_state.pool, query + distance, to_int64(1), CODE_COUNT + 1)
+        if query < queries:
+            continue
         entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
         end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
         target = finish_live_list(live_state.new_items, target, end, end, is_degraded)
@@ -209,4 +217,5 @@ def answer_message(context_address: int, message_address: int, size: int, reply:
         end = _answer_texts(context_address, table, message.kind == READ_PROFILES, queries, count, reply)
     if has_overrun_reader(live_state.users, user_head) or has_overrun_reader(live_state.new_items, item_head):
         return OVERRUN
-    return end - reply + COPY_SIZE
+    fill_bytes(end, ROW_PADDING, 0)
+    return end - reply + ROW_PADDING

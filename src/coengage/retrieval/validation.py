@@ -21,6 +21,7 @@ from coengage.retrieval.formats import (
     NO_INDEX,
     ROW_HEADER,
     ROW_HEADER_SIZE,
+    ROW_PADDING,
     TABLE_NAMES,
     USER_IDS,
     USER_LISTS,
@@ -52,7 +53,9 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
         is_complete = (len(boundaries), boundaries[0], boundaries[-1]) == (manifest.shard_count + 1, 0, node_count)
         _require(is_complete and boundaries == sorted(boundaries), f"{name}={boundaries} for {node_count} nodes")
     _require(min(files.cluster_count, files.branch_count) >= 1, "cluster_count and branch_count must be positive")
-    _check_rows("popular", np.array([0, len(common["popular"])]), common["popular"], 1, manifest.item_count)
+    _check_rows(
+        "popular", np.array([0, len(common["popular"]) - ROW_PADDING]), common["popular"], 1, manifest.item_count
+    )
     _check_rows("hot lists", common["hot_offsets"], common["hot_data"], len(common["hot_items"]), manifest.item_count)
     _require(np.all(common["hot_items"] < manifest.item_count), "hot_items has an index out of range")
 
@@ -88,7 +91,7 @@ def _check_rows(
     max_length: int = MAX_ROW_LENGTH,
 ) -> None:
     layout = (offsets.dtype.type, data.dtype.type, offsets.shape, offsets[0], offsets[-1])
-    _require(layout == (np.int64, np.uint8, (row_count + 1,), 0, len(data)), f"{name} has wrong offsets")
+    _require(layout == (np.int64, np.uint8, (row_count + 1,), 0, len(data) - ROW_PADDING), f"{name} has wrong offsets")
     entry_bytes = np.diff(offsets) - ROW_HEADER_SIZE
     _require(np.all((entry_bytes >= 0) & (entry_bytes <= ENTRY_SIZE * max_length)), f"{name} has a wrong row size")
     row = _find_invalid_row(offsets.ctypes.data, get_address(data.data), row_count, index_limit)

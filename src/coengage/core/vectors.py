@@ -1,0 +1,143 @@
+"""A vector of 16 int32 lanes for kernels, which LLVM maps to the SIMD instructions of the host.
+
+`+`, `-`, `*`, `&` and `>>` (logical) work by lane, and an integer operand is broadcast. The signed comparisons
+`>=`, `<=` and `!=` return an integer with one bit per lane.
+"""
+
+import operator
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import lower_builtin, models, register_model, type_callable
+
+from coengage.core.intrinsics import cast_pointer, define_intrinsic
+
+LANE_COUNT = 16
+VECTOR_SIZE = 4 * LANE_COUNT
+
+_INT32, _INT64 = ir.IntType(32), ir.IntType(64)
+_LANES, _FLOATS, _MASK = (ir.VectorType(lane, LANE_COUNT) for lane in (_INT32, ir.FloatType(), ir.IntType(1)))
+_BYTES, _PACKED_BYTES = (ir.VectorType(ir.IntType(8), size * LANE_COUNT) for size in (4, 5))
+_VectorType = type("_VectorType", (types.Type,), {"__module__": __name__})
+_vector = _VectorType("int32x16")
+_pair = types.UniTuple(_vector, 2)
+register_model(_VectorType)(lambda manager, vector_type: models.PrimitiveModel(manager, vector_type, _LANES))
+
+
+def _shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any = None) -> Any:
+    """Select elements of `first`, followed by those of `second` or by zeros."""
+    indexes = list(indexes)
+    return builder.shuffle_vector(first, second or first.type(None), ir.VectorType(_INT32, len(indexes))(indexes))
+
+
+def _broadcast(builder: Any, value: Any) -> Any:
+    vector = builder.insert_element(ir.VectorType(value.type, LANE_COUNT)(None), value, _INT32(0))
+    return _shuffle(builder, vector, [0] * LANE_COUNT)
+
+
+def _emit_comparison(symbol: str, builder: Any, left: Any, right: Any) -> Any:
+    return builder.zext(builder.bitcast(builder.icmp_signed(symbol, left, right), ir.IntType(LANE_COUNT)), _INT64)
+
+
+def _define_operator(function: Any, result_type: Any, generate: Callable[[Any, Any, Any], Any]) -> None:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        operands = [
+            value
+            if value_type == _vector
+            else _broadcast(builder, context.cast(builder, value, value_type, types.int32))
+            for value, value_type in zip(arguments, signature.args, strict=True)
+        ]
+        return generate(builder, *operands)
+
+    type_callable(function)(lambda _context: lambda left, right: result_type if _vector in (left, right) else None)
+    for operand_types in ((_vector, _vector), (_vector, types.Integer), (types.Integer, _vector)):
+        lower_builtin(function, *operand_types)(emit)
+
+
+for _name, _instruction in {"add": "add", "sub": "sub", "mul": "mul", "and_": "and_", "rshift": "lshr"}.items():
+    _define_operator(getattr(operator, _name), _vector, getattr(ir.IRBuilder, _instruction))
+for _name, _symbol in {"ge": ">=", "le": "<=", "ne": "!="}.items():
+    _define_operator(getattr(operator, _name), types.int64, partial(_emit_comparison, _symbol))
+
+
+def _emit_load(builder: Any, address: Any, vector_type: Any = _LANES) -> Any:
+    return builder.load(cast_pointer(builder, address, vector_type), align=1)
+
+
+def _emit_store(builder: Any, address: Any, vector: Any) -> None:
+    builder.store(vector, cast_pointer(builder, address, vector.type), align=1)
+
+
+def _emit_load_halves(builder: Any, address: Any) -> Any:
+    words = _emit_load(builder, address, ir.VectorType(_INT32, 2 * LANE_COUNT))
+    return cgutils.pack_array(builder, [_shuffle(builder, words, range(half, 2 * LANE_COUNT, 2)) for half in (0, 1)])
+
+
+def _emit_load_packed(builder: Any, address: Any) -> Any:
+    packed = _emit_load(builder, address, _PACKED_BYTES)
+    words = _shuffle(builder, packed, (index + index // 4 for index in range(VECTOR_SIZE)))
+    fifth_bytes = _shuffle(builder, packed, range(4, 5 * LANE_COUNT, 5))
+    return cgutils.pack_array(builder, [builder.bitcast(words, _LANES), builder.zext(fifth_bytes, _LANES)])
+
+
+def _emit_store_packed(builder: Any, address: Any, words: Any, fifth_bytes: Any) -> None:
+    indexes = (4 * lane + offset for lane in range(LANE_COUNT) for offset in (0, 1, 2, 3, VECTOR_SIZE))
+    packed = _shuffle(builder, builder.bitcast(words, _BYTES), indexes, builder.bitcast(fifth_bytes, _BYTES))
+    _emit_store(builder, address, packed)
+
+
+def _emit_compress(builder: Any, vector: Any, mask: Any) -> Any:
+    name = f"llvm.experimental.vector.compress.v{LANE_COUNT}i32"
+    function = cgutils.get_or_insert_function(builder.module, ir.FunctionType(_LANES, [_LANES, _MASK, _LANES]), name)
+    return builder.call(function, [vector, builder.bitcast(builder.trunc(mask, ir.IntType(LANE_COUNT)), _MASK), vector])
+
+
+def _emit_scale(builder: Any, vector: Any, factor: Any) -> Any:
+    return builder.fptosi(builder.fmul(builder.sitofp(vector, _FLOATS), _broadcast(builder, factor)), _LANES)
+
+
+def _emit_order(builder: Any, left: Any, right: Any) -> list[Any]:
+    is_greater = builder.icmp_signed(">", left, right)
+    return [builder.select(is_greater, left, right), builder.select(is_greater, right, left)]
+
+
+def _emit_network(distances: tuple[int, ...], builder: Any, vector: Any) -> Any:
+    """For each distance, order every lane with lane `lane ^ distance`."""
+    for distance in distances:
+        partners = [lane ^ distance for lane in range(LANE_COUNT)]
+        larger, smaller = _emit_order(builder, vector, _shuffle(builder, vector, partners))
+        vector = builder.select(_MASK([lane < partner for lane, partner in enumerate(partners)]), larger, smaller)
+    return vector
+
+
+load_vector = define_intrinsic(_vector(types.int64), _emit_load)
+store_vector = define_intrinsic(types.void(types.int64, _vector), _emit_store)
+# The low and the high halves of 16 consecutive 64-bit words.
+load_halves = define_intrinsic(_pair(types.int64), _emit_load_halves)
+# 16 consecutive records of a 32-bit word and a byte.
+load_packed = define_intrinsic(_pair(types.int64), _emit_load_packed)
+store_packed = define_intrinsic(types.void(types.int64, _vector, _vector), _emit_store_packed)
+# The lanes `first`, `first + 1`, and so on.
+number_lanes = define_intrinsic(
+    _vector(types.int32),
+    lambda builder, first: builder.add(_broadcast(builder, first), _LANES(list(range(LANE_COUNT)))),
+)
+# Moves the lanes of a bit mask to the front.
+compress_lanes = define_intrinsic(_vector(_vector, types.int64), _emit_compress)
+scale_lanes = define_intrinsic(_vector(_vector, types.float32), _emit_scale)
+reverse_lanes = define_intrinsic(
+    _vector(_vector), lambda builder, vector: _shuffle(builder, vector, reversed(range(LANE_COUNT)))
+)
+# The maximum and the minimum of each lane.
+order_vectors = define_intrinsic(
+    _pair(_vector, _vector), lambda builder, left, right: cgutils.pack_array(builder, _emit_order(builder, left, right))
+)
+# Both sort in descending order.
+sort_lanes = define_intrinsic(_vector(_vector), partial(_emit_network, (1, 3, 1, 7, 2, 1, 15, 4, 2, 1)))
+sort_bitonic_lanes = define_intrinsic(_vector(_vector), partial(_emit_network, (8, 4, 2, 1)))
+count_lanes = define_intrinsic(types.int64(types.int64), ir.IRBuilder.ctpop)
+find_first_lane = define_intrinsic(types.int64(types.int64), lambda builder, mask: builder.cttz(mask, cgutils.true_bit))
