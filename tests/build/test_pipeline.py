@@ -76,7 +76,7 @@ def test_output_is_independent_of_workers_retries_and_event_order(tmp_path, defa
     events = pa.concat_tables([EVENTS[::-1], EVENTS[:100]])
     executor = RepeatingExecutor(LocalStore(tmp_path, "build"), 4)
     assert run_build(tmp_path, events, executor=executor, shard_count=3) == default_build[1]
-    assert tuple(stage_names) == STAGE_NAMES
+    assert tuple(name for name in stage_names if not name.startswith("tune-")) == STAGE_NAMES
     assert sum(STAGE_SHARES.values()) == pytest.approx(1)
 
 

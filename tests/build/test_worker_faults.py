@@ -10,7 +10,8 @@ from coengage import Client
 from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
 from coengage.cluster.etcd import EtcdClient
-from coengage.controller.commands import read_manifest, read_status
+from coengage.controller.commands import read_status
+from coengage.controller.store import read_manifest
 from tests.support.cluster import LocalCluster
 from tests.support.waiting import wait_until
 
@@ -29,7 +30,9 @@ async def read_published_checksums(config):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), shards=1, replicas=1, workers=3) as cluster:
+    with LocalCluster(
+        tmp_path_factory.mktemp("cluster"), {"ranking": {"tune": False}}, shards=1, replicas=1, workers=3
+    ) as cluster:
         with Client(cluster.url) as client:
             client.send_events(EVENTS, backfill=True)
             client.build()

@@ -66,7 +66,7 @@ def test_rows_are_taken_and_summed(rows, selection, max_length):
     is_timed=st.booleans(),
 )
 def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, block_size, is_timed):
-    proximity = np.array([1, 0.5, 0.25], np.float32) if is_timed else None
+    proximity = np.array([4, 2, 1, 0.5, 0.25], np.float32) if is_timed else None
     time_steps = np.array([position % 2 for row in right for position in range(len(row))], np.uint8)
     operand = create_operand(pack_operand(create_lists(right), time_steps if is_timed else None), NO_INDEX)
     offsets, rows, weights = create_lists(left)
@@ -88,7 +88,7 @@ def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, bl
             sums[index] += weight
         for row, row_weight in left_row:
             for position, (index, weight) in enumerate(right[row]):
-                factor = 0.5 ** min(abs((position + 1) // 2 - row), 2) if is_timed else 1
+                factor = 0.5 ** min(max((position + 1) // 2 - row, -2), 2) if is_timed else 1
                 sums[index] += row_weight * weight * factor
         del sums[excluded]
         assert dict(actual) == pytest.approx({index: sums[index] for index, _ in actual}, rel=0.004)

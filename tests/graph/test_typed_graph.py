@@ -54,17 +54,22 @@ def test_unsampled_joins_agree_with_nested_loops(rows):
             engagers[item].append(user)
         for first, second in permutations(range(start, end), 2):
             source, target = histories.items[[first, second]]
-            [weight] = weights.compute_item_join_weights(item_degrees[[source]], user_degrees[[user]], RANKING)
-            distance = min(abs(positions[first] - positions[second]), len(proximity) - 1)
+            [weight] = weights.compute_item_join_weights(user_degrees[[user]], RANKING)
+            distance = len(proximity) // 2 + positions[second] - positions[first]
             expected[ITEM][source][target] += weight * proximity[distance] * target_factors[target]
+    for row in expected[ITEM].values():
+        heaviest_weight = max(row.values())
+        for target in row:
+            row[target] = (row[target] / heaviest_weight) ** RANKING.edge_exponent
     for item, item_users in engagers.items():
         for source, target in permutations(item_users, 2):
             degrees = np.array([user_degrees[source], item_degrees[item], user_degrees[target]])
             expected[USER][source][target] += weights.compute_user_join_factors(degrees).prod()
 
+    # An I-I weight is the ratio of two quantized sums, so it has twice their error.
     for node_type in NodeType:
         for source, row in enumerate(convert_to_rows(graph.nodes[node_type].edges[node_type])):
-            assert dict(row) == pytest.approx(expected[node_type][source], rel=0.05)
+            assert dict(row) == pytest.approx(expected[node_type][source], rel=0.1 if node_type == ITEM else 0.05)
 
 
 @pytest.mark.parametrize("node_type", NodeType)
@@ -108,7 +113,7 @@ def test_a_viral_item_and_a_bot_are_sampled_before_the_shuffle():
     histories = aggregate_table(create_viral_events(150_000)).histories
     sample = sample_histories(histories, LARGE_SAMPLING)
     assert np.bincount(sample.engagements.items).max() == pytest.approx(np.sqrt(150_000 * 1024), rel=0.05)
-    assert np.bincount(sample.engagements.users).max() == LARGE_SAMPLING.history_length
+    assert np.diff(histories.offsets).argmax() not in sample.engagements.users
     assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * TIMED_OPERAND_ENTRY.itemsize
     assert np.diff(sample.window_references.offsets).max() == LARGE_SAMPLING.window_count
 

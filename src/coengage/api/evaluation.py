@@ -11,12 +11,10 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidInputError
-from coengage.core.ranking_metrics import ItemLists, find_hits
+from coengage.core.ranking_metrics import CUTOFFS, ItemLists, compute_head_share, find_hits
 from coengage.core.rows import compute_offsets
 
-CUTOFFS = 20, 200
 CANDIDATE_COUNT = max(CUTOFFS)
-HEAD_SHARE = 0.01
 
 Metrics = dict[str, float | None]
 
@@ -75,9 +73,8 @@ def _encode_pairs(tables: Sequence[pa.Table]) -> tuple[pa.Array, pa.Array, list[
     return users.dictionary, items.dictionary, [np.unique(keys[start:end]) for start, end in pairwise(offsets)]
 
 
-def _measure_method(
-    candidates: ItemLists, relevant: ItemLists, train_item_count: int, head_items: NDArray[np.int64]
-) -> Metrics:
+def _measure_method(candidates: ItemLists, relevant: ItemLists, degrees: NDArray[np.int64]) -> Metrics:
+    train_item_count = len(degrees)
     hits = find_hits(candidates, relevant)
     is_new = relevant.items >= train_item_count
     new_hits = find_hits(candidates, ItemLists(compute_offsets(is_new)[relevant.offsets], relevant.items[is_new]))
@@ -86,7 +83,7 @@ def _measure_method(
         **{f"recall@{cutoff}": hits.compute_recall(cutoff) for cutoff in CUTOFFS},
         **{f"ndcg@{cutoff}": hits.compute_ndcg(cutoff) for cutoff in CUTOFFS},
         "coverage": float(np.mean(candidate_counts[:train_item_count] > 0)),
-        "head_share": float(candidate_counts[head_items].sum() / max(len(candidates.items), 1)),
+        "head_share": compute_head_share(candidates.items, degrees),
         "new_item_recall": new_hits.compute_recall(CANDIDATE_COUNT) if is_new.any() else None,
     }
 
@@ -95,6 +92,7 @@ def evaluate_rankers(split: Split, rankers: Sequence[Ranker], max_query_count: i
     """Evaluate rankers that were fitted on `split.train`, on a random sample if there are more queries."""
     user_ids, item_ids, (seen_pairs, *test_pairs) = _encode_pairs([split.train, *(s.test_events for s in split.steps)])
     degrees = np.bincount(seen_pairs.astype(np.uint32))
+    head_engagement_share = compute_head_share(seen_pairs.astype(np.uint32), degrees)
     generator = np.random.default_rng(0)
     results, relevant_counts, relevant_items = defaultdict(list), [], []
     for step, pairs in zip(split.steps, test_pairs, strict=True):
@@ -113,13 +111,11 @@ def evaluate_rankers(split: Split, rankers: Sequence[Ranker], max_query_count: i
     if not len(degrees) or not len(relevant.items):
         raise InvalidInputError("evaluation needs training events, and test events with items that are new to the user")
 
-    head_items = np.argsort(-degrees, kind="stable")[: max(round(len(degrees) * HEAD_SHARE), 1)]
     methods = {}
     for name, parts in results.items():
         lists = pa.concat_arrays(parts)
         candidates = ItemLists(lists.offsets.to_numpy(), pc.index_in(lists.values, item_ids).to_numpy())
-        methods[name] = _measure_method(candidates, relevant, len(degrees), head_items)
-    head_engagement_share = float(degrees[head_items].sum() / degrees.sum())
+        methods[name] = _measure_method(candidates, relevant, degrees)
     return Report(
         len(relevant.offsets) - 1, head_engagement_share, float(np.mean(relevant.items >= len(degrees))), methods
     )

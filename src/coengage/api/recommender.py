@@ -11,7 +11,7 @@ import msgspec
 import pyarrow as pa
 from pydantic import ValidationError
 
-from coengage.api.async_client import Id, format_id, format_ids
+from coengage.api.id_text import Id, format_id, format_ids
 from coengage.api.read_options import EventInput, ReadOptions
 from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally

@@ -26,7 +26,7 @@ from coengage.core.files import FileReference
 from coengage.core.rows import Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
-from coengage.graph.pagerank import NodeType, SourceNodes, compute_item_list_scales, compute_pagerank, pack_transitions
+from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import Operand, References
 from coengage.graph.records import sample_edges
 from coengage.graph.sampling import Engagements, ItemFeatures, sample_users
@@ -180,7 +180,6 @@ class PageRankInputs(NamedTuple):
 class PageRankResult(NamedTuple):
     neighbors: list[list[FileReference]]  # By the sources' and the targets' NodeType.
     degrees: list[FileReference]  # Row files, by NodeType.
-    item_list_scales: FileReference
     sampled_edges: FileReference
 
 
@@ -208,10 +207,8 @@ def rank_partition(store: Store, inputs: PageRankInputs, partition: int) -> Page
         degree_rows = Rows(np.arange(len(degrees) + 1) * degrees.itemsize, degrees.view(np.uint8))
         degree_files.append(write_columns(store, f"{node_type.name.lower()}-degrees", partition, degree_rows))
         sampled_edges += [sample_edges(nodes, target_type, record_count, generator) for target_type in NodeType]
-    scales = compute_item_list_scales(nodes, plan.ranking.restart_probability)
     return PageRankResult(
         neighbor_files,
         degree_files,
-        store.write_arrays(f"item-list-scales/{partition}", {"scales": scales}),
         write_messages(store, "sampled-edges", partition, [concatenate_columns(sampled_edges)]),
     )

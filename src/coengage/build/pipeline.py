@@ -37,6 +37,7 @@ from coengage.build.serving_stages import (
     write_cluster_lists,
     write_common_file,
 )
+from coengage.build.tuning import tune_ranking
 from coengage.core.config import Config
 from coengage.core.errors import InvalidInputError
 from coengage.core.events import EventSource
@@ -132,7 +133,7 @@ def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
 def _write_serving_files(executor: Executor, inputs: EncodeInputs, popular: Sequence[FileReference]) -> _ServingFiles:
     plan, models = inputs.plan, inputs.models
     results = executor.run_stage("encode", encode_partition, inputs, plan.partition_count)
-    executor.store.delete_files([*inputs.histories, *(rank.item_list_scales for rank in inputs.ranks)])
+    executor.store.delete_files(inputs.histories)
     users, items = [result[0] for result in results], [result[1] for result in results]
     common_inputs = CommonInputs(plan, inputs.shard_count, models, users, items, popular)
     task_count = len(get_cluster_boundaries(plan, models)) - 1
@@ -164,6 +165,7 @@ def build_graph(
     budget_scale: float = 1.0,
 ) -> Manifest:
     """Build the graph of all events in `source`. A `budget_scale` below 1 lowers sampling and PageRank budgets."""
+    config = config.model_copy(update={"ranking": tune_ranking(executor, source, config)})
     indexed = _assign_indexes(executor, source, config, budget_scale)
     plan = indexed.plan
     graphs, histories = _build_edges(executor, indexed)

@@ -23,17 +23,17 @@ from coengage.build.tables import (
     write_columns,
     write_messages,
 )
+from coengage.core.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
-from coengage.graph.budgets import get_lengths
+from coengage.graph.budgets import SamplingBudget, get_lengths
 from coengage.graph.lists import (
     concatenate_lists,
     get_entry_positions,
     repeat_rows,
-    scale_rows,
     slice_rows,
     take_rows,
     truncate_rows,
@@ -61,7 +61,7 @@ class Embeddings(NamedTuple):
     codes: NDArray[np.uint32]
 
 
-class _ClusterTerms(NamedTuple):
+class ClusterTerms(NamedTuple):
     clusters: NDArray[np.uint32]
     items: NDArray[np.uint32]
     weights: NDArray[np.float32]
@@ -124,12 +124,26 @@ def _embed_partition(
     return nodes, neighbors[node_type], vectors
 
 
-def _split_cluster_terms(inputs: EncodeInputs, histories: Histories, codes: NDArray[np.uint32]) -> list[_ClusterTerms]:
+def compute_cluster_terms(
+    histories: Histories, codes: NDArray[np.uint32], newest_time: int, ranking: RankingConfig, budget: SamplingBudget
+) -> ClusterTerms:
+    """Return the contributions of the users' newest items to their clusters' top items, ordered by cluster."""
+    weights = compute_popularity_terms(histories, compute_decay(histories.timestamps, newest_time, ranking))
+    terms = ClusterTerms(repeat_rows(codes, histories.offsets), histories.items, weights)
+    entries = np.flatnonzero((get_entry_positions(histories.offsets) < budget.segment_length) & (weights > 0))
+    return select_columns(terms, entries[sort_lexically(terms.clusters[entries])])
+
+
+def rank_cluster_items(terms: ClusterTerms, clusters: range, list_length: int) -> NeighborLists:
+    keys, positions = find_distinct(terms.clusters.astype(np.int64) << 32 | terms.items)
+    offsets = np.searchsorted(keys, np.arange(clusters.start, clusters.stop + 1) << 32)
+    sums = NeighborLists(offsets, keys.astype(np.uint32), np.bincount(positions, terms.weights).astype(np.float32))
+    return select_top(sums, list_length)
+
+
+def _split_cluster_terms(inputs: EncodeInputs, histories: Histories, codes: NDArray[np.uint32]) -> list[ClusterTerms]:
     plan = inputs.plan
-    weights = compute_popularity_terms(histories, compute_decay(histories.timestamps, plan.newest_time, plan.ranking))
-    terms = _ClusterTerms(repeat_rows(codes, histories.offsets), histories.items, weights)
-    entries = np.flatnonzero(get_entry_positions(histories.offsets) < plan.sampling.segment_length)
-    terms = select_columns(terms, entries[sort_lexically(terms.clusters[entries])])
+    terms = compute_cluster_terms(histories, codes, plan.newest_time, plan.ranking, plan.sampling)
     return split_columns(terms, np.searchsorted(terms.clusters, get_cluster_boundaries(plan, inputs.models)))
 
 
@@ -160,7 +174,6 @@ def _encode_users(store: Store, inputs: EncodeInputs, quantizer: Quantizer, part
 
 def _encode_items(store: Store, inputs: EncodeInputs, quantizer: Quantizer, partition: int) -> EncodedItems:
     nodes, neighbors, vectors = _embed_partition(store, inputs, NodeType.ITEM, partition)
-    neighbors = scale_rows(neighbors, store.read_arrays(inputs.ranks[partition].item_list_scales)["scales"])
     codes = assign_item_codes(quantizer, vectors)
     first_item = inputs.plan.get_first_index(NodeType.ITEM, partition)
     id_files, list_files = [], []
@@ -199,12 +212,9 @@ class CommonInputs(NamedTuple):
 
 def write_cluster_lists(store: Store, inputs: CommonInputs, task: int) -> FileReference:
     files = [users.cluster_terms for users in inputs.users]
-    terms = concatenate_columns(read_messages(store, files, task, _ClusterTerms))
-    keys, positions = find_distinct(terms.clusters.astype(np.int64) << 32 | terms.items)
+    terms = concatenate_columns(read_messages(store, files, task, ClusterTerms))
     first_cluster, end_cluster = get_cluster_boundaries(inputs.plan, inputs.models)[task : task + 2].tolist()
-    offsets = np.searchsorted(keys, np.arange(first_cluster, end_cluster + 1) << 32)
-    sums = NeighborLists(offsets, keys.astype(np.uint32), np.bincount(positions, terms.weights).astype(np.float32))
-    top_items = select_top(sums, inputs.plan.lists.cluster_items)
+    top_items = rank_cluster_items(terms, range(first_cluster, end_cluster), inputs.plan.lists.cluster_items)
     return store.write_arrays(f"cluster-lists/{task}", encode_cluster_lists(first_cluster, top_items))
 
 

@@ -26,7 +26,7 @@ def _hash_source(path: Path) -> str:
     source = path.read_text(encoding="utf-8")
     imported_paths = [_PACKAGE_DIRECTORY / f"{name.replace('.', '/')}.py" for name in _IMPORT_PATTERN.findall(source)]
     digests = [_hash_source(imported_path) for imported_path in imported_paths if imported_path.exists()]
-    return xxhash.xxh3_64_hexdigest("".join([source, *digests]).encode())
+    return xxhash.xxh3_64_hexdigest("".join([str(path), source, *digests]).encode())
 
 
 def _compile_exclusively(compile_signature: Callable[[Any], Any], lock_path: Path, signature: Any) -> Any:
@@ -47,12 +47,13 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
     def decorate(function: Function) -> Function:
         configured_directory = numba.config.CACHE_DIR
         cache_root = Path(configured_directory or platformdirs.user_cache_path("coengage") / "kernels")
-        numba.config.CACHE_DIR = str(cache_root / _hash_source(Path(function.__code__.co_filename)))
+        cache_directory = cache_root / _hash_source(Path(function.__code__.co_filename))
+        numba.config.CACHE_DIR = str(cache_directory)
         try:
             kernel = numba.njit(**{"cache": True, "nogil": True, "error_model": "numpy", **options})(function)
         finally:
             numba.config.CACHE_DIR = configured_directory
-        lock_path = cache_root / f"{function.__module__}.{function.__name__}.lock"
+        lock_path = cache_directory / f"{function.__name__}.lock"
         if not numba.config.DISABLE_JIT:
             kernel.compile = functools.partial(_compile_exclusively, kernel.compile, lock_path)
         return kernel

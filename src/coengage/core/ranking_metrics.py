@@ -7,6 +7,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+CUTOFFS = 20, 200
+HEAD_SHARE = 0.01
+
 
 class ItemLists(NamedTuple):
     """Each query's distinct items in CSR form."""
@@ -45,3 +48,9 @@ def find_hits(candidates: ItemLists, relevant: ItemLists) -> Hits:
     positions = np.flatnonzero(pc.is_in(keys, pa.array(relevant.get_keys())))
     queries = keys[positions] >> 32
     return Hits(queries, positions - candidates.offsets[queries], np.diff(relevant.offsets))
+
+
+def compute_head_share(items: NDArray[np.integer[Any]], degrees: NDArray[np.int64]) -> float:
+    """Return the share of `items` that are among the HEAD_SHARE of all items with the highest `degrees`."""
+    head_items = np.argsort(-degrees, kind="stable")[: max(round(len(degrees) * HEAD_SHARE), 1)]
+    return float(np.bincount(items, minlength=len(degrees))[head_items].sum() / max(len(items), 1))

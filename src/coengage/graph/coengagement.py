@@ -13,7 +13,12 @@ from coengage.graph.products import Operand, References, multiply_capped
 from coengage.graph.sampling import Engagements, count_windows, hash_engagements
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import sort_lexically
-from coengage.graph.weights import compute_item_join_weights, compute_proximity, compute_user_join_factors
+from coengage.graph.weights import (
+    compute_item_join_weights,
+    compute_proximity,
+    compute_user_join_factors,
+    sharpen_edges,
+)
 
 # The few users that a larger item could link to would enter the PageRank lists of all of its engagers.
 _MAX_DEGREE_WITH_USER_EDGES = 2048
@@ -49,9 +54,7 @@ def group_engagements(
     engagers = NeighborLists(window_offsets, users[targets], compute_user_join_factors(user_degrees[targets]))
 
     joined = np.flatnonzero((priorities[order] * degrees[rows] < budget.engager_count) & (user_degrees > 1))
-    item_degrees = degrees[rows[joined]]
-    weights = compute_item_join_weights(item_degrees, user_degrees[joined], ranking)
-    weights *= np.maximum(item_degrees / budget.engager_count, 1)  # The inverse sampling probability.
+    weights = compute_item_join_weights(user_degrees[joined], ranking)
     offsets = compute_offsets(np.bincount(rows[joined], minlength=len(degrees)))
     edge_caps = np.where(degrees > _MAX_DEGREE_WITH_USER_EDGES, 0, edge_cap)
     return ItemSample(
@@ -70,7 +73,8 @@ def compute_item_edges(
     budget: ListBudget,
 ) -> NeighborLists:
     caps = get_lengths(degrees, budget.min_item_edges, budget.max_item_edges)
-    return multiply_capped(references, segments, caps, excluded=items, proximity=compute_proximity(ranking))
+    edges = multiply_capped(references, segments, caps, excluded=items, proximity=compute_proximity(ranking))
+    return sharpen_edges(edges, ranking)
 
 
 def compute_user_edges(

@@ -83,9 +83,3 @@ def compute_pagerank(
         excluded=nodes.indexes if nodes.node_type == target_type else NO_INDEX,
         addend=scale_rows(nodes.edges[target_type], first_hop_factors[target_type]),
     )
-
-
-def compute_item_list_scales(items: SourceNodes, restart_probability: float) -> NDArray[np.float32]:
-    """Return the factors that put items' PageRank scores on the scale of their I-I weights, which requests sum."""
-    factors = compute_transition_factors(items)[NodeType.ITEM] * restart_probability * (1 - restart_probability)
-    return (1 / factors).astype(np.float32)

@@ -93,11 +93,11 @@ def _add_rows(
                 count = _add_weight(table, mask, count, key, row_weight * weight)
                 start += _ENTRY_BYTES
         else:
-            distance = -np.int64(block.time_positions[reference])
+            distance = len(proximity) // 2 - np.int64(block.time_positions[reference])
             while start < end:
                 key, weight = _read_entry(start)
                 distance += load_u8(start + _ENTRY_BYTES)
-                weight *= proximity[np.uint64(min(abs(distance), len(proximity) - 1))]
+                weight *= proximity[np.uint64(min(max(distance, 0), len(proximity) - 1))]
                 count = _add_weight(table, mask, count, key, row_weight * weight)
                 start += _TIMED_ENTRY_BYTES
     return count
@@ -175,7 +175,8 @@ def multiply_capped(
 ) -> NeighborLists:
     """Return the heaviest `caps` entries of each row of `addend + references @ operand`, without column `excluded`.
 
-    With `proximity`, the operand is timed, and a term is multiplied by `proximity[its distance from the source]`.
+    With `proximity`, the operand is timed, and a term is multiplied by the element at its signed distance from
+    the source, counted from the middle element.
     The next block's rows are fetched during the current block's multiplication.
     """
     source_count = len(references.offsets) - 1

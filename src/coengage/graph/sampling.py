@@ -16,7 +16,12 @@ from coengage.graph.packing import pack_operand
 from coengage.graph.products import References
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import mark_run_starts
-from coengage.graph.weights import compute_time_steps, compute_user_item_weights, compute_user_join_factors
+from coengage.graph.weights import (
+    compute_time_steps,
+    compute_user_item_weights,
+    compute_user_join_factors,
+    find_trusted_users,
+)
 
 # At least one in this many engagers is in a window, which bounds the readers of each window.
 _MAX_SAMPLING_INTERVAL = 64
@@ -114,7 +119,8 @@ def sample_users(
     segments = pack_operand(NeighborLists(segment_offsets, items.indexes, items.target_factors), time_steps)
 
     priorities, window_hashes = hash_engagements(users, items.indexes, seed)
-    sampled = np.flatnonzero(priorities * items.degrees < _get_pool_sizes(items.degrees, budget))
+    is_trusted = repeat_rows(find_trusted_users(histories), offsets)
+    sampled = np.flatnonzero(is_trusted & (priorities * items.degrees < _get_pool_sizes(items.degrees, budget)))
     columns = items.indexes, users, repeat_rows(user_degrees, offsets), get_entry_rows(segment_offsets), time_positions
 
     ranks = np.cumsum(mark_run_starts(times), dtype=np.int64)

@@ -6,13 +6,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.config.ranking import RankingConfig
+from coengage.core.rows import NeighborLists
 from coengage.graph.aggregation import Histories
-from coengage.graph.lists import repeat_rows
+from coengage.graph.lists import repeat_rows, sum_rows
+from coengage.graph.packing import SCORE_SHIFT
 
 DECAY_FLOOR = 1e-3
 # An item is a hub if its degree exceeds both MIN_HUB_DEGREE and HUB_SHARE of all U-I edges.
 MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
+_MAX_DISTANCE = 256
+# A bot's degree, or its event weight per item, exceeds both the minimum and _BOT_FACTOR times the 95th percentile.
+_BOT_FACTOR = 4
+_MIN_BOT_DEGREE = 1500
+_MIN_BOT_REPETITIONS = 16
+_MIN_BOT_ACTIVITY = 200
 
 
 class ItemStatistics(NamedTuple):
@@ -33,10 +41,21 @@ def compute_decay(times: NDArray[np.int64], newest_time: int, ranking: RankingCo
     return np.exp2(((times - newest_time) / (1000 * ranking.half_life)).clip(-40, 0), dtype=np.float32)
 
 
+def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
+    """Mark all users but crawlers and click fraud, whose events then shape no other user's candidates."""
+    degrees, totals = np.diff(histories.offsets), sum_rows(histories.weights, histories.offsets)
+    if len(degrees) == 0:
+        return np.ones(0, np.bool_)
+    repetitions = totals / degrees
+    is_crawler = degrees > max(_BOT_FACTOR * np.quantile(degrees, 0.95), _MIN_BOT_DEGREE)
+    is_fraud = repetitions > max(_BOT_FACTOR * np.quantile(repetitions, 0.95), _MIN_BOT_REPETITIONS)
+    return ~(is_crawler | is_fraud) | (totals < _MIN_BOT_ACTIVITY)
+
+
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
     degrees = np.diff(histories.offsets).astype(np.uint32)
-    return repeat_rows(_raise_degrees(degrees, 0.5), histories.offsets) * decay
+    return repeat_rows(_raise_degrees(degrees, 0.5) * find_trusted_users(histories), histories.offsets) * decay
 
 
 def compute_item_statistics(histories: Histories, newest_time: int, ranking: RankingConfig) -> ItemStatistics:
@@ -55,11 +74,17 @@ def compute_target_factors(statistics: ItemStatistics, pair_count: int, ranking:
     return (_raise_degrees(degrees, ranking.popularity_exponent) * recency * damping).astype(np.float32)
 
 
-def compute_item_join_weights(
-    item_degrees: NDArray[np.uint32], user_degrees: NDArray[np.uint32], ranking: RankingConfig
-) -> NDArray[np.float32]:
+def compute_item_join_weights(user_degrees: NDArray[np.uint32], ranking: RankingConfig) -> NDArray[np.float32]:
     """Return the factor of the I-I terms that a source item gets from one of its engagers."""
-    return _raise_degrees(item_degrees, ranking.source_exponent) * _raise_degrees(user_degrees, ranking.user_exponent)
+    return _raise_degrees(user_degrees, ranking.user_exponent)
+
+
+def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists:
+    """Return the final I-I weights: relative to the source's heaviest edge, to the power `edge_exponent`."""
+    heaviest_weights = edges.weights[repeat_rows(edges.offsets[:-1], edges.offsets)]
+    weights = (edges.weights / heaviest_weights) ** np.float32(ranking.edge_exponent)
+    weights.view(np.uint32)[:] &= 2**32 - 2**SCORE_SHIFT  # The precision of stored lists.
+    return edges._replace(weights=weights)
 
 
 def compute_time_steps(times: NDArray[np.int64]) -> NDArray[np.uint8]:
@@ -68,8 +93,10 @@ def compute_time_steps(times: NDArray[np.int64]) -> NDArray[np.uint8]:
 
 
 def compute_proximity(ranking: RankingConfig) -> NDArray[np.float32]:
-    """Return the factor of an I-I term by the distance of its two history entries. The last value extends."""
-    return np.ones(1, np.float32)
+    """Return the factor of an I-I term by how many entries older its target is than its source. The ends extend."""
+    distances = np.arange(-_MAX_DISTANCE, _MAX_DISTANCE + 1)
+    factors = np.maximum(np.abs(distances), 1) ** -float(ranking.proximity_exponent)
+    return (factors * np.where(distances > 0, ranking.backward_weight, 1)).astype(np.float32)
 
 
 def compute_user_join_factors(degrees: NDArray[np.uint32]) -> NDArray[np.float32]:

@@ -1,0 +1,68 @@
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from coengage import Recommender
+from coengage.core.errors import CorruptFileError, InvalidInputError
+
+# User `group-n` has all of the group's items but item `group-n`.
+EVENTS = [
+    {"user_id": f"{group}-{user}", "item_id": f"{group}-{item}"}
+    for group in "ab"
+    for user in range(6)
+    for item in range(6)
+    if user != item
+]
+
+
+@pytest.fixture(scope="module")
+def recommender():
+    return Recommender.fit(EVENTS)
+
+
+def test_withheld_item_ranks_first(recommender):
+    assert [result.items[0] for result in recommender.recommend_batch(["a-1", "b-4"])] == ["a-1", "b-4"]
+    assert recommender.recommend("a-1", sources="u2i2i").items == ["a-1"]
+    assert set(recommender.recommend("unknown").sources) == {4}
+    assert set(recommender.recommend(seed_items=["b-0"], exclude_items=["b-1"], count=4).items) == {
+        f"b-{item}" for item in range(2, 6)
+    }
+    assert set(recommender.get_similar_items("a-0").items) == {f"a-{item}" for item in range(1, 6)}
+    assert set(recommender.get_similar_users("b-0").users) == {f"b-{user}" for user in range(1, 6)}
+
+
+@pytest.mark.parametrize("convert", [pd.DataFrame, pl.DataFrame, pa.Table.from_pylist, lambda events: events[::-1]])
+def test_input_type_and_row_order_change_nothing(recommender, convert):
+    assert Recommender.fit(convert(EVENTS)).recommend("a-1") == recommender.recommend("a-1")
+
+
+def test_live_events_become_seeds():
+    recommender = Recommender.fit(EVENTS)
+    assert recommender.send_events([{"user_id": "new", "item_id": "b-0"}]).accepted == 1
+    assert set(recommender.recommend("new", sources="u2i2i").items) == {f"b-{item}" for item in range(1, 6)}
+
+
+def test_saving_replaces_an_earlier_graph(recommender, tmp_path):
+    Recommender.fit(EVENTS[:7]).save(tmp_path)
+    recommender.save(tmp_path)
+    assert Recommender.load(tmp_path).recommend("b-1") == recommender.recommend("b-1")
+    file_count = sum(path.is_file() for path in tmp_path.rglob("*"))
+    assert file_count == len(recommender.manifest.get_serving_files(0)) + 1
+
+
+def test_corrupt_file_is_not_loaded(recommender, tmp_path):
+    recommender.save(tmp_path)
+    path = tmp_path / recommender.manifest.shard_files[0][0].name
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(CorruptFileError, match="checksum"):
+        Recommender.load(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [({}, "user_id"), ({"user_id": "a", "count": 1001}, "count"), ({"user_id": "a", "sources": "i2i"}, "sources")],
+)
+def test_invalid_request_names_the_parameter(recommender, arguments, message):
+    with pytest.raises(InvalidInputError, match=message):
+        recommender.recommend(**arguments)
