@@ -44,10 +44,10 @@ def test_a_sequential_client_and_rare_requests_never_wait():
 def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     interval = observe_rate(5000, batch_size=2)
     for _ in range(10):
-        interval.observe_interval(25, 25, full_size=256)
+        interval.observe_interval(50, 25, late_share=0.5, is_full=False)
     assert interval.seconds == 0.01
     for _ in range(3):
-        interval.observe_interval(16, 0, full_size=256)
+        interval.observe_interval(16, 0, late_share=0.5, is_full=False)
     assert interval.seconds == 0
 
 

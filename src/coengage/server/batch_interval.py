@@ -1,7 +1,7 @@
 """Decides the interval between batches. See journal/request-batching.md."""
 
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
-_PROBE_PERIOD = 0.2
+_PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 3
 
 
@@ -19,16 +19,20 @@ class BatchInterval:
         self._request_count = 0
         self._has_concurrency = False
 
-    def observe_interval(self, early_count: int, late_count: int, full_size: int) -> None:
-        """Adapt to the arrivals in the two halves of an interval. A batch gains nothing beyond `full_size`."""
-        if late_count == 0:
+    def observe_interval(self, count: int, late_count: int, late_share: float, is_full: bool) -> None:
+        """Adapt to `count` arrivals, `late_count` of them in the last `late_share` of the interval.
+
+        `is_full` means that a longer interval could not have given a more efficient batch.
+        """
+        expected_late_count = count * late_share
+        if count == 0 or late_count < expected_late_count / 4 - 0.1:
             factor = 0.5
-        elif 2 * late_count < early_count or early_count + late_count > full_size:
+        elif is_full or late_count < expected_late_count * 2 / 3 - 1:
             factor = 0.8
         else:
             factor = 1.25
         seconds = min(self.seconds * factor, self._max_interval)
-        self.seconds = seconds if seconds >= _MIN_INTERVAL else _MIN_INTERVAL if late_count > full_size // 4 else 0.0
+        self.seconds = seconds if seconds >= _MIN_INTERVAL else 0.0
 
     def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
         """Periodically try the longest interval, if requests overlap and are frequent enough to gain from it."""

@@ -61,13 +61,16 @@ class Batcher:
 
     def _finish_first_half(self, interval_end: float) -> None:
         self._read_requests()
-        self._loop.call_later(interval_end - time.monotonic(), self._run_cycle, self._queue.length)
+        self._loop.call_later(interval_end - time.monotonic(), self._run_cycle, True)
 
-    def _run_cycle(self, early_count: int | None = None) -> None:
-        self._read_requests()
+    def _run_cycle(self, ends_interval: bool = False) -> None:
         queue, interval = self._queue, self._interval
-        if early_count is not None:
-            interval.observe_interval(early_count, queue.length - early_count, BATCH_SIZE)
+        early_count, previous_read_at = queue.length, self._read_at
+        self._read_requests()
+        if ends_interval:
+            late_share = (self._read_at - previous_read_at) / (self._read_at - self._emptied_at)
+            is_full = queue.length > BATCH_SIZE or queue.length + self._running_count == self._sockets.socket_count
+            interval.observe_interval(queue.length, queue.length - early_count, late_share, is_full)
         if queue.length:
             interval.observe_batch(self._read_at, queue.length, self._running_count > 0)
             self._start_batch()

@@ -44,6 +44,10 @@ class DirectSockets:
         receive_requests(self._poller_address, 0, 0, 0.0)
         send_responses(self._sockets_address, get_address(b""), 0, 0)
 
+    @property
+    def socket_count(self) -> int:
+        return len(self._registrations)
+
     def add_socket(
         self,
         descriptor: int,

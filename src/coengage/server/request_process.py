@@ -17,6 +17,7 @@ from coengage.core.config import Config
 from coengage.core.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.logging import configure_logging
+from coengage.retrieval.warmup import compile_kernels
 from coengage.server.access import AccessPolicy
 from coengage.server.batcher import Batcher
 from coengage.server.control_channel import ControlChannel
@@ -109,6 +110,7 @@ class RequestProcess:
             self._client_acceptor.start()
             self._peer_acceptor.start()
             start_task(self._clients.enforce_timeouts())
+            start_task(asyncio.to_thread(compile_kernels))  # In a new cluster, this overlaps the first build.
 
     async def drain(self) -> None:
         self._client_acceptor.stop()
