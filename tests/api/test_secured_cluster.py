@@ -100,6 +100,8 @@ def test_write_key_imports_but_does_not_read(cluster, certificate, tmp_path):
 
 
 def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path):
+    # 503 is the specified response to a min_version that is not published yet.
+    (tmp_path / "schemathesis.toml").write_text('checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]')
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
     command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]

@@ -4,6 +4,7 @@ import gzip
 import json
 import re
 import uuid
+from unittest import mock
 
 import duckdb
 import numpy as np
@@ -155,6 +156,22 @@ def test_invalid_file_names_the_line_and_cause(tmp_path, content, expected):
     path = write_file(tmp_path / "events.txt", content)
     with pytest.raises(InvalidInputError, match=f"^{re.escape(str(path))}: {expected}"):
         read_rows(path)
+
+
+@settings(max_examples=200)
+@given(
+    records=st.lists(
+        st.fixed_dictionaries(
+            {"userId": st.sampled_from([1, 2**63, "1", "2024-01-01"]), "item_id": st.text(min_size=1, max_size=3)},
+            optional={"Event Type": st.sampled_from(["like", None]), "timestamp": st.sampled_from([5, 1.7e9, None])},
+        ),
+        min_size=2,
+    )
+)
+def test_json_blocks_agree_with_dicts(tmp_path_factory, records):
+    path = write_file(tmp_path_factory.getbasetemp() / "blocks.jsonl", "\n".join(map(json.dumps, records)))
+    with mock.patch("coengage.api.readers.json_files.TEXT_BLOCK_BYTES", 1):
+        assert read_rows(path) == read_rows(records)
 
 
 def test_truncated_gzip_is_refused(tmp_path):

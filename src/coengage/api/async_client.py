@@ -17,6 +17,8 @@ from coengage.api.id_text import Id, format_id, format_ids
 from coengage.api.read_options import EventInput, ReadOptions
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.results import (
+    MAX_BATCH_USERS,
+    MAX_DIRECTIVE_IDS,
     Acknowledgement,
     ImportProgress,
     RecommendationBatch,
@@ -34,13 +36,12 @@ BULK_HEDGE_SECONDS = 3.0
 MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
 BUILD_POLL_SECONDS = 0.2
-IDS_PER_REQUEST = 500
 CONCURRENT_BATCHES = 4
 
 
-def split_ids(values: Id | Iterable[Id]) -> list[list[str]]:
+def split_ids(values: Id | Iterable[Id], batch_size: int) -> list[list[str]]:
     ids = format_ids(values)
-    return [ids[start : start + IDS_PER_REQUEST] for start in range(0, len(ids), IDS_PER_REQUEST)]
+    return [ids[start : start + batch_size] for start in range(0, len(ids), batch_size)]
 
 
 def create_get_request(path: str, parameters: dict[str, Any]) -> Request:
@@ -124,7 +125,7 @@ class AsyncClient:
             self._observe_version(results[0].version)
             return results
 
-        batches = await map_concurrently(request_batch, split_ids(user_ids), CONCURRENT_BATCHES)
+        batches = await map_concurrently(request_batch, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
         return [result for batch in batches for result in batch]
 
     async def get_similar_items(self, item_id: Id, count: int = 200) -> SimilarItems:
@@ -247,7 +248,7 @@ class AsyncClient:
     async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
         """Directives are not hedged: a paused server could apply an abandoned `hide` after a later `unhide`."""
         total = Acknowledgement(0, 0)
-        for batch in split_ids(ids):
+        for batch in split_ids(ids, MAX_DIRECTIVE_IDS):
             request = create_post_request(path, {field: batch})
             body, _ = await self._pool.send(request, self._timeout, first=await self._find_responsive_endpoint())
             total = total.combine(msgspec.json.decode(body, type=Acknowledgement))

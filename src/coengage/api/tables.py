@@ -12,7 +12,7 @@ import pyarrow as pa
 from coengage.api.read_options import EventInput, ReadOptions
 from coengage.api.readers.base import Reader
 from coengage.api.readers.conversion import EventConverter
-from coengage.api.readers.files import create_file_reader
+from coengage.api.readers.formats import create_file_reader
 from coengage.api.readers.memory import ArrowReader, PandasReader, RecordReader
 from coengage.api.readers.paths import InputFile, list_files
 from coengage.core.errors import InvalidInputError

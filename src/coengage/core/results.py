@@ -2,6 +2,9 @@
 
 from msgspec import Struct
 
+MAX_BATCH_USERS = 1000
+MAX_DIRECTIVE_IDS = 10_000
+
 
 class Recommendations(Struct, frozen=True):
     version: int

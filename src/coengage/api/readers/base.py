@@ -7,9 +7,11 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 
 from coengage.api.read_options import ReadOptions
+from coengage.api.readers.paths import InputFile
 from coengage.core.errors import InvalidInputError
 
 CHUNK_ROWS = 1 << 17
+TEXT_BLOCK_BYTES = 1 << 22
 ID_FIELDS = ("user_id", "item_id")
 COLUMN_OPTIONS = {
     "user_id": "user_column",
@@ -32,6 +34,11 @@ class Reader(ABC):
     def locate_row(self, row_index: int) -> str:
         """Describe, for an error message, where a row is. `row_index` counts over all chunks."""
         return f"row {row_index}"
+
+
+class FileReader(Reader):
+    def __init__(self, file: InputFile) -> None:
+        self._file = file
 
 
 def describe_option(name: str) -> str:

@@ -14,7 +14,7 @@ from prometheus_client import Counter, Histogram
 from coengage.core.event_decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, decode_events
 from coengage.core.event_validation import validate_id
 from coengage.core.events import DEFAULT_EVENT_TYPE, MAX_BATCH_ROWS, UNKNOWN_TIMESTAMP, Action
-from coengage.core.results import Acknowledgement
+from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
 from coengage.core.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, get_time_ms
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.context import ServerContext
@@ -22,7 +22,6 @@ from coengage.server.parameters import NodeId, parse_body, parse_query
 
 MAX_INLINE_BODY_BYTES = 1 << 18  # Below this, the switch to a thread costs more than it saves.
 DECODER_THREADS = 2
-MAX_DIRECTIVE_IDS = 10_000
 
 SAVED_EVENTS = Counter("coengage_saved_events", "Events that this server has acknowledged.")
 INGEST_FAILURES = Counter("coengage_ingest_failures", "Valid batches that this server could not save.")
@@ -59,6 +58,8 @@ def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
 
 def add_event_routes(app: FastAPI, context: ServerContext) -> None:
     event_types = tuple(context.config.events.weights)
+    # PyArrow's first conversion imports pandas if it is installed. Later, that would block the event loop for 1 s.
+    decode_events(b'[{"user_id": 1, "item_id": 1}]', JSON_MEDIA_TYPE, None, UNKNOWN_TIMESTAMP)
     decoder_pool = ThreadPoolExecutor(DECODER_THREADS, "event-decoder")
     operation = describe_operation(
         Acknowledgement, query=EventsQuery, body=describe_event_bodies(event_types), error_statuses=[413, 415]

@@ -6,7 +6,7 @@ import msgspec
 from fastapi import FastAPI, Request, Response
 from msgspec import Meta
 
-from coengage.core.results import RecommendationBatch, Recommendations, SimilarItems, SimilarUsers
+from coengage.core.results import MAX_BATCH_USERS, RecommendationBatch, Recommendations, SimilarItems, SimilarUsers
 from coengage.server.app.openapi import Schema, create_json_response, describe_operation
 from coengage.server.context import ServerContext
 from coengage.server.parameters import (
@@ -19,8 +19,6 @@ from coengage.server.parameters import (
     parse_body,
     parse_query,
 )
-
-MAX_BATCH_USERS = 1000
 
 
 class BatchBody(RecommendationOptions, kw_only=True):

@@ -1,4 +1,4 @@
-"""Readers of Parquet, delimited text and JSON files."""
+"""The reader of CSV, TSV and similar text."""
 
 import csv
 import itertools
@@ -6,47 +6,25 @@ import re
 import string
 import warnings
 from collections.abc import Iterator
-from urllib.parse import unquote
 
-import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
-import pyarrow.parquet as pq
 
 from coengage.api.read_options import ReadOptions
-from coengage.api.readers.base import CHUNK_ROWS, ID_FIELDS, Reader, find_columns, match_columns
-from coengage.api.readers.memory import RecordReader, convert_records
-from coengage.api.readers.paths import SAMPLE_BYTES, InputFile
+from coengage.api.readers.base import (
+    ID_FIELDS,
+    TEXT_BLOCK_BYTES,
+    FileReader,
+    find_columns,
+    match_columns,
+)
+from coengage.api.readers.paths import SAMPLE_BYTES
 from coengage.core.errors import InvalidInputError
 from coengage.core.events import InvalidEventError
 
 DELIMITERS = ",\t;| "
 MAX_TITLE_LINES = 50
-CSV_BLOCK_BYTES = 1 << 22
-
-
-class FileReader(Reader):
-    def __init__(self, file: InputFile) -> None:
-        self._file = file
-
-
-class ParquetReader(FileReader):
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        with self._file.open() as stream:
-            file = pq.ParquetFile(stream, pre_buffer=False, buffer_size=1 << 22)
-            names = file.schema_arrow.names
-            # Hive partitioning moves a column into the path, as in `event_type=like/part-0.parquet`.
-            pairs = re.findall(r"([^/=]+)=([^/]*)/", self._file.path)
-            partitions = {key: value for key, value in pairs if key not in names}
-            columns = match_columns([*names, *partitions], options)
-            for batch in file.iter_batches(CHUNK_ROWS, columns=list(set(columns.values()) - set(partitions))):
-                self._file.position += self._file.size * len(batch) // file.metadata.num_rows
-                arrays = [
-                    pa.repeat(unquote(partitions[name]), len(batch)) if name in partitions else batch[name]
-                    for name in columns.values()
-                ]
-                yield pa.table(arrays, list(columns))
 
 
 def check_encoding(table: pa.Table) -> None:
@@ -106,7 +84,7 @@ class DelimitedReader(FileReader):
         included_names = [str(index) for index in sorted({*self._column_indexes.values(), len(self._names) - 1})]
         read_options = arrow_csv.ReadOptions(
             use_threads=False,
-            block_size=CSV_BLOCK_BYTES,
+            block_size=TEXT_BLOCK_BYTES,
             skip_rows=self._header_line_count - 1,
             skip_rows_after_names=1,
             column_names=[str(index) for index in range(len(self._names))],
@@ -157,46 +135,3 @@ class DelimitedReader(FileReader):
                     line_number = self._header_line_count + rows.line_num + 1
             except csv.Error as error:
                 raise InvalidInputError(f"line {line_number}: {error}; check its separators and quotes") from error
-
-
-class JsonLinesReader(FileReader):
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        decode = msgspec.json.Decoder().decode
-        names: set[str] = set()
-        with self._file.open() as stream:
-            lines = itertools.filterfalse(str.isspace, self._file.decode(stream))
-            while chunk := list(itertools.islice(lines, CHUNK_ROWS // 4)):
-                self._file.position = stream.tell()
-                records: list[object] = []
-                try:
-                    records.extend(map(decode, chunk))
-                except (ValueError, RecursionError) as error:
-                    raise InvalidEventError(len(records), "", str(error)) from error
-                yield convert_records(records, names, options)
-
-    def locate_row(self, row_index: int) -> str:
-        with self._file.open_text() as text:
-            line_numbers = (number for number, line in enumerate(text, 1) if not line.isspace())
-            return f"line {next(itertools.islice(line_numbers, row_index, None))}"
-
-
-class JsonArrayReader(FileReader):
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        with self._file.open_text() as text:
-            return RecordReader(msgspec.json.decode(text.read())).read_chunks(options)
-
-
-def create_file_reader(file: InputFile) -> Reader:
-    """Choose the format by content, because exports are often misnamed."""
-    if file.sample.startswith(b"PAR1"):
-        return ParquetReader(file)
-    text = file.sample.decode(file.encoding, "replace").lstrip()
-    if not text:
-        warnings.warn(f"{file.path} is empty", stacklevel=1)
-        return RecordReader([])
-    if "\0" in text[:16]:
-        raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV or JSON Lines")
-    if re.match(r"\[\s*[{\]]", text):
-        return JsonArrayReader(file)
-    is_json = text.startswith("{") or file.path.endswith(("json", "jsonl"))
-    return JsonLinesReader(file) if is_json else DelimitedReader(file)
