@@ -55,7 +55,10 @@ def repeat_in_threads(*functions, interval=0.01):
 
 @contextlib.contextmanager
 def check_requests(endpoints):
-    """Require that no library request fails and no plain HTTP client goes backward. Yields the HTTP status counts."""
+    """Require that no library request fails and no plain HTTP client goes backward.
+
+    Yields the counts of the plain client's responses by status, or by cause for a 503.
+    """
     statuses, highest_version = Counter(), 0
 
     def send_plain_request(index):
@@ -66,8 +69,10 @@ def check_requests(endpoints):
         except httpx.TransportError:
             statuses["no response"] += 1
             return
-        statuses[response.status_code] += 1
-        if response.status_code != 503:
+        if response.status_code == 503:
+            statuses[response.json()["detail"]] += 1
+        else:
+            statuses[response.status_code] += 1
             body = response.raise_for_status().json()
             assert body["version"] >= highest_version
             highest_version = body["version"]
