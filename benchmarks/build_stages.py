@@ -1,0 +1,130 @@
+"""Profile one in-process build of a synthetic log by stage, and check the viral item's and the users' lists."""
+
+import json
+import resource
+import statistics
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import click
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from coengage.api.synthetic import Population
+from coengage.api.tables import read_event_table
+from coengage.build.index_stages import Nodes
+from coengage.build.local_executor import LocalExecutor, LocalStore
+from coengage.build.memory_source import MemoryEventSource
+from coengage.build.pipeline import build_graph
+from coengage.build.tables import read_columns, read_lists
+from coengage.core.config import parse_config
+from coengage.core.events import LOGGED_EVENT_SCHEMA
+from coengage.core.slots import SLOT_COUNT
+from coengage.graph.lists import concatenate_lists
+
+END_TIME_MS = 1_700_000_000_000
+
+
+def write_chunk(population, directory, chunk):
+    source = MemoryEventSource(read_event_table(population.generate_chunk(chunk, END_TIME_MS)), END_TIME_MS)
+    options = pa.ipc.IpcWriteOptions(compression="lz4")
+    with pa.ipc.new_file(directory / f"{chunk}.arrow", LOGGED_EVENT_SCHEMA, options=options) as writer:
+        for slot in range(SLOT_COUNT):
+            table = pa.concat_tables(source.read_events(range(slot, slot + 1)))
+            writer.write_batch(pa.record_batch([column.combine_chunks() for column in table], schema=table.schema))
+    return source.row_count
+
+
+class FileEventSource:
+    """A synthetic log with one batch per slot in each file, so that the process holds only what the build reads."""
+
+    def __init__(self, population, directory):
+        self._directory = directory
+        with ProcessPoolExecutor(4) as pool:
+            self.row_count = sum(pool.map(partial(write_chunk, population, directory), range(population.chunk_count)))
+
+    def read_events(self, slots):
+        for path in sorted(self._directory.glob("*.arrow")):
+            with pa.OSFile(str(path)) as file:
+                reader = pa.ipc.open_file(file, options=pa.ipc.IpcReadOptions(use_threads=False))
+                yield pa.Table.from_batches(map(reader.get_batch, slots))
+
+
+@dataclass(frozen=True)
+class ProfilingExecutor(LocalExecutor):
+    stages: list = field(default_factory=list)
+
+    def run_stage(self, name, task, inputs, task_count):
+        durations = []
+
+        def run_task(*arguments):
+            task_start_time = time.monotonic()
+            result = task(*arguments)
+            durations.append(time.monotonic() - task_start_time)
+            return result
+
+        start_time, start_cpu_time = time.monotonic(), time.process_time()
+        results = super().run_stage(name, run_task, inputs, task_count)
+        skew = max(durations) / statistics.median(durations) if durations else 1
+        self.stages.append((name, time.monotonic() - start_time, time.process_time() - start_cpu_time, skew))
+        return results
+
+
+def profile_build(source, config, directory, thread_count):
+    """Return the executor and the manifest. A small build first keeps kernel compilation out of the times."""
+    small_source = MemoryEventSource(read_event_table(Population(2000).generate_chunk(0, END_TIME_MS)), END_TIME_MS)
+    for build_id, events in ("warm-up", small_source), ("build", source):
+        executor = ProfilingExecutor(LocalStore(directory, build_id), thread_count)
+        manifest = build_graph(
+            executor, events, config, build_id=build_id, log_offset=0, cut_time_ms=END_TIME_MS, shard_count=4
+        )
+    return executor, manifest
+
+
+def describe_lists(store, manifest):
+    def get_files(table):
+        return [file for file in manifest.export_files if Path(file.name).parent.name == table]
+
+    user_lists = concatenate_lists([read_lists(store, file) for file in get_files("user-user-neighbors")])
+    item_nodes = [read_columns(store, file, Nodes) for file in get_files("item-nodes")]
+    viral_item = pc.index(pa.chunked_array([nodes.ids.to_arrow() for nodes in item_nodes]), b"0").as_py()
+    lengths = np.concatenate([np.diff(read_lists(store, file).offsets) for file in get_files("item-item-neighbors")])
+    return {
+        "viral_item_list_length": int(lengths[viral_item]),
+        "users_without_neighbors": int(np.sum(np.diff(user_lists.offsets) == 0)),
+        "max_share_of_user_lists": round(np.bincount(user_lists.indexes).max() / manifest.user_count, 5),
+    }
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--nodes", default=2_000_000)
+@click.option("--threads", default=4)
+@click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
+@click.option("--task-memory", default="2GiB")
+def main(nodes, threads, outliers, task_memory):
+    config = parse_config({"build": {"task_memory": task_memory}})
+    with tempfile.TemporaryDirectory() as directory:
+        source = FileEventSource(Population(nodes, outliers=outliers), Path(directory))
+        executor, manifest = profile_build(source, config, Path(directory), threads)
+        peak_memory_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
+        list_checks = describe_lists(executor.store, manifest)
+    print(f"{'stage':12}{'seconds':>9}{'CPU us/node':>13}{'slowest/median':>16}")
+    for name, seconds, cpu_seconds, skew in executor.stages:
+        print(f"{name:12}{seconds:9.1f}{cpu_seconds / nodes * 1e6:13.1f}{skew:16.2f}")
+    serving_bytes = sum(file.size for files in (manifest.common_files, *manifest.shard_files) for file in files)
+    totals = {
+        "seconds": round(sum(stage[1] for stage in executor.stages), 1),
+        "cpu_microseconds_per_node": round(sum(stage[2] for stage in executor.stages) / nodes * 1e6, 1),
+        "peak_memory_mib_with_mapped_files": peak_memory_mib,
+        "serving_bytes_per_node": serving_bytes // nodes,
+    }
+    print(json.dumps(totals | list_checks))
+
+
+if __name__ == "__main__":
+    main()
