@@ -44,7 +44,7 @@ def parse_uniform_json_lines(block: str, schema: pa.Schema, columns: dict[str, s
 
 
 class JsonLinesReader(FileReader):
-    """Arrow is five times faster than Python, but needs one type per key. The previous block supplies the types."""
+    """Arrow is twice as fast and releases the GIL, but needs one type per key. The previous block supplies them."""
 
     def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
         names: set[str] = set()
