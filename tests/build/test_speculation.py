@@ -1,8 +1,8 @@
 from coengage.build.speculation import Attempt, plan_attempts
 
 
-def plan(unfinished, running, free_threads, durations=(), penalties=None, now=0):
-    attempts = plan_attempts(unfinished, running, free_threads, durations, penalties or {}, now)
+def plan(unfinished, running, free_threads, durations=(), penalties=None, now=0, home_workers=("lost",)):
+    attempts = plan_attempts(unfinished, running, free_threads, durations, penalties or {}, now, home_workers)
     return [(attempt.index, attempt.worker) for attempt in attempts]
 
 
@@ -10,8 +10,13 @@ def test_tasks_are_spread_over_free_threads():
     assert plan(range(5), [], {"a": 1, "b": 2, "c": 0}) == [(0, "b"), (1, "a"), (2, "b")]
 
 
+def test_tasks_run_on_their_home_workers_unless_another_is_idle():
+    assert plan(range(4), [], {"a": 0, "b": 2}, home_workers="ab") == [(1, "b"), (3, "b")]
+    assert plan(range(4), [], {"a": 0, "b": 3}, home_workers="ab") == [(1, "b"), (3, "b"), (0, "b")]
+
+
 def test_penalized_worker_is_used_last():
-    assert plan([0], [], {"a": 4, "b": 1}, penalties={"a": 1}) == [(0, "b")]
+    assert plan([0], [], {"a": 4, "b": 1}, penalties={"a": 1}, home_workers="a") == [(0, "b")]
 
 
 def test_task_of_an_unresponsive_worker_restarts_at_once():

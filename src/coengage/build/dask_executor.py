@@ -124,6 +124,7 @@ class DaskExecutor:
     store: RemoteStore
     on_progress: Callable[[StageProgress], None]
     is_closed: bool = False
+    _home_workers: list[str] = field(default_factory=list)  # Fixed for the whole build.
     _penalties: Counter[str] = field(default_factory=Counter)  # Consecutive failed or overtaken attempts.
 
     def run_stage(
@@ -143,7 +144,10 @@ class DaskExecutor:
             free_threads = await self._wait_for_workers(progress.name, failures)
             durations = [outcome.seconds for outcome in outcomes.values()]
             now = time.monotonic()
-            for attempt in plan_attempts(unfinished, running.values(), free_threads, durations, self._penalties, now):
+            self._home_workers = self._home_workers or sorted(free_threads)
+            for attempt in plan_attempts(
+                unfinished, running.values(), free_threads, durations, self._penalties, now, self._home_workers
+            ):
                 running[self.scheduler.start_attempt(attempt, pickled_stage, self.store)] = attempt
             tasks = {*running, *self.scheduler.attempts}
             finished, _ = await asyncio.wait(tasks, timeout=_POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)

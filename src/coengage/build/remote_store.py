@@ -8,15 +8,14 @@ from typing import Any
 import xxhash
 
 from coengage.build.executor import Result, RowRequest, encode_output
-from coengage.build.local_executor import LocalStore
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_store import FileStore
 from coengage.core.array_file import Arrays
-from coengage.core.errors import UnavailableError
-from coengage.core.files import FileReference, compute_file_checksum
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.files import FileReference
 from coengage.core.row_gather import locate_rows
 from coengage.core.row_ranges import RowRanges, concatenate_ranges
-from coengage.core.rows import Buffer
+from coengage.core.rows import Buffer, Rows
 
 COPY_COUNT = 2
 _HEDGE_DELAY = 1.0
@@ -33,8 +32,7 @@ class FileExchange:
     disk: FileStore
     address: str | None  # Of the file service that serves `disk`, if any.
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
-    _local_copies: dict[str, asyncio.Task[None]] = field(default_factory=dict)
-    _build_id: str = ""
+    _downloads: dict[str, asyncio.Task[None]] = field(default_factory=dict)
 
     async def upload_copies(
         self, file: FileReference, chunks: Sequence[Buffer], peers: Sequence[str], count: int
@@ -59,20 +57,13 @@ class FileExchange:
                 upload.cancel()
         return holders
 
-    async def ensure_local_copies(self, build_id: str, files: Sequence[FileReference]) -> None:
-        """Verify or download each file once per build, however many tasks need it."""
-        if build_id != self._build_id:
-            self._build_id, self._local_copies = build_id, {}
-        for file in files:
-            task = self._local_copies.get(file.name)
-            if task is None or (task.done() and task.exception()):
-                self._local_copies[file.name] = asyncio.create_task(self._fetch_file(file))
-        await asyncio.gather(*(self._local_copies[file.name] for file in files))
-
-    async def _fetch_file(self, file: FileReference) -> None:
-        path = self.disk.get_path(file.name)
-        if not path.exists() or await asyncio.to_thread(compute_file_checksum, path) != file.checksum:
-            await self.client.download(file, path, sync=False)
+    async def download_file(self, file: FileReference) -> None:
+        """Download `file` once for all concurrent callers."""
+        if file.name not in self._downloads:
+            download = asyncio.create_task(self.client.download(file, self.disk.get_path(file.name), sync=False))
+            self._downloads[file.name] = download
+            download.add_done_callback(lambda _: self._downloads.pop(file.name))
+        await self._downloads[file.name]
 
     async def delete_files(self, peers: Sequence[str], names: Sequence[str]) -> None:
         """Delete on the peers that answer in time. The others are cleaned up when the build is removed."""
@@ -108,18 +99,19 @@ class RemoteStore:
         return replace(file, addresses=tuple(holders + copies))
 
     def read_arrays(self, file: FileReference) -> Arrays:
-        if not self.exchange.disk.get_path(file.name).exists():
-            self.network_bytes += file.size
-        return self._open_locally([file]).read_arrays(file)
+        try:
+            return self.exchange.disk.open_arrays(file.name, file.checksum)
+        except (FileNotFoundError, CorruptFileError):
+            self._run(self.exchange.download_file(file))
+        self.network_bytes += file.size
+        return self.exchange.disk.open_arrays(file.name, file.checksum)
 
     def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
         is_local = [self.exchange.address in file.addresses for file, _ in requests]
         local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
         remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.client.read_rows(remote_requests), self.exchange.loop)
-        self._open_locally([file for file, _ in local_requests])
-        open_rows = self.exchange.disk.open_rows
-        local_rows = locate_rows([(open_rows(file.name, file.checksum), indexes) for file, indexes in local_requests])
+        local_rows = locate_rows([(Rows(**self.read_arrays(file)), indexes) for file, indexes in local_requests])
         local_parts = iter(local_rows.split([len(indexes) for _, indexes in local_requests]))
         remote_parts = iter(fetch.result())
         rows = concatenate_ranges([next(local_parts if local else remote_parts) for local in is_local])
@@ -128,10 +120,6 @@ class RemoteStore:
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         self._run(self.exchange.delete_files(self.peers, [file.name for file in files]))
-
-    def _open_locally(self, files: Sequence[FileReference]) -> LocalStore:
-        self._run(self.exchange.ensure_local_copies(self.build_id, files))
-        return LocalStore(self.exchange.disk.get_path(self.build_id).parent, self.build_id)
 
     def _run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         return asyncio.run_coroutine_threadsafe(coroutine, self.exchange.loop).result()

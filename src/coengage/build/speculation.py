@@ -25,10 +25,12 @@ def plan_attempts(
     durations: Sequence[float],
     penalties: Mapping[str, int],
     now: float,
+    home_workers: Sequence[str],
 ) -> list[Attempt]:
     """Return attempts for the tasks that run on no responsive worker, then duplicates of slow tasks.
 
     `free_threads` has an entry for each responsive worker. Workers with fewer `penalties` are preferred.
+    Task `i` runs on `home_workers[i % len(home_workers)]`, which has its partition's files, unless another is idle.
     """
     attempts_by_index = defaultdict(list)
     for attempt in running:
@@ -37,14 +39,28 @@ def plan_attempts(
     slow_seconds = _SLOW_SECONDS_WITHOUT_MEDIAN
     if durations:
         slow_seconds = _SLOW_FACTOR * statistics.median(durations) + _GRACE_SECONDS
+    queues = defaultdict(list)
+    for index in sorted(unfinished, reverse=True):
+        if not attempts_by_index[index]:
+            queues[home_workers[index % len(home_workers)]].append(index)
     available = +Counter(free_threads)
     planned = []
-    for index in sorted(unfinished, key=lambda index: (len(attempts_by_index[index]), index)):
+
+    def add_attempt(index: int, workers: Collection[str]) -> None:
+        nonlocal available
+        worker = min(workers, key=lambda worker: (penalties.get(worker, 0), -available[worker], worker))
+        available -= Counter([worker])
+        planned.append(Attempt(index, worker, now))
+
+    for worker, queue in queues.items():
+        while queue and worker in available and not penalties.get(worker):
+            add_attempt(queue.pop(), [worker])
+    while available and (queue := max(queues.values(), key=len, default=[])):
+        add_attempt(queue.pop(), available)
+    for index in sorted(unfinished):
         attempts = attempts_by_index[index]
-        workers = available.keys() - {attempt.worker for attempt in attempts}
         is_slow = all(now - attempt.started_at > slow_seconds for attempt in attempts)
-        if workers and is_slow and len(attempts) < _MAX_CONCURRENT_ATTEMPTS:
-            worker = min(workers, key=lambda worker: (penalties.get(worker, 0), -available[worker], worker))
-            available -= Counter([worker])
-            planned.append(Attempt(index, worker, now))
+        workers = available.keys() - {attempt.worker for attempt in attempts}
+        if workers and is_slow and 0 < len(attempts) < _MAX_CONCURRENT_ATTEMPTS:
+            add_attempt(index, workers)
     return planned

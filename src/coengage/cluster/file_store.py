@@ -5,26 +5,34 @@ import functools
 import os
 import re
 import shutil
+import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from coengage.core.array_file import map_arrays
+from coengage.core.array_file import Arrays, decode_arrays, map_file
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
-from coengage.core.files import TEMPORARY_SUFFIX, compute_file_checksum, create_directory, write_atomically
+from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, write_atomically
 from coengage.core.rows import Buffer, Rows
 
 _COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
 _NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
 _MAPPED_FILE_LIMIT = 4096
-_CHECKSUM_CACHE_SIZE = 16384
+_MAP_LOCK_COUNT = 256
+
+
+def _map_verified_arrays(path: Path, checksum: str, _file_identity: object) -> Arrays:
+    content = map_file(path)
+    if compute_checksum([content]) != checksum:
+        raise CorruptFileError(f"{path.name} does not have {checksum=}")
+    return decode_arrays(content)
 
 
 class FileStore:
     def __init__(self, directory: Path, reserved_bytes: int, mounts: Mapping[str, Path]) -> None:
         """`mounts` maps the first component of a name to a directory outside `directory`."""
         self._directory, self._reserved_bytes, self._mounts = directory, reserved_bytes, mounts
-        self._map_rows = functools.lru_cache(_MAPPED_FILE_LIMIT)(lambda path, _: Rows(**map_arrays(path)))
-        self._get_checksum = functools.lru_cache(_CHECKSUM_CACHE_SIZE)(lambda path, _: compute_file_checksum(path))
+        self._map_arrays = functools.lru_cache(_MAPPED_FILE_LIMIT)(_map_verified_arrays)
+        self._map_locks = [threading.Lock() for _ in range(_MAP_LOCK_COUNT)]
         for root in (directory, *mounts.values()):
             create_directory(root)
             for path in root.rglob(f"*{TEMPORARY_SUFFIX}"):
@@ -56,14 +64,15 @@ class FileStore:
             file.seek(start)
             return file.read(end - start)
 
-    def open_rows(self, name: str, checksum: str) -> Rows:
-        """Map a row file. Its checksum is verified on first use."""
+    def open_arrays(self, name: str, checksum: str) -> Arrays:
+        """Map an array file. Its checksum is verified on first use, once for all concurrent callers."""
         path = self.get_path(name)
         status = path.stat()
-        identity = (status.st_ino, status.st_mtime_ns, status.st_size)
-        if self._get_checksum(path, identity) != checksum:
-            raise CorruptFileError(f"{name} does not have {checksum=}")
-        return self._map_rows(path, identity)
+        with self._map_locks[hash(name) % _MAP_LOCK_COUNT]:
+            return self._map_arrays(path, checksum, (status.st_ino, status.st_mtime_ns, status.st_size))
+
+    def open_rows(self, name: str, checksum: str) -> Rows:
+        return Rows(**self.open_arrays(name, checksum))
 
     def list_files(self, prefix: str = "") -> dict[str, int]:
         """Return the size of each complete file whose name starts with `prefix`."""
@@ -84,7 +93,7 @@ class FileStore:
                     path.rmdir()
             else:
                 path.unlink(missing_ok=True)
-        self._map_rows.cache_clear()  # A mapping would keep a deleted file's blocks allocated.
+        self._map_arrays.cache_clear()  # A mapping would keep a deleted file's blocks allocated.
 
     def _walk_tree(self, prefix: str) -> Iterator[tuple[str, Path]]:
         """Yield the entries whose names start with `prefix`, children first. A directory's name ends with "/"."""

@@ -53,9 +53,13 @@ def decode_arrays(buffer: Buffer) -> dict[str, NDArray[Any]]:
     return arrays
 
 
-def map_arrays(path: Path) -> dict[str, NDArray[Any]]:
-    """Return read-only, memory-mapped views of the arrays in the file at `path`."""
+def map_file(path: Path) -> memoryview:
     if path.stat().st_size == 0:
         raise CorruptFileError(f"array file {path} is empty")
     with pa.memory_map(str(path)) as file:  # Unlike the mmap module, this keeps no file descriptor open.
-        return decode_arrays(memoryview(file.read_buffer()).cast("B").toreadonly())
+        return memoryview(file.read_buffer()).cast("B").toreadonly()
+
+
+def map_arrays(path: Path) -> dict[str, NDArray[Any]]:
+    """Return read-only, memory-mapped views of the arrays in the file at `path`."""
+    return decode_arrays(map_file(path))
