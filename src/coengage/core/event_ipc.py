@@ -31,7 +31,7 @@ def read_event_stream(body: bytes) -> pa.Table:
     """Return the stream's event columns, with all their offsets, indexes and strings validated."""
     try:
         _check_decoded_size(body)
-        table = pa.ipc.open_stream(body, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
+        table = pa.ipc.open_stream(pa.BufferReader(body), options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
         check_limit(table.num_rows, MAX_BATCH_ROWS, "events")
         table = table.select([index for index, name in enumerate(table.schema.names) if name in EVENT_SCHEMA.names])
         table.validate(full=True)
@@ -46,7 +46,7 @@ def _check_decoded_size(body: bytes) -> None:
     """Check the size after decompression. Dictionaries count once per record batch, as they are validated so."""
     dictionary_sizes: Counter[bytes] = Counter()
     decoded_size = dictionary_size = 0
-    for message_count, message in enumerate(pa.ipc.MessageReader.open_stream(body), 1):
+    for message_count, message in enumerate(pa.ipc.MessageReader.open_stream(pa.BufferReader(body)), 1):
         check_limit(message_count, MAX_MESSAGE_COUNT, "Arrow IPC messages")
         metadata = message.metadata.to_pybytes()
         header = _find_child(metadata, _follow_offset(metadata, 0), _MESSAGE_HEADER)

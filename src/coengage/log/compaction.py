@@ -22,6 +22,7 @@ from coengage.log.segment import MERGED_DIRECTORY, Segment
 from coengage.log.storage_routes import request_merge
 
 PURGED_KEY = "/log/purged"  # The decimal offset up to which all deleted users' events are physically removed.
+_MERGES_PER_NODE = 2
 _PURGES_PER_NODE = 4  # Segments per call, so that a purge of the whole log doesn't hold up merges.
 _PURGE_DUTY_CYCLE = 0.2
 
@@ -91,7 +92,7 @@ class Compactor:
     async def _replace_runs(
         self, catalog: Catalog, addresses: Sequence[str], runs: list[list[Segment]], purged_offset: int | None
     ) -> bool:
-        """Merge the runs, one at a time on each node. Return whether all succeeded."""
+        """Merge the runs, and return whether all succeeded."""
         pending_runs = deque(runs)
 
         async def use_node(address: str) -> None:
@@ -104,9 +105,10 @@ class Compactor:
                     pending_runs.append(run)
                     return
 
-        # The first node runs the relay, so it gets a run last.
+        # The first node runs the relay, so it gets one run at a time, and only when the others are busy.
         other_addresses = addresses[1:]
-        await asyncio.gather(*map(use_node, [*random.sample(other_addresses, len(other_addresses)), *addresses[:1]]))
+        ordered_addresses = [*random.sample(other_addresses, len(other_addresses)) * _MERGES_PER_NODE, *addresses[:1]]
+        await asyncio.gather(*map(use_node, ordered_addresses))
         return not pending_runs
 
     async def _replace_run(self, catalog: Catalog, address: str, run: list[Segment], purged_offset: int | None) -> None:

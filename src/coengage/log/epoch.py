@@ -11,10 +11,12 @@ from dataclasses import dataclass
 
 import msgspec
 
-from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range
+from coengage.cluster.etcd import DEFAULT_TIMEOUT, Compare, Delete, EtcdClient, Operation, Put, Range
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
 from coengage.log.segment import Segment
+
+_RESTART_TIMEOUT = 1.0  # After a failed commit, so that an outage of etcd gives quick refusals.
 
 
 class CommitRejectedError(UnavailableError):
@@ -67,7 +69,10 @@ async def start_epoch(etcd: EtcdClient, previous: Epoch | None = None) -> Epoch:
     """Start an epoch and end `previous`, so that none of its delayed commits can follow a commit of the new one."""
     epoch = Epoch(secrets.token_hex(8), revision=0)
     operations = [Put(epoch.key, b""), *(previous.end_operations if previous else ())]
-    result = await etcd.txn([epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True)
+    timeout = _RESTART_TIMEOUT if previous else DEFAULT_TIMEOUT
+    result = await etcd.txn(
+        [epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True, timeout=timeout
+    )
     epoch.revision = result.revision if result.succeeded else result.ranges[0].items[0].mod_revision
     return epoch
 
