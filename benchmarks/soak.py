@@ -24,6 +24,7 @@ from tests.support.version_traffic import check_requests, generate_group_events,
 
 PERIOD_COUNT = 5
 MAX_GROWTH = 1.05
+# A build must take less than refresh_interval. Otherwise the window grows to the last published cut.
 CONFIG = {
     "build": {"refresh_interval": "12s", "history_window": "30s"},
     "log": {"retention": "60s"},
@@ -58,7 +59,7 @@ def collect_samples(cluster, version_count):
     with Client(cluster.endpoints) as client:
 
         def send_events(index):
-            client.send_events(generate_group_events(index if index % 20 else 0))
+            client.send_events(generate_group_events(index)[::10] if index % 25 else generate_group_events(0))
 
         send_events(0)
         with repeat_in_threads(send_events, interval=0.2):
