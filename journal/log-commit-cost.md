@@ -1,0 +1,73 @@
+# The CPU cost of commits and polls
+
+**Problem.** Storage and server CPU count against a request's 25 to 45 µs. At 20,000 requests/s, a server also ingests
+37,000 events/s, and must acknowledge within 250 ms.
+
+**Wrong guess.** From loops that run warm, I estimated 7 ms per commit, and gave every server its own commits and
+polls, as designed (commit b6d625e). It measured about 40 ms, polls included. An operation that runs a few times a second
+on a virtual machine starts with cold caches and idle cores. CPU-ms per operation, 50 ms apart, on a shared machine:
+
+| Operation | Caller | Storage process | etcd, 3 members |
+| --- | --- | --- | --- |
+| `asyncio.to_thread` | 0.5 | | |
+| Synced put of 200 kB on one node | 1.7 | 4.5 | |
+| Read of 10 ranges | 1.8 | 2.4 | |
+| Linearizable read | 1.6 | | 4.5 |
+| Transaction of 5 puts | 1.6 | | 11 |
+
+So the number of operations had to fall, not their size.
+
+## Options
+
+- **A longer interval.** 150 ms is already what the latency target allows.
+- **Appending to one file** takes 0.8 ms, against 2.9 ms for create, fsync, rename and directory fsync. That saves 6 ms
+  of 40, and needs recovery of torn writes. Not built.
+- **A relay** (chosen, commit fdeea3d). Servers keep two WebSockets to the first storage node that answers. It combines
+  their groups into one commit, and tells each server how late it was, so that all send at the same moment. It also polls
+  etcd once for everyone, and returns each server's blocks with the descriptors.
+
+The relay is only one more writer and reader. A server that gets no answer in 0.5 s commits by itself. The relay's
+transaction requires each sender's epoch to be unchanged, so a paused relay can't commit the group later, after its
+user's deletion. If it had committed already, the group is in the log twice, and counts once.
+
+CPU-ms per second of writers, tailers and storage nodes, without HTTP ingest and live state, at 37,000 events/s per
+server. Single runs on a shared machine; idle etcd took 70 to 95:
+
+| | Commits/s | Writers and tailers | Storage, merges included | etcd | Total | Acknowledgement p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 servers, direct | 53 | 528 | 1,064 | 756 | 2,348 | 345 ms |
+| 8 servers, first relay | 13 | 211 | 627 | 245 | 1,083 | 208 ms |
+| 8 servers, relay | 7.3 | 148 | 350 | 150 | 647 | 223 ms |
+| 1 server, direct | 6.9 | 95 | 98 | 176 | 369 | 166 ms |
+| 1 server, first relay | 6.9 | 60 | 153 | 174 | 388 | 194 ms |
+
+The relay gains nothing with one server. The first relay timed out on its first request, because PyArrow imports pandas
+on first use, and that split the servers over two relays. The third row also lacks the 300 single-event commits that
+preceded the other runs, so it slightly overstates the gain. Events reached the tailers 213 ms after their commit at p99.
+
+What remains is about 30 ms per commit for the whole cluster, and about 1 µs per event, half of it compaction.
+
+## Pacing
+
+A fixed interval limits a sequential client to 7 batches a second, and so does a token bucket once its burst is spent.
+The writer instead checks whether waiting helped. If no batch arrived during a wait, the next 1, 4, ... 256 commits are
+immediate. A sequential client takes 13 ms per commit on average. Groups of 1 MiB are committed at once, without the
+relay. Live events, backfill and directives have separate queues.
+
+## Polling
+
+etcd reads a whole range before it filters by revision, so polling the catalog costs in proportion to its size. Each
+commit also writes its descriptor to one of four keys per writer, and increments a counter. A poll reads only those
+keys. If it finds fewer descriptors than the counter has advanced, it reads the catalog.
+
+## Peak ingest
+
+`python -m benchmarks.ingest --seconds 20`: 1.4M events/s as Arrow batches of 5,000, open-loop, 4 servers that also tail
+the log, and 3 storage nodes on one otherwise idle 32-core machine. Three alternating runs; no batch was refused or lost.
+
+| | p50, ms | p99, ms | Storage, cores | etcd, cores |
+| --- | --- | --- | --- | --- |
+| `baseline`: groups of 2 MiB, no relay | 121, 106, 117 | 255, 205, 673 | 1.29, 0.65, 0.92 | 0.25, 0.23, 0.23 |
+| Groups of 1 MiB, relay | 67, 61, 67 | 172, 152, 164 | 0.90, 0.93, 0.98 | 0.34, 0.29, 0.31 |
+
+At this rate, groups fill before the interval ends, so only polls use the relay.
