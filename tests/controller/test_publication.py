@@ -26,7 +26,7 @@ async def cluster(etcd_config, etcd, tmp_path, first_port, monkeypatch):
     timeouts = {
         publisher: ["LEASE_WAIT_SECONDS", "EVICTION_TIMEOUT", "REASSIGNMENT_TIMEOUT", "REJECTION_TIMEOUT"],
         version_lease: ["LEASE_SECONDS"],
-        version_agent: ["UNLOAD_DELAY"],
+        version_agent: ["UNLOAD_DELAY", "IDLE_POLL_INTERVAL"],
         version_files: ["MODIFICATION_CHECK_INTERVAL"],
     }
     for module, names in timeouts.items():

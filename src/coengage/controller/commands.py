@@ -44,19 +44,11 @@ async def read_status(etcd: EtcdClient) -> ControllerStatus:
 
 
 async def request_build(etcd: EtcdClient) -> int:
-    """Request a version that holds every event acknowledged so far, and return the request ID."""
+    """Request a version that holds every event acknowledged so far, and return the request ID.
+
+    It is answered once the build status has a `completed_request_id` or `last_error.request_id` at least as high.
+    """
     return await etcd.put(BUILD_REQUEST_KEY, b"")
-
-
-async def wait_for_build(etcd: EtcdClient, request_id: int) -> VersionRecord:
-    """Return the served version once it fulfills `request_id`, or raise the failure of that build."""
-    while True:
-        status = await read_status(etcd)
-        if status.current and status.build.completed_request_id >= request_id:
-            return status.current
-        if (failure := status.build.last_error) and failure.request_id >= request_id:
-            raise CoengageError(f"build failed in stage {failure.stage}: {failure.cause}")
-        await asyncio.sleep(POLL_INTERVAL)
 
 
 async def roll_back(etcd: EtcdClient) -> VersionRecord:

@@ -11,7 +11,7 @@ from coengage.cluster.etcd import Compare, KeyValue, Put
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership, LeadershipLostError
-from coengage.controller.polling import IDLE_POLL_INTERVAL, wait_for_event
+from coengage.controller.polling import MAX_ACTIVE_POLL_INTERVAL, wait_for_event
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.records import BuildStatus, RollbackRequest
 from coengage.controller.schedule import Schedule
@@ -66,7 +66,7 @@ class Coordinator:
                     await self._start_job()
                 except UnavailableError as error:
                     logger.warning("cannot schedule builds", cause=str(error))
-                await wait_for_event(self._build_ended, IDLE_POLL_INTERVAL)
+                await wait_for_event(self._build_ended, MAX_ACTIVE_POLL_INTERVAL)
                 self._build_ended.clear()
 
     async def _read_keys(self) -> None:

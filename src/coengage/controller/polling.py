@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 
-IDLE_POLL_INTERVAL = 0.5
+IDLE_POLL_INTERVAL = 1.0
+MAX_ACTIVE_POLL_INTERVAL = 0.5
 MIN_POLL_INTERVAL = 0.05
 MAX_ACTIVE_READ_RATE = 200  # Reads per second, by all servers together.
 
 
 def get_active_poll_interval(server_count: int, unchanged_seconds: float) -> float:
     """Return a server's poll interval during a publication. It grows while the snapshot stays unchanged."""
-    return min(max(server_count / MAX_ACTIVE_READ_RATE, unchanged_seconds / 4, MIN_POLL_INTERVAL), IDLE_POLL_INTERVAL)
+    interval = max(server_count / MAX_ACTIVE_READ_RATE, unchanged_seconds / 4, MIN_POLL_INTERVAL)
+    return min(interval, MAX_ACTIVE_POLL_INTERVAL)
 
 
 async def wait_for_event(event: asyncio.Event, timeout: float) -> None:

@@ -114,7 +114,7 @@ class VersionAgent:
         """Take this server out of its peers' routes."""
         self._report = replace(self._report, leaving=True)
         self._report_outdated.set()
-        await asyncio.sleep(2 * IDLE_POLL_INTERVAL)
+        await asyncio.sleep(1.5 * IDLE_POLL_INTERVAL)
 
     async def _poll_snapshots(self) -> None:
         reader = SnapshotReader(self._etcd, timeout=2 * CONFIRM_TIMEOUT)
@@ -137,7 +137,7 @@ class VersionAgent:
     def _get_poll_interval(self) -> float:
         publication = self._snapshot.publication
         current = self._held.get(publication.current.version) if publication.current else None
-        if publication.candidate or (current and current.holding.phase == "mapped"):
+        if publication.candidate or (current and current.holding.phase == "mapped") or not self._is_connected:
             return get_active_poll_interval(len(self._snapshot.reports), read_clock() - self._changed_at)
         return IDLE_POLL_INTERVAL
 
