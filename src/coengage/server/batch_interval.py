@@ -1,8 +1,10 @@
 """Decides the interval between batches. See journal/request-batching.md."""
 
+import math
+
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
 _PROBE_PERIOD = 0.1
-_MIN_EXPECTED_BATCH_SIZE = 3
+_MIN_EXPECTED_BATCH_SIZE = 6
 
 
 class BatchInterval:
@@ -13,11 +15,16 @@ class BatchInterval:
     """
 
     def __init__(self, max_interval: float) -> None:
-        self.seconds = 0.0  # At 0, every request starts a batch at once.
+        self._target = 0.0
         self._max_interval = max_interval
         self._period_start = 0.0
         self._request_count = 0
         self._has_concurrency = False
+
+    @property
+    def seconds(self) -> float:
+        """The maximum divided by a power of two, so that servers' batches coincide, or 0 for no waiting."""
+        return self._target and self._max_interval / 2 ** round(math.log2(self._max_interval / self._target))
 
     def observe_interval(self, count: int, late_count: int, late_share: float, is_full: bool) -> None:
         """Adapt to `count` arrivals, `late_count` of them in the last `late_share` of the interval.
@@ -31,16 +38,16 @@ class BatchInterval:
             factor = 0.8
         else:
             factor = 1.25
-        seconds = min(self.seconds * factor, self._max_interval)
-        self.seconds = seconds if seconds >= _MIN_INTERVAL else 0.0
+        target = min(self._target * factor, self._max_interval)
+        self._target = target if target >= _MIN_INTERVAL else 0.0
 
     def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
-        """Periodically try the longest interval, if requests overlap and are frequent enough to gain from it."""
+        """Periodically try an interval, if requests overlap and are frequent enough to gain from it."""
         self._request_count += size
         self._has_concurrency |= overlaps_previous or size > 1
         if (elapsed := now - self._period_start) < _PROBE_PERIOD:
             return
-        expected_size = self._request_count / elapsed * self._max_interval
-        if not self.seconds and self._has_concurrency and expected_size >= _MIN_EXPECTED_BATCH_SIZE:
-            self.seconds = self._max_interval
+        target = max(_MIN_EXPECTED_BATCH_SIZE * elapsed / self._request_count, 2 * _MIN_INTERVAL)
+        if not self._target and self._has_concurrency and target <= self._max_interval:
+            self._target = target
         self._period_start, self._request_count, self._has_concurrency = now, 0, False

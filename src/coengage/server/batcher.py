@@ -4,15 +4,14 @@ import asyncio
 import time
 
 from coengage.core.errors import UnavailableError
-from coengage.retrieval.requests import Request
+from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.server.batch_interval import BatchInterval
 from coengage.server.direct_sockets import DirectSockets
 from coengage.server.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress, RequestQueue
 from coengage.server.responder import OVERLOAD_DETAIL, Responder
 from coengage.server.tasks import start_task
 
-BATCH_SIZE = 256
-_MAX_RUNNING_REQUESTS = 3 * BATCH_SIZE
+_MAX_RUNNING_REQUESTS = 2 * MAX_BATCH_SIZE
 # A burst may wait for long. Once the queue has not been empty for _OVERLOAD_SECONDS, its delay is limited.
 _OVERLOAD_SECONDS = 0.25
 _OVERLOAD_QUEUE_DELAY = 0.025
@@ -69,7 +68,7 @@ class Batcher:
         self._read_requests()
         if ends_interval:
             late_share = (self._read_at - previous_read_at) / (self._read_at - self._emptied_at)
-            is_full = queue.length > BATCH_SIZE or queue.length + self._running_count == self._sockets.socket_count
+            is_full = queue.length > MAX_BATCH_SIZE or queue.length + self._running_count == self._sockets.socket_count
             interval.observe_interval(queue.length, queue.length - early_count, late_share, is_full)
         if queue.length:
             interval.observe_batch(self._read_at, queue.length, self._running_count > 0)
@@ -80,12 +79,15 @@ class Batcher:
             self._loop.call_later(0 if self._running_count < _MAX_RUNNING_REQUESTS else 0.001, self._run_cycle)
             return
         self._emptied_at = self._read_at
-        if interval.seconds:
-            self._loop.call_later(interval.seconds / 2, self._finish_first_half, self._read_at + interval.seconds)
+        if seconds := interval.seconds:
+            # Intervals end at multiples of the system time. All servers then exchange their messages together,
+            # which takes fewer wakeups, and no message waits while its receiver ranks a batch.
+            delay = seconds / 4 + -(time.time() + seconds / 4) % seconds
+            self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
 
     def _start_batch(self) -> None:
         queue, now = self._queue, self._read_at
-        batch = queue.pop_batch(BATCH_SIZE if self._running_count < _MAX_RUNNING_REQUESTS else 0)
+        batch = queue.pop_batch(MAX_BATCH_SIZE if self._running_count < _MAX_RUNNING_REQUESTS else 0)
         shed_batch = None
         if now - self._emptied_at > _OVERLOAD_SECONDS and (count := queue.count_older(now - _OVERLOAD_QUEUE_DELAY)):
             shed_batch = queue.pop_batch(count)
