@@ -1,5 +1,6 @@
 """Settings that the Dask scheduler and its workers share."""
 
+import logging
 from typing import Any
 
 import dask.config
@@ -27,6 +28,7 @@ def configure_dask(config: Config) -> dict[str, Any]:
             "distributed.admin.system-monitor.interval": "5s",
         }
     )
+    logging.getLogger("distributed").setLevel(logging.WARNING)
     tls_files = get_tls_files(config)
     security = Security(require_encryption=False)
     if tls_files:

@@ -19,7 +19,7 @@ Grids = Mapping[str, Sequence[Any]]
 # The first values are the lower bounds that keep popularity correction and U2U2I on. PageRank is not tuned.
 _GRIDS: Grids = {
     "popularity_exponent": (0.05, 0.1, 0.2, 0.25, 0.3, 0.35, 0.4, 0.5, 0.6),
-    "user_exponent": (0.25, 0.5, 0.75, 1.0, 1.5),
+    "user_exponent": (0.5, 0.75, 1.0, 1.5),
     "edge_exponent": (0.75, 1.0, 1.4, 2.0),
     "cluster_weight": (0.05, 0.15, 0.3, 0.6, 1.2),
     "popular_weight": (0.0, 0.05, 0.15, 0.4, 1.0),

@@ -19,7 +19,7 @@ from coengage.core.array_file import Arrays
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
-from coengage.core.ranking_metrics import CUTOFFS, ItemLists, compute_head_share, find_hits
+from coengage.core.ranking_metrics import ItemLists, compute_head_share, find_hits
 from coengage.core.rows import NeighborLists
 from coengage.graph.budgets import LARGE_LISTS, LARGE_SAMPLING, get_list_budget, get_sampling_budget
 from coengage.graph.lists import create_empty_lists, scale_rows, take_rows
@@ -27,7 +27,7 @@ from coengage.graph.pagerank import NodeType, compute_transition_factors
 from coengage.graph.products import NO_INDEX
 from coengage.graph.records import NodeFeatures, join_records, sample_edges
 from coengage.graph.selection import select_top
-from coengage.graph.single_block import build_typed_graph
+from coengage.graph.single_block import TypedGraph, build_typed_graph
 from coengage.graph.weights import compute_item_statistics
 from coengage.model.encoder import NeighborEncoder
 from coengage.model.quantizer import assign_user_codes, train_quantizer
@@ -41,9 +41,11 @@ from coengage.retrieval.encoders import (
 from coengage.retrieval.formats import POPULAR_LENGTH
 from coengage.retrieval.local_engine import LocalEngine
 
+_MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
+_CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
 # Penalties, in units of log recall.
 _COST_PER_BUDGET_DOUBLING = 0.003
-_COST_PER_LOG_HEAD_EXCESS = 0.05
+_COST_PER_LOG_HEAD_EXCESS = 0.0
 _HEAD_SHARE_MARGIN = 0.95
 
 
@@ -71,6 +73,13 @@ def write_sample_codes(store: Store, inputs: tuple[FileReference, RankingConfig]
     return store.write_arrays(f"validation-codes/{task}", {"codes": codes})
 
 
+def _compute_item_lists(graph: TypedGraph) -> NeighborLists:
+    items = graph.nodes[NodeType.ITEM]
+    if len(items.edges[NodeType.ITEM].indexes) <= _MAX_PAGERANK_EDGES:
+        return graph.compute_neighbors(items, NodeType.ITEM)
+    return scale_rows(items.edges[NodeType.ITEM], compute_transition_factors(items)[NodeType.ITEM])
+
+
 def _encode_serving_files(sample: ValidationSample, codes: NDArray[np.uint32], ranking: RankingConfig) -> list[Arrays]:
     histories, item_count, user_count = sample.histories, sample.item_ids.row_count, len(sample.users)
     sampling = get_sampling_budget(len(histories.items))._replace(window_count=0)  # No U-U edges.
@@ -81,8 +90,7 @@ def _encode_serving_files(sample: ValidationSample, codes: NDArray[np.uint32], r
     cluster_terms = compute_cluster_terms(histories, codes[:, 0], newest_time, ranking, sampling)
     return [
         encode_item_ids(0, sample.item_ids, np.zeros(item_count, np.uint32), items.degrees),
-        # PageRank's first hop stands in for it, which halves the cost of a trial.
-        encode_item_lists(0, scale_rows(items.edges[NodeType.ITEM], compute_transition_factors(items)[NodeType.ITEM])),
+        encode_item_lists(0, _compute_item_lists(graph)),
         encode_users(0, sample.user_ids, codes[sample.users], sample.user_histories, create_empty_lists(user_count)),
         encode_cluster_lists(0, rank_cluster_items(cluster_terms, range(cluster_count), budget.cluster_items)),
         encode_common(
@@ -104,7 +112,7 @@ def _score_ranking(engine: LocalEngine, sample: ValidationSample, ranking: Ranki
     hits, degrees = find_hits(candidates, sample.held_out), np.bincount(sample.histories.items)
     head_ratio = compute_head_share(candidates.items, degrees) / compute_head_share(sample.histories.items, degrees)
     return (
-        sum(math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff in CUTOFFS) / len(CUTOFFS)
+        sum(weight * math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff, weight in _CUTOFF_WEIGHTS.items())
         - _COST_PER_BUDGET_DOUBLING * math.log2(ranking.entry_budget)
         - _COST_PER_LOG_HEAD_EXCESS * math.log(max(head_ratio / _HEAD_SHARE_MARGIN, 1))
     )

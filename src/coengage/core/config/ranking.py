@@ -8,11 +8,11 @@ from coengage.core.config.base import Duration, Section
 class RankingConfig(Section):
     tune: bool = True
     """Whether a build chooses the unset values on a validation sample of its log."""
-    user_exponent: float = Field(default=0.75, ge=0, le=2)
+    user_exponent: float = Field(default=0.5, ge=0, le=2)
     """A common user's contribution to an I-I edge is divided by that user's degree to this power."""
     popularity_exponent: float = Field(default=0.3, ge=0, le=2)
     """An I-I edge is divided by its target item's degree to this power."""
-    edge_exponent: float = Field(default=1.0, gt=0, le=3)
+    edge_exponent: float = Field(default=1.4, gt=0, le=3)
     """I-I weights are raised to this power. Above 1, the heaviest edges dominate."""
     proximity_exponent: float = Field(default=0.25, ge=0, le=2)
     """A co-engagement is divided by the distance of its two items in the user's history to this power."""
@@ -26,7 +26,7 @@ class RankingConfig(Section):
     """A seed item is divided by its recency rank to this power. Equal timestamps share a rank."""
     entry_budget: int = Field(default=2048, ge=256, le=32768)
     """Neighbor list entries that one request reads, over all its seed items."""
-    cluster_weight: float = Field(default=0.3, gt=0)
+    cluster_weight: float = Field(default=0.15, gt=0)
     """Fusion weight of the cluster's top items at build time, relative to U2I2I."""
     pool_weight: float = Field(default=0.3, gt=0)
     """Fusion weight of the cluster's live queue, relative to U2I2I."""
