@@ -2,6 +2,7 @@
 
 An address is an int64, and every integer load returns an int64. Nothing is bounds-checked, and the
 caller keeps the memory alive. Loads and stores need no alignment, except the atomic ones.
+Use `view_array` in a loop that should be vectorized: loads by address become slow gathers.
 """
 
 from collections.abc import Callable

@@ -21,7 +21,7 @@ VECTOR_SIZE = 4 * LANE_COUNT
 
 _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
 _LANES, _FLOATS, _MASK = (ir.VectorType(lane, LANE_COUNT) for lane in (_INT32, ir.FloatType(), ir.IntType(1)))
-_BYTES, _PACKED_BYTES = (ir.VectorType(ir.IntType(8), size * LANE_COUNT) for size in (4, 5))
+_BYTES = ir.VectorType(ir.IntType(8), VECTOR_SIZE)
 _VectorType = type("_VectorType", (types.Type,), {"__module__": __name__})
 _vector = _VectorType("int32x16")
 _pair = types.UniTuple(_vector, 2)
@@ -78,16 +78,24 @@ def _emit_load_halves(builder: Any, address: Any) -> Any:
 
 
 def _emit_load_packed(builder: Any, address: Any) -> Any:
-    packed = _emit_load(builder, address, _PACKED_BYTES)
-    words = _shuffle(builder, packed, (index + index // 4 for index in range(VECTOR_SIZE)))
-    fifth_bytes = _shuffle(builder, packed, range(4, 5 * LANE_COUNT, 5))
-    return cgutils.pack_array(builder, [builder.bitcast(words, _LANES), builder.zext(fifth_bytes, _LANES)])
+    """Two overlapping loads cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
+    head, tail = (_emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
+    positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
+    words, next_words = (
+        builder.bitcast(
+            _shuffle(builder, head, (positions[start + index + index // 4] for index in range(VECTOR_SIZE)), tail),
+            _LANES,
+        )
+        for start in (0, 1)
+    )
+    return cgutils.pack_array(builder, [words, builder.lshr(next_words, _LANES([24] * LANE_COUNT))])
 
 
 def _emit_store_packed(builder: Any, address: Any, words: Any, fifth_bytes: Any) -> None:
-    indexes = (4 * lane + offset for lane in range(LANE_COUNT) for offset in (0, 1, 2, 3, VECTOR_SIZE))
-    packed = _shuffle(builder, builder.bitcast(words, _BYTES), indexes, builder.bitcast(fifth_bytes, _BYTES))
-    _emit_store(builder, address, packed)
+    indexes = [4 * lane + offset for lane in range(LANE_COUNT) for offset in (0, 1, 2, 3, VECTOR_SIZE)]
+    first, second = builder.bitcast(words, _BYTES), builder.bitcast(fifth_bytes, _BYTES)
+    for start, end in ((0, VECTOR_SIZE), (VECTOR_SIZE, len(indexes))):
+        _emit_store(builder, builder.add(address, _INT64(start)), _shuffle(builder, first, indexes[start:end], second))
 
 
 def _emit_compress(builder: Any, vector: Any, mask: Any) -> Any:

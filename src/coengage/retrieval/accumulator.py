@@ -6,6 +6,8 @@ An item that the version does not know gets the key `item_count + n`, where `n` 
 distinct texts from 1. `item_count` itself stands for all items whose IDs were evicted.
 """
 
+import numpy as np
+
 from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
@@ -20,6 +22,7 @@ from coengage.core.intrinsics import (
     store_u16,
     store_u32,
     to_int64,
+    view_array,
     view_struct,
 )
 from coengage.core.vectors import (
@@ -39,7 +42,7 @@ from coengage.retrieval.texts import are_texts_equal, get_text_size
 
 MAX_FACTOR = 16384.0  # Keeps a value below 2**30.
 _CAPACITY = 1 << 16  # Exceeds the entries of any request.
-_BUCKET_MASK = (1 << 15) - 1
+_BUCKET_MASK = _CAPACITY - 1
 _ARRAY_SIZES = {
     "keys": 4,
     "values": 4,
@@ -151,7 +154,7 @@ def normalize_values(address: int, start: int, share: float, min_total: float) -
     accumulator, total = view_struct(address, ACCUMULATOR), 1
     values, length = accumulator.values + 4 * start, accumulator.end - start
     for row in range(length):
-        total += load_u32(values + 4 * row)
+        total += view_array(values, np.int32)[row]
     factor = share / max(total, min_total)
     for block in range(values, values + 4 * length, VECTOR_SIZE):
         store_vector(block, scale_lanes(load_vector(block), factor))

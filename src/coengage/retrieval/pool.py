@@ -42,7 +42,7 @@ _TIME_MASK = (1 << 24) - 1
 MAX_WINDOW = _TIME_MASK >> 1
 # A header holds the overflow length, and the flag and time of the newest protected entry that was evicted.
 _OVERFLOW_MASK = 0xFFFF
-_EVICTED_FLAG = 1 << 16
+EVICTED_FLAG = 1 << 16
 
 
 @compile_inline
@@ -137,7 +137,7 @@ def add_to_pool(pool_address: int, cluster: int, user_hash: int, key: int, choic
     header = load_acquire(header_address) & ~_OVERFLOW_MASK
     evicted_word = load_acquire(pool.words + 8 * index)
     if position < 0 and (header == 0 or _get_age(evicted_word, now) < _get_age(header, now)):
-        header = (evicted_word >> _TIME_SHIFT << _TIME_SHIFT) | _EVICTED_FLAG
+        header = (evicted_word >> _TIME_SHIFT << _TIME_SHIFT) | EVICTED_FLAG
     store_release(header_address, header | (max(length, position + 1) - BLOCK_LENGTH))
     store_release(pool.words + 8 * index, word)
     store_u32(pool.owners + 4 * index, _get_owner(user_hash))
@@ -205,7 +205,7 @@ def read_queues(pool_address: int, codes: int, salt: int, probe_factor: int, tar
         queue, full_target = load_u32(codes) * pool.stripe_count + stripe, target + ENTRY_SIZE * (BLOCK_LENGTH - 1)
         target = _copy_block(target, pool.words + BLOCK_SIZE * queue, to_int64(~1), now, window, unscaled)
         header = load_acquire(pool.words + BLOCK_SIZE * queue)
-        is_degraded |= (header & _EVICTED_FLAG != 0) & (_get_age(header, now) <= PROTECTED_SECONDS)
+        is_degraded |= (header & EVICTED_FLAG != 0) & (_get_age(header, now) <= PROTECTED_SECONDS)
         block_count = ((header & _OVERFLOW_MASK) + BLOCK_LENGTH - 1) // BLOCK_LENGTH
         if block_count != 0:
             index = _get_word_index(pool_address, queue, BLOCK_LENGTH * (1 + (salt + now) % block_count))

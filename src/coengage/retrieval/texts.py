@@ -19,7 +19,6 @@ from coengage.core.intrinsics import (
     load_i64,
     load_u8,
     load_u16,
-    store_u8,
     store_u16,
     to_int64,
     view_array,
@@ -41,10 +40,11 @@ def needs_escape(byte: int) -> bool:
 def write_text(target: int, source: int, length: int) -> int:
     """Encode `length` bytes at `source`, and return the end address."""
     header = length
+    copy_bytes(target + TEXT_HEADER_SIZE, source, length)
     for index in range(length):
-        byte = load_u8(source + index)
-        store_u8(target + TEXT_HEADER_SIZE + index, byte)
-        header |= ESCAPE_FLAG * needs_escape(byte)
+        if needs_escape(load_u8(source + index)):
+            header |= ESCAPE_FLAG
+            break
     store_u16(target, header)
     return target + TEXT_HEADER_SIZE + length
 
