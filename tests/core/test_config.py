@@ -2,6 +2,7 @@ import pytest
 
 from coengage.core.config import load_config
 from coengage.core.errors import InvalidInputError
+from docs.generate_configuration import PAGE_PATH, render_page
 
 
 def load_text(directory, text):
@@ -27,3 +28,9 @@ def test_duration_is_converted_to_seconds(tmp_path, text, seconds):
 def test_invalid_configuration_names_the_cause(tmp_path, text, message):
     with pytest.raises(InvalidInputError, match=message):
         load_text(tmp_path, text)
+
+
+def test_reference_page_is_current_and_its_example_loads(tmp_path):
+    page = PAGE_PATH.read_text()
+    assert page == render_page(), "run `python -m docs.generate_configuration`"
+    assert load_text(tmp_path, page.split("```")[1].removeprefix("toml")).build.refresh_interval == 1800
