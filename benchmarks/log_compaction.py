@@ -14,10 +14,11 @@ from benchmarks.ingest_workload import generate_batch
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import LogCut, open_cut
 from coengage.log.maintenance import run_maintenance
+from coengage.log.writer import LogWriter
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
 
-BATCH_SIZE, DISTINCT_BATCH_COUNT, SENDER_COUNT = 200_000, 32, 3
+BATCH_SIZE, DISTINCT_BATCH_COUNT, SENDER_COUNT = 200_000, 32, 4
 MAX_UNMERGED_EVENTS = 6_000_000  # The last, incomplete run waits for a minute.
 
 
@@ -35,8 +36,9 @@ async def measure_log(storage: StorageCluster, event_count: int) -> None:
     processes = [psutil.Process(node.process.pid) for node in storage.nodes]
 
     async def send_batches() -> float:
-        for index in indexes:
-            await log.writer.append_events(batches[index % len(batches)], backfill=True)
+        async with LogWriter(log.config, log.etcd, log.files) as writer:
+            for index in indexes:
+                await writer.append_events(batches[index % len(batches)], backfill=True)
         return time.monotonic() - start_time
 
     async with (

@@ -6,7 +6,7 @@ import pytest
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
-from coengage.log import maintenance, merge
+from coengage.log import backpressure, maintenance, merge
 from coengage.log.catalog import read_catalog
 from coengage.log.compaction import PURGED_KEY, Compactor
 from coengage.log.reader import SegmentReader
@@ -84,6 +84,26 @@ async def test_retention_keeps_what_is_still_needed(log, retention, history_wind
     await log.compact_log(published_offset)
     assert await log.read_all_rows() == log.get_expected_rows(after_offset=published_offset if is_expired else 0)
     assert len((await read_catalog(log.etcd)).directive_segments) == 1
+
+
+async def test_backfill_waits_for_compaction_and_live_events_do_not(log, monkeypatch):
+    monkeypatch.setattr(backpressure, "MAX_UNMERGED_BYTES", 0)
+    monkeypatch.setattr(backpressure, "MAX_DELAY", 600)
+    await log.append_events(10)
+    with monkeypatch.context() as patch:
+        patch.setattr(maintenance, "PASS_INTERVAL", 600)  # The first pass merges nothing.
+        async with start_maintenance(log):
+            await wait_until_async(lambda: read_log_status(log.etcd), "the log's status")
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="backfill is paused"):
+        patch.setattr(backpressure, "MAX_DELAY", 0)
+        patch.setattr(backpressure, "REFUSAL_BYTES", 0)
+        await log.append_events(10, backfill=True)
+    backfill = asyncio.create_task(log.append_events(10, backfill=True))
+    await log.append_events(10)
+    assert (await asyncio.wait([backfill], timeout=0.5))[0] == set()
+    async with start_maintenance(log):
+        await backfill
+    assert await log.read_all_rows() == log.get_expected_rows()
 
 
 async def test_corrupt_copies_are_never_read_and_are_repaired(log):

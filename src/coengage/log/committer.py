@@ -24,6 +24,7 @@ from coengage.log.segment import (
     unite_event_types,
 )
 
+_MIN_IMPORT_ROWS = 32_768
 _RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
 
 SegmentKind = Literal["live", "backfill", "directives"]
@@ -36,7 +37,9 @@ def encode_segment(
     used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
     # Readers need not remap the type indexes of segments that list the same types.
     event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
-    width = block_width or choose_block_width(len(rows))
+    # A build often follows an import at once, and each of its tasks would read the 16 slots of a wider block.
+    is_import = kind == "backfill" and len(rows) >= _MIN_IMPORT_ROWS
+    width = block_width or (1 if is_import else choose_block_width(len(rows)))
     blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_merged=False)
     segment = Segment(
         *describe_blocks("", blocks),

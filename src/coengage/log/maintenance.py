@@ -14,6 +14,7 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import Catalog
 from coengage.log.compaction import Compactor
+from coengage.log.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.garbage import GarbageCollector
 from coengage.log.repair import NodeRepairer, find_missing_segments
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
@@ -21,6 +22,7 @@ from coengage.log.status import STATUS_KEY, LogStatus
 
 PASS_INTERVAL = 5.0
 MAX_UNMERGED_PASSES = 12  # A segment is merged after this many passes, however small the result.
+_BACKLOG_PASS_INTERVAL = 0.5
 _LISTING_TIMEOUT = 3.0
 
 logger = structlog.get_logger(__name__)
@@ -37,7 +39,7 @@ async def run_maintenance(
         maintenance = _Maintenance(config, etcd, files, fence, tasks)
         while True:
             await _log_failure(maintenance.run_pass(get_retained_offset()))
-            await asyncio.sleep(PASS_INTERVAL)
+            await asyncio.sleep(_BACKLOG_PASS_INTERVAL if maintenance.has_backlog else PASS_INTERVAL)
 
 
 async def _log_failure(step: Awaitable[None]) -> None:
@@ -63,6 +65,10 @@ class _Maintenance:
         self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
         self._previous_names: set[str] | None = None
         self._status: LogStatus | None = None
+
+    @property
+    def has_backlog(self) -> bool:
+        return self._status is not None and self._status.unmerged_byte_count > 2 * MAX_MERGED_BYTES
 
     async def run_pass(self, retained_offset: int) -> None:
         is_compacting = self._compaction_task and not self._compaction_task.done()
@@ -106,6 +112,7 @@ class _Maintenance:
             segment_count=len(catalog.segments),
             row_count=sum(segment.row_count for segment in catalog.event_segments),
             byte_count=sum(segment.size for segment in catalog.segments),
+            unmerged_byte_count=sum(segment.size for segment in catalog.segments if not segment.is_merged),
             missing_segment_counts={address: missing_counts.get(address) for address in self._addresses},
         )
         if status != self._status:

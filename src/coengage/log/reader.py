@@ -14,7 +14,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.directives import decode_directives, select_deletions
 from coengage.log.relay_channel import RangeContents
-from coengage.log.segment import ROW_SCHEMA, Block, Segment, choose_block_width, decode_blocks
+from coengage.log.segment import ROW_SCHEMA, Block, Segment, decode_blocks
 
 _GROUP_BYTES = 16 << 20
 _MAX_INLINE_BYTES = 1 << 20  # More, or any compressed block, is decoded in a thread.
@@ -52,7 +52,7 @@ class SegmentReader:
         group: list[Segment] = []
         group_size = 0
         for segment in segments:
-            size = segment.decoded_size * max(len(self._slots), choose_block_width(segment.row_count)) // SLOT_COUNT
+            size = segment.decoded_size * max(len(self._slots), segment.block_width) // SLOT_COUNT
             if group and (group_size + size > _GROUP_BYTES or segment.is_merged != group[0].is_merged):
                 yield group
                 group, group_size = [], 0

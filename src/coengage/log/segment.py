@@ -74,12 +74,16 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     def holds_deletions(self) -> bool:
         return self.holds_directives and Action.DELETE_USER.name in self.event_types
 
+    @property
+    def block_width(self) -> int:
+        return SLOT_COUNT * _INDEX_ENTRY.size // len(self.block_index)
+
     def get_file(self, addresses: Sequence[str]) -> FileReference:
         return FileReference(self.name, self.size, self.checksum, tuple(addresses))
 
     def find_blocks(self, slots: range) -> list["Block"]:
         """Return the nonempty blocks that overlap `slots`."""
-        block_width = SLOT_COUNT * _INDEX_ENTRY.size // len(self.block_index)
+        block_width = self.block_width
         first_index = slots.start // block_width
         start = self._get_index_entry(first_index - 1)[0] if first_index else 0
         blocks = []

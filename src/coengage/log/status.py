@@ -16,6 +16,7 @@ class LogStatus:
     row_count: int
     byte_count: int  # Of one copy.
     missing_segment_counts: dict[str, int | None]  # By storage node address. None: it did not answer.
+    unmerged_byte_count: int = 0
     format_version: Literal[1] = 1
 
 

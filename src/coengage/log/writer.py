@@ -18,6 +18,7 @@ from coengage.core.events import Action
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
+from coengage.log.backpressure import Backpressure
 from coengage.log.commit_pacing import CommitPacer
 from coengage.log.committer import Committer, SegmentKind, encode_segment
 from coengage.log.cut import read_newest_offset
@@ -42,6 +43,7 @@ class LogWriter:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._etcd = etcd
         self._uploader = QuorumUploader(files)
+        self._backpressure = Backpressure(etcd)
         self._relay = RelayChannel(config, APPEND_PATH, AppendResponse)
         self._queues = {
             kind: _CommitQueue(kind, config, Committer(etcd, self._uploader, config.cluster.storage_nodes), self._relay)
@@ -62,6 +64,8 @@ class LogWriter:
 
     async def append_events(self, events: pa.Table, *, backfill: bool = False) -> int:
         """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not."""
+        if backfill:
+            await self._backpressure.wait_for_compaction()
         return await self._append_rows("backfill" if backfill else "live", events)
 
     async def append_directives(self, action: Action, ids: Sequence[str]) -> int:
