@@ -1,0 +1,115 @@
+"""Checks the guarantees under faults: `python -m benchmarks.faults --help`."""
+
+import asyncio
+import itertools
+import json
+import random
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import click
+import uvloop
+
+from benchmarks.host_faults import HOST_FAULTS, fill_disk, get_host, isolate_nodes, partition_node
+from tests.faults.checker import check_history, get_statuses
+from tests.faults.deployment import Deployment
+from tests.faults.history import read_history, select_successes
+from tests.faults.process_faults import PROCESS_FAULTS, erase_disk, kill_node, pause_node
+from tests.faults.scenario import Step, run_scenario
+from tests.faults.workload import record_workload
+
+NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 2}
+ROLES = ("storage", "server", "controller", "worker")
+FAULTS = PROCESS_FAULTS + HOST_FAULTS
+DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
+
+
+def generate_steps(deployment, generator):
+    """Repeatedly shuffle every fault of every role, pairs of faults, and outages of a majority or a whole role."""
+
+    def choose_node(role):
+        return generator.choice(deployment.get_nodes(role))
+
+    while True:
+        groups = [[(fault, choose_node(role))] for fault in FAULTS for role in ROLES]
+        groups += [
+            [(generator.choice(FAULTS), choose_node(role)) for role in pair]
+            for pair in itertools.combinations(ROLES, 2)
+        ]
+        for fault in (kill_node, pause_node, partition_node, fill_disk):
+            groups.append([(fault, node) for node in generator.sample(deployment.get_nodes("storage"), 2)])
+        groups.append([(kill_node, node) for node in deployment.nodes])
+        groups.append([(erase_disk, node) for node in deployment.nodes if node.role != "storage"])
+        for faults in generator.sample(groups, len(groups)):
+            yield Step(faults, generator.choice(DURATIONS), during_switch=generator.random() < 0.4)
+
+
+def compute_ingest_gaps(history):
+    """Return the longest time between the library's acknowledgements, for each type of single fault and role."""
+    times = [write.end for write in select_successes(history, "batch") if write.client == "library"]
+    gaps = {}
+    for fault in select_successes(history, "fault"):
+        if "," not in fault.key:
+            name = fault.key.rpartition("-")[0]
+            overlapping = [
+                end - start for start, end in itertools.pairwise(times) if fault.start < end and start < fault.end
+            ]
+            gaps[name] = round(max([gaps.get(name, 0), *overlapping]), 2)
+    return dict(sorted(gaps.items()))
+
+
+def report_history(history_path):
+    history = read_history(history_path)
+    verdicts, faults = check_history(history), select_successes(history, "fault")
+    violations = {name: verdict.violations for name, verdict in verdicts.items() if verdict.violations}
+    summary = {
+        "operations": len(history),
+        "versions": len({status.result["version"] for status in get_statuses(history)}),
+        "faults": len(faults),
+        "faults_during_switch": sum(fault.result["during_switch"] for fault in faults),
+        "checked": {name: verdict.checked_count for name, verdict in verdicts.items()},
+        "violations": {name: len(operations) for name, operations in violations.items()},
+        "ingest_gap_seconds": compute_ingest_gaps(history),
+    }
+    click.echo(json.dumps(summary))
+    if violations:
+        raise click.ClickException("\n".join(f"{name}: {operations[0]}" for name, operations in violations.items()))
+
+
+async def record_remote_cluster(urls, api_key, history_path, seed):
+    async with record_workload(urls.split(","), api_key, history_path, seed):
+        click.echo("Inject faults now. Close stdin once the cluster is healthy again.", err=True)
+        await asyncio.to_thread(click.get_text_stream("stdin").read)
+
+
+@click.command()
+@click.option(
+    "--output-directory", type=click.Path(path_type=Path), default=tempfile.mkdtemp, help="An empty directory."
+)
+@click.option("--fault-count", default=208, show_default=True)
+@click.option("--seed", default=0)
+@click.option(
+    "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
+)
+@click.option("--api-key", envvar="COENGAGE_API_KEY", help="The admin key for --urls.")
+def main(output_directory, fault_count, seed, urls, api_key):
+    """Record clients while a local cluster fails, and check their history. This needs root (see host_faults.py)."""
+    output_directory.mkdir(parents=True, exist_ok=True)
+    click.echo(f"The history and node logs are in {output_directory}", err=True)
+    history_path = output_directory / "history.jsonl"
+    if urls:
+        uvloop.run(record_remote_cluster(urls, api_key, history_path, seed))
+    else:
+        hosts = map(get_host, itertools.count())
+        hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in NODE_COUNTS.items()}
+        deployment = Deployment(output_directory.resolve(), hosts_by_option, 8400)
+        isolate_nodes(deployment.nodes)
+        steps = itertools.islice(generate_steps(deployment, random.Random(seed)), fault_count)
+        uvloop.run(run_scenario(deployment, steps, history_path, seed))
+        click.echo(json.dumps({"unexpected_exits": Counter(deployment.unexpected_exits)}))
+    report_history(history_path)
+
+
+if __name__ == "__main__":
+    main()

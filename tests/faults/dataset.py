@@ -1,0 +1,95 @@
+"""The workload's events. They are functions of an operation's key, so a history doesn't store them.
+
+Users and items form disjoint groups, named in their IDs. Every batch adds nodes, which shifts the indexes of the
+others, so a response that mixed two versions would list items of another group.
+"""
+
+import random
+
+GROUP_COUNT = 8
+BASE_NODE_COUNT = 40  # Users, and also items, per group.
+HIDEABLE_ITEM_COUNT = 30
+KNOWN_ACTIVE_USER_COUNT = 64
+STALE_AFTER = 15
+POOL_MAX_LAG = 1
+CONFIG = {"ranking": {"tune": False}, "serving": {"stale_after": f"{STALE_AFTER}s"}}
+
+_FIRST_TIMESTAMP = 1_700_000_000_000
+_MASK = (1 << 64) - 1
+_GOLDEN_RATIO = 0x9E3779B97F4A7C15
+
+
+def _create_events(user_ids, item_ids, index=0):
+    return [
+        {"user_id": user_id, "item_id": item_id, "event_type": "click", "timestamp": _FIRST_TIMESTAMP + index + rank}
+        for user_id in user_ids
+        for rank, item_id in enumerate(item_ids)
+    ]
+
+
+def _sample_base_items(group, count, seed):
+    return [f"item-{group}-{index}" for index in random.Random(seed).sample(range(BASE_NODE_COUNT), count)]
+
+
+def generate_base_events():
+    events = _create_events(["viewer"], ["anchor"])
+    for index in range(HIDEABLE_ITEM_COUNT):
+        events += _create_events([f"viewer-{index}"], ["anchor", f"hideable-{index}"])
+    for group in range(GROUP_COUNT):
+        for index in range(BASE_NODE_COUNT):
+            events += _create_events([f"user-{group}-{index}"], _sample_base_items(group, 8, index))
+    for index in range(KNOWN_ACTIVE_USER_COUNT):
+        events += _create_events([f"known-{index}"], _sample_base_items(index % GROUP_COUNT, 4, index))
+    return events
+
+
+def get_batch_item(batch):
+    return f"item-{batch % GROUP_COUNT}-batch-{batch}"
+
+
+def get_batch_user(batch, index=0):
+    return f"user-{batch % GROUP_COUNT}-batch-{batch}-{index}"
+
+
+def generate_batch_events(batch, user_count=3):
+    item_ids = [*_sample_base_items(batch % GROUP_COUNT, 2, batch), get_batch_item(batch)]
+    return _create_events([get_batch_user(batch, index) for index in range(user_count)], item_ids, batch)
+
+
+def get_active_user(index):
+    """Alternate between users that every graph knows and new users."""
+    return f"new-{index}" if index % 2 else f"known-{index // 2 % KNOWN_ACTIVE_USER_COUNT}"
+
+
+def get_live_item(index):
+    return f"item-{index // 2 % GROUP_COUNT}-live-{index}"
+
+
+def generate_live_events(index):
+    """Half of the new users engage with a known item first, from which their code can be inferred."""
+    known_items = _sample_base_items(index // 2 % GROUP_COUNT, int(index % 4 == 1), index)
+    return _create_events([get_active_user(index)], [*known_items, get_live_item(index)], 100 + index)
+
+
+def _mix_words(state, words):
+    for word in words:
+        state ^= word
+        state = (state ^ state >> 30) * 0xBF58476D1CE4E5B9 & _MASK
+        state = (state ^ state >> 27) * 0x94D049BB133111EB & _MASK
+        state ^= state >> 31
+    return state
+
+
+def _hash_text(text):
+    data = text.encode()
+    words = [int.from_bytes(data[start : start + 8], "little") for start in range(0, len(data), 8)]
+    return _mix_words((len(data) + 1) * _GOLDEN_RATIO & _MASK, words)
+
+
+def compute_checksum(events):
+    """Return the `event_checksum` of distinct `events`, without using the product's code."""
+    checksum = 0
+    for event in events:
+        pair_hash = _mix_words(_GOLDEN_RATIO, [_hash_text(event["user_id"]), _hash_text(event["item_id"])])
+        checksum += _mix_words(_GOLDEN_RATIO, [pair_hash, _hash_text(event["event_type"]), event["timestamp"]])
+    return checksum & _MASK

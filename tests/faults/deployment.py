@@ -1,0 +1,82 @@
+"""Nodes from `coengage init` and `coengage node`, restarted after an exit as a service manager would."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+
+import tomli_w
+
+from coengage.core.config import load_config
+from tests.faults.dataset import CONFIG
+
+_COMMAND = [sys.executable, "-m", "coengage"]
+_RESTART_DELAY = 1
+
+
+class Node:
+    def __init__(self, config_path, log_directory):
+        self.name, self.role = config_path.stem, config_path.stem.partition("-")[0]
+        self.config = load_config(config_path)
+        self.host, self.data_directory = self.config.node.host, self.config.node.data_directory
+        self.command = [*_COMMAND, "node", self.role, "--config", config_path, "--supervised"]
+        self.process = None
+        self._log_path = log_directory / f"{self.name}.log"
+
+    def start_process(self):
+        with self._log_path.open("ab") as log:
+            self.process = subprocess.Popen(self.command, stdin=subprocess.PIPE, stderr=log, start_new_session=True)
+
+    def send_signal(self, signal_number):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, signal_number)
+
+    def kill_process(self):
+        if self.process:
+            self.send_signal(signal.SIGKILL)
+            self.process.communicate()
+            self.process = None
+
+
+class Deployment:
+    """`hosts` maps each of `init`'s role options to a list of hosts."""
+
+    def __init__(self, directory, hosts, first_port):
+        settings_path, config_directory = directory / "settings.toml", directory / "config"
+        settings_path.write_text(tomli_w.dumps(CONFIG | {"node": {"threads": 2}}))
+        options = {"output-directory": config_directory, "data-directory": directory / "data", "config": settings_path}
+        options |= {"port": first_port, "internal-port": first_port + 10}
+        options |= {option: ",".join(values) for option, values in hosts.items()}
+        arguments = [f"--{name}={value}" for name, value in options.items()]
+        subprocess.run([*_COMMAND, "init", *arguments], check=True, capture_output=True)
+        paths = sorted(config_directory.glob("hosts/*/*.toml"), key=lambda path: path.name)
+        self.nodes = [Node(path, directory) for path in paths]
+        self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]
+        self.api_key = self.get_nodes("server")[0].config.security.api_keys["admin"][0]
+        self.unexpected_exits = []
+
+    def get_nodes(self, role):
+        return [node for node in self.nodes if node.role == role]
+
+    @contextlib.asynccontextmanager
+    async def run_nodes(self):
+        supervisor = asyncio.create_task(self._restart_exited_nodes())
+        try:
+            for node in self.nodes:
+                node.start_process()
+            yield
+        finally:
+            supervisor.cancel()
+            for node in self.nodes:
+                node.kill_process()
+
+    async def _restart_exited_nodes(self):
+        while True:
+            await asyncio.sleep(_RESTART_DELAY)
+            for node in self.nodes:
+                if node.process and node.process.poll() is not None:
+                    self.unexpected_exits.append(node.name)
+                    node.kill_process()
+                    node.start_process()

@@ -1,0 +1,35 @@
+"""A history: what clients sent and received, one JSON line per operation."""
+
+from typing import Any
+
+import msgspec
+
+
+class Operation(msgspec.Struct, omit_defaults=True):
+    """One attempt. `start` and `end` are seconds on the recorder's clock."""
+
+    kind: str
+    key: Any
+    client: str  # "plain" is HTTP without min_version, and "library" is AsyncClient.
+    start: float
+    end: float = 0.0
+    endpoint: str = ""
+    status: int = 0  # 0 if there was no response.
+    result: dict[str, Any] | None = None  # None if the attempt failed. A failed write may still take effect.
+    error: str = ""
+
+
+def read_history(path):
+    return msgspec.json.Decoder(Operation).decode_lines(path.read_bytes().rpartition(b"\n")[0])
+
+
+def select_successes(history, *kinds):
+    return [operation for operation in history if operation.kind in kinds and operation.result is not None]
+
+
+def group_by_key(history, *kinds):
+    groups = {}
+    for operation in history:
+        if operation.kind in kinds:
+            groups.setdefault(operation.key, []).append(operation)
+    return groups

@@ -1,0 +1,73 @@
+"""Faults that need no privileges. Each is a context manager of one node, and ends on exit."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import subprocess
+
+_MIN_SNAPSHOT_AGE = 5
+
+
+@contextlib.asynccontextmanager
+async def kill_node(node, _generator):
+    node.kill_process()
+    yield
+    node.start_process()
+
+
+@contextlib.asynccontextmanager
+async def pause_node(node, _generator):
+    node.send_signal(signal.SIGSTOP)
+    yield
+    node.send_signal(signal.SIGCONT)
+
+
+async def _remove_contents(directory):
+    await asyncio.sleep(0.2)  # The node's child processes exit asynchronously.
+    await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)  # A mount point can't be removed.
+
+
+async def _copy_directory(source, target):
+    await asyncio.to_thread(subprocess.run, ["cp", "-a", f"{source}/.", target], check=True)
+
+
+@contextlib.asynccontextmanager
+async def erase_disk(node, generator):
+    async with kill_node(node, generator):
+        await _remove_contents(node.data_directory)
+        yield
+
+
+@contextlib.asynccontextmanager
+async def restore_old_disk(node, generator):
+    """Restore a snapshot from a few seconds ago, or from the node's previous fault of this type."""
+    snapshot_directory = node.data_directory.with_suffix(".snapshot")
+    if not snapshot_directory.exists() or generator.random() < 0.5:
+        async with pause_node(node, generator):
+            await _remove_contents(snapshot_directory)
+            await _copy_directory(node.data_directory, snapshot_directory)
+        await asyncio.sleep(_MIN_SNAPSHOT_AGE)
+    async with erase_disk(node, generator):
+        await _copy_directory(snapshot_directory, node.data_directory)
+        yield
+
+
+def _overwrite_random_bytes(directory, generator):
+    for path in sorted(directory.rglob("*")):
+        # etcd preallocates its log with zeros.
+        if path.is_file() and generator.random() < 0.5 and (size := len(path.read_bytes().rstrip(b"\0"))):
+            with path.open("r+b") as file:
+                for _ in range(8):
+                    file.seek(generator.randrange(size))
+                    file.write(generator.randbytes(1))
+
+
+@contextlib.asynccontextmanager
+async def corrupt_disk(node, generator):
+    async with kill_node(node, generator):
+        yield
+        await asyncio.to_thread(_overwrite_random_bytes, node.data_directory, generator)
+
+
+PROCESS_FAULTS = (kill_node, pause_node, erase_disk, restore_old_disk, corrupt_disk)

@@ -1,0 +1,208 @@
+"""Ingest, requests, directives, builds and rollbacks against a new cluster that uses `dataset.CONFIG`."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import random
+import zlib
+
+import aiohttp
+
+from coengage import AsyncClient
+from tests.faults import dataset
+from tests.faults.recorder import Recorder, read_time
+
+BUILD_TIMEOUT = 600  # The first build compiles kernels.
+_RETRY_DELAY = 0.1
+_RECOMMENDATIONS = "/v1/recommendations"
+
+
+def summarize_response(body, expected_item=None):
+    items = body["items"]
+    summary = {name: body[name] for name in ("version", "stale", "pool_degraded") if name in body}
+    if expected_item:
+        return summary | {"has_item": expected_item in items}
+    return summary | {
+        "count": len(set(items)),
+        "digest": zlib.crc32(" ".join(items).encode()),
+        "groups": sorted({int(item.split("-")[1]) if item.startswith("item-") else -1 for item in items}),
+        "hideable": [int(item.split("-")[1]) for item in items if item.startswith("hideable-")],
+    }
+
+
+class Workload:
+    def __init__(self, recorder, client, endpoints, seed):
+        self._recorder, self._client, self._endpoints = recorder, client, endpoints
+        self._random = random.Random(seed)
+        self._batch_indexes = itertools.count()
+        self._saved_batches, self._abandoned_batches, self._live_indexes = [], [], []
+        self._deletable_batches, self._deleted_batches = [], []
+        self._completed_request_id = 0
+        self._is_stopping = False
+
+    @contextlib.asynccontextmanager
+    async def run_clients(self, library_rate):
+        """Load the cluster while the context is open. On exit, the cluster must be healthy."""
+        await self._write_until_saved("base", 0, "/v1/events?backfill=true", dataset.generate_base_events())
+        async with asyncio.TaskGroup() as readers:
+            loops = [readers.create_task(self._repeat_request(readers, self._read_status, 4))]
+            await self._build_version()
+            await self._write_library_batch(0)  # The first call imports PyArrow, which blocks the event loop.
+            rates = {self._read_library: library_rate, self._read_graph: 60, self._read_recent_batch: 20}
+            rates |= {self._read_pool: 20, self._read_hideable_items: 10, self._read_deleted_user: 10}
+            loops += [readers.create_task(self._repeat_request(readers, *entry)) for entry in rates.items()]
+            intervals = {self._write_library_batch: 0.1, self._write_plain_batch: 0.1, self._write_live_events: 0.8}
+            intervals |= {self._toggle_item: 1, self._delete_user: 2, self._change_version: 0}
+            async with asyncio.TaskGroup() as writers:
+                for write, interval in intervals.items():
+                    writers.create_task(self._repeat_write(write, interval))
+                yield
+                self._is_stopping = True
+            await self._read_final_state()
+            for loop in loops:
+                loop.cancel()
+
+    async def _repeat_request(self, tasks, send_request, rate):
+        """Send open-loop, so that a paused server doesn't delay requests to the others."""
+        for scheduled_time in itertools.count(read_time(), 1 / rate):
+            await asyncio.sleep(scheduled_time - read_time())
+            tasks.create_task(send_request(scheduled_time))
+
+    async def _repeat_write(self, write, interval):
+        for index in itertools.takewhile(lambda _: not self._is_stopping, itertools.count()):
+            await write(index)
+            await asyncio.sleep(interval)
+
+    async def _send_request(self, kind, key, path, **options):
+        return await self._recorder.send_request(kind, key, self._random.choice(self._endpoints), path, **options)
+
+    async def _write_until_saved(self, kind, key, path, body):
+        while not (result := await self._send_request(kind, key, path, json=body)):
+            await asyncio.sleep(_RETRY_DELAY)
+        return result
+
+    async def _write_library_batch(self, _index):
+        batch = next(self._batch_indexes)
+        events = dataset.generate_batch_events(batch)
+        while not await self._recorder.call_library("batch", batch, self._client.send_events(events, backfill=True)):
+            await asyncio.sleep(_RETRY_DELAY)
+        self._saved_batches.append(batch)
+
+    async def _write_plain_batch(self, index):
+        batch, path = next(self._batch_indexes), "/v1/events?backfill=true"
+        events = dataset.generate_batch_events(batch)
+        if await self._send_request("batch", batch, path, json=events):
+            self._deletable_batches.append(batch)  # It has no delayed attempt that could follow the deletion.
+        elif index % 3 == 0:
+            self._abandoned_batches.append(batch)  # A retry would conceal a partially saved batch.
+            return
+        else:
+            await self._write_until_saved("batch", batch, path, events)
+        self._saved_batches.append(batch)
+
+    async def _write_live_events(self, index):
+        """Few users are active, so no queue overflows and a request draws every entry of its cluster."""
+        await self._write_until_saved("live", index, "/v1/events", dataset.generate_live_events(index))
+        self._live_indexes.append(index)
+
+    async def _toggle_item(self, index):
+        round_index, item = divmod(index, dataset.HIDEABLE_ITEM_COUNT)
+        action = "unhide" if round_index % 2 else "hide"
+        await self._write_until_saved(action, item, f"/v1/items/{action}", {"item_ids": [f"hideable-{item}"]})
+
+    async def _delete_user(self, _index):
+        if self._deletable_batches:
+            batch = self._choose_recent(self._deletable_batches)
+            self._deletable_batches.remove(batch)
+            await self._write_until_saved(
+                "delete", batch, "/v1/users/delete", {"user_ids": [dataset.get_batch_user(batch)]}
+            )
+            self._deleted_batches.append(batch)
+
+    async def _change_version(self, index):
+        await self._build_version()
+        if index % 5 == 1:
+            await self._send_request("rollback", index, "/v1/rollback", json={}, timeout=15)
+        if index % 10 == 1:
+            await asyncio.sleep(dataset.STALE_AFTER)
+
+    async def _build_version(self):
+        async with asyncio.timeout(BUILD_TIMEOUT):
+            request = await self._write_until_saved("build", 0, "/v1/builds", {})
+            while self._completed_request_id < request["request_id"]:
+                await asyncio.sleep(_RETRY_DELAY)
+
+    async def _read_status(self, _scheduled_time):
+        def summarize_status(status):
+            self._completed_request_id = max(self._completed_request_id, status["build"]["completed_request_id"])
+            return {name: status[name] for name in ("version", "log_offset", "event_count", "event_checksum")}
+
+        await self._send_request("status", 0, "/v1/status", summarize=summarize_status)
+
+    async def _read_items(self, kind, key, path, expected_item=None, **parameters):
+        summarize = functools.partial(summarize_response, expected_item=expected_item)
+        return await self._send_request(kind, key, path, summarize=summarize, params=parameters)
+
+    def _choose_recent(self, keys, max_distance=1000):
+        """Choose one of the last `max_distance` keys, with a log-uniform distance from the end."""
+        return keys[-int((min(len(keys), max_distance) + 1) ** self._random.random())]
+
+    async def _read_library(self, scheduled_time):
+        group = self._random.randrange(dataset.GROUP_COUNT)
+        kind, sources = self._random.choice([("u2i2i", "u2i2i"), ("candidates", None)])
+        call = self._client.recommend(f"user-{group}-0", sources=sources)
+        await self._recorder.call_library(kind, group, call, summarize_response, scheduled_time)
+
+    async def _read_graph(self, _scheduled_time):
+        group = self._random.randrange(dataset.GROUP_COUNT)
+        match self._random.randrange(3):
+            case 0:
+                await self._read_items("u2i2i", group, _RECOMMENDATIONS, user_id=f"user-{group}-0", sources="u2i2i")
+            case 1:
+                await self._read_items("similar", group, "/v1/similar-items", item_id=f"item-{group}-0")
+            case 2:
+                await self._read_items("candidates", group, _RECOMMENDATIONS, user_id=f"user-{group}-0")
+
+    async def _read_batch(self, batch, kind="batch_neighbors"):
+        return await self._read_items(kind, batch, "/v1/similar-items", item_id=dataset.get_batch_item(batch))
+
+    async def _read_recent_batch(self, _scheduled_time):
+        await self._read_batch(self._random.choice(self._saved_batches[-150:]))
+
+    async def _read_pool(self, _scheduled_time):
+        if self._live_indexes:
+            index = self._choose_recent(self._live_indexes, 60)
+            query = {"user_id": dataset.get_active_user(index), "sources": "u2u2i", "exclude_seen": "false"}
+            await self._read_items("pool", index, _RECOMMENDATIONS, dataset.get_live_item(index), count=1000, **query)
+
+    async def _read_hideable_items(self, _scheduled_time):
+        await self._read_items("hideable", 0, _RECOMMENDATIONS, user_id="viewer", sources="u2i2i")
+
+    async def _read_deleted_user(self, _scheduled_time):
+        if self._deleted_batches:
+            batch = self._choose_recent(self._deleted_batches)
+            user_id = dataset.get_batch_user(batch)
+            await self._read_items("deleted_user", batch, _RECOMMENDATIONS, user_id=user_id, sources="u2i2i")
+
+    async def _read_final_state(self):
+        await self._build_version()
+        async with asyncio.timeout(BUILD_TIMEOUT):
+            for batch in self._abandoned_batches:
+                while not await self._read_batch(batch, "abandoned_batch"):
+                    await asyncio.sleep(_RETRY_DELAY)
+
+
+def create_session(api_key):
+    return aiohttp.ClientSession(
+        headers={"Authorization": f"Bearer {api_key}"}, connector=aiohttp.TCPConnector(limit=0)
+    )
+
+
+@contextlib.asynccontextmanager
+async def record_workload(endpoints, api_key, history_path, seed=0, library_rate=50):
+    with history_path.open("wb") as history_file:
+        async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
+            recorder = Recorder(session, history_file)
+            async with Workload(recorder, client, endpoints, seed).run_clients(library_rate):
+                yield recorder
