@@ -6,11 +6,13 @@ import pytest
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
+from coengage.core.files import describe_file
 from coengage.log import backpressure, maintenance, merge
 from coengage.log.catalog import read_catalog
 from coengage.log.compaction import PURGED_KEY, Compactor
 from coengage.log.reader import SegmentReader
 from coengage.log.status import read_log_status
+from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
 from tests.support.waiting import wait_until_async
 
@@ -104,6 +106,16 @@ async def test_backfill_waits_for_compaction_and_live_events_do_not(log, monkeyp
     async with start_maintenance(log):
         await backfill
     assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_nearly_full_disk_refuses_events_but_accepts_merges(tmp_path):
+    config = {"node": {"reserved_disk_mib": int(0.7 * shutil.disk_usage(tmp_path).free) >> 20}}
+    with StorageCluster(tmp_path, node_count=1, config=config) as storage:
+        async with open_log(storage.config) as log:
+            with pytest.raises(UnavailableError, match="disk is full"):
+                await log.append_events(1)
+            await log.files.put(log.addresses[0], describe_file("merged/file", [b"data"]), [b"data"], sync=True)
+            assert await log.files.list_files(log.addresses[0]) == {"merged/file": 4}
 
 
 async def test_corrupt_copies_are_never_read_and_are_repaired(log):

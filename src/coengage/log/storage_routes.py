@@ -7,6 +7,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
@@ -18,7 +19,7 @@ from coengage.log.merge import MergeRequest, is_merge_needed, merge_segments
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay, TailRelay
 from coengage.log.relay_channel import APPEND_PATH, TAIL_PATH, AppendRequest, TailRequest
-from coengage.log.segment import Segment
+from coengage.log.segment import WRITTEN_DIRECTORY, Segment
 
 Request = TypeVar("Request")
 
@@ -39,6 +40,16 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
             await uploader.upload_file(segment.get_file(storage_nodes), blocks)
         return web.Response(body=msgspec.msgpack.encode(segment))
 
+    @web.middleware
+    async def reserve_merge_space(http_request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Refuse new events at twice the reserved space, so that merges can still write, and so free the disk."""
+        name = http_request.match_info.get("name", "")
+        if http_request.method == "PUT" and name.startswith(f"{WRITTEN_DIRECTORY}/"):
+            size = (http_request.content_length or 0) + (config.node.reserved_disk_mib << 20)
+            service.store.check_free_space(name, size)
+        return await handler(http_request)
+
+    service.application.middlewares.append(reserve_merge_space)
     append_relay, tail_relay = AppendRelay(config, etcd, uploader), TailRelay(config, etcd, service.store)
     service.application.on_cleanup.extend([lambda _: uploader.close(), lambda _: tail_relay.close()])
     service.application.add_routes(
