@@ -263,6 +263,7 @@ int main(int argument_count, char **arguments) {
         fputs("arguments: TARGETS_FILE RATE SECONDS CONNECTIONS_PER_ENDPOINT FAILOVER_MS SEED HOST:PORT...\n", stderr);
         return 2;
     }
+    setvbuf(stdout, malloc(1 << 28), _IOFBF, 1 << 28);  // A write to a busy disk would stall the schedule.
     read_targets(arguments[1]);
     double rate = atof(arguments[2]), failover_seconds = atof(arguments[5]) / 1e3;
     int duration = atoi(arguments[3]);

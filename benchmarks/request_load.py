@@ -12,7 +12,8 @@ import numpy as np
 
 SOURCE_PATH = Path(__file__).with_name("load_generator.c")
 EXECUTABLE_PATH = SOURCE_PATH.parent / "bin" / "load_generator"
-MAX_RATE_PER_PROCESS = 30_000
+MAX_RATE_PER_PROCESS = 40_000
+OUTSTANDING_SECONDS = 0.35  # Until latency reaches this, no request waits for a free connection.
 ZIPF_EXPONENT = 0.8
 LATENCY_LIMIT_MS = 50
 
@@ -83,8 +84,7 @@ class RequestLoad:
         compile_generator()
         self._directory = tempfile.TemporaryDirectory()
         process_count = math.ceil(rate / MAX_RATE_PER_PROCESS)
-        # Enough that no request waits for a connection while latency is within the limit.
-        connection_count = 16 + math.ceil(rate * LATENCY_LIMIT_MS / 1e3 / process_count / len(endpoints))
+        connection_count = 16 + math.ceil(rate * OUTSTANDING_SECONDS / process_count / len(endpoints))
         addresses = [endpoint.removeprefix("http://") for endpoint in endpoints]
         paths = [Path(self._directory.name) / f"{index}.targets" for index in range(process_count)]
         for index, path in enumerate(paths):

@@ -38,12 +38,18 @@ def test_query_and_body_have_the_same_options():
         ("user_id=a&count=x", "count"),
         ("user_id=a&sources=u2i2i%0A", "sources"),
         ("user_id=a&min_version=-1", "min_version"),
+        ("user_id=a&min_version=null", "min_version"),
         ("user_id=a&limit=5", "limit"),
     ],
 )
 def test_an_invalid_query_names_its_cause(query, expected_text):
     with pytest.raises(InvalidInputError, match=expected_text):
         parse_query(query.encode(), RecommendationQuery).to_request()
+
+
+def test_a_body_needs_a_user_or_seed_items():
+    with pytest.raises(InvalidInputError, match="user_id is required"):
+        parse_body(b"{}", RecommendationBody).to_request()
 
 
 @settings(max_examples=500)

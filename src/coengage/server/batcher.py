@@ -1,6 +1,7 @@
 """Groups recommendation requests into batches, and sheds those that exceed the process's capacity."""
 
 import asyncio
+import math
 import time
 
 from coengage.core.errors import UnavailableError
@@ -11,10 +12,9 @@ from coengage.server.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress,
 from coengage.server.responder import OVERLOAD_DETAIL, Responder
 from coengage.server.tasks import start_task
 
-_MAX_RUNNING_REQUESTS = 2 * MAX_BATCH_SIZE
-# A burst may wait for long. Once the queue has not been empty for _OVERLOAD_SECONDS, its delay is limited.
-_OVERLOAD_SECONDS = 0.25
-_OVERLOAD_QUEUE_DELAY = 0.025
+_MAX_RUNNING_BATCHES = 2
+# A burst may queue for this long. After that, requests beyond one batch are shed, until none was for this long.
+_BACKLOG_SECONDS = 0.25
 
 
 class Batcher:
@@ -27,7 +27,8 @@ class Batcher:
         self._interval = BatchInterval(max_interval)
         self._queue = RequestQueue()
         self._running_count = 0
-        self._read_at = self._emptied_at = 0.0
+        self._read_at = self._interval_start = self._overloaded_until = 0.0
+        self._backlog_since = math.inf
         self._is_watching = self._is_scheduled = False
         self._watch_sockets(True)
 
@@ -37,7 +38,7 @@ class Batcher:
         self._queue.append_request(address, request, min_version)
         if not self._is_scheduled:
             self._is_scheduled = True
-            self._read_at = self._emptied_at = time.monotonic()
+            self._read_at = time.monotonic()
             self._loop.call_soon(self._run_cycle)
 
     def _watch_sockets(self, is_watching: bool) -> None:
@@ -50,7 +51,7 @@ class Batcher:
     def _handle_readable(self) -> None:
         if not self._is_scheduled:
             self._is_scheduled = True
-            self._read_at = self._emptied_at = time.monotonic()
+            self._read_at = time.monotonic()
             self._run_cycle()
 
     def _read_requests(self) -> None:
@@ -60,45 +61,51 @@ class Batcher:
 
     def _finish_first_half(self, interval_end: float) -> None:
         self._read_requests()
-        self._loop.call_later(interval_end - time.monotonic(), self._run_cycle, True)
+        self._loop.call_later(interval_end - time.monotonic(), self._finish_interval)
 
-    def _run_cycle(self, ends_interval: bool = False) -> None:
-        queue, interval = self._queue, self._interval
-        early_count, previous_read_at = queue.length, self._read_at
+    def _finish_interval(self) -> None:
+        early_count, previous_read_at = self._queue.length, self._read_at
         self._read_requests()
-        if ends_interval:
-            late_share = (self._read_at - previous_read_at) / (self._read_at - self._emptied_at)
-            is_full = queue.length > MAX_BATCH_SIZE or queue.length + self._running_count == self._sockets.socket_count
-            interval.observe_interval(queue.length, queue.length - early_count, late_share, is_full)
-        if queue.length:
-            interval.observe_batch(self._read_at, queue.length, self._running_count > 0)
-            self._start_batch()
-        self._is_scheduled = queue.length > 0 or interval.seconds > 0
+        count = self._queue.length
+        late_share = (self._read_at - previous_read_at) / (self._read_at - self._interval_start)
+        is_full = count > MAX_BATCH_SIZE or count == self._sockets.socket_count
+        self._interval.observe_interval(count, count - early_count, late_share, is_full)
+        self._dispatch_requests()
+
+    def _run_cycle(self) -> None:
+        self._read_requests()
+        self._dispatch_requests()
+
+    def _dispatch_requests(self) -> None:
+        queue, now = self._queue, self._read_at
+        if queue.length <= MAX_BATCH_SIZE:
+            self._backlog_since = math.inf
+        elif now < self._overloaded_until or now - self._backlog_since > _BACKLOG_SECONDS:
+            self._overloaded_until = now + _BACKLOG_SECONDS
+            self._responder.shed_batch(queue.pop_batch(queue.length - MAX_BATCH_SIZE))
+        else:
+            self._backlog_since = min(self._backlog_since, now)
+        if queue.length and self._running_count < _MAX_RUNNING_BATCHES:
+            self._interval.observe_batch(now, queue.length, self._running_count > 0)
+            self._running_count += 1
+            start_task(self._answer_batch(queue.pop_batch(MAX_BATCH_SIZE)))
+        self._schedule_cycle()
+
+    def _schedule_cycle(self) -> None:
+        seconds = self._interval.seconds if self._read_at >= self._overloaded_until else 0.0
+        self._is_scheduled = self._queue.length > 0 or seconds > 0
         self._watch_sockets(not self._is_scheduled)
-        if queue.length:
-            self._loop.call_later(0 if self._running_count < _MAX_RUNNING_REQUESTS else 0.001, self._run_cycle)
-            return
-        self._emptied_at = self._read_at
-        if seconds := interval.seconds:
+        if self._queue.length:
+            self._loop.call_later(0 if self._running_count < _MAX_RUNNING_BATCHES else 0.001, self._run_cycle)
+        elif seconds:
             # Intervals end at multiples of the system time. All servers then exchange their messages together,
-            # which takes fewer wakeups, and no message waits while its receiver ranks a batch.
+            # so that no message waits while its receiver ranks a batch.
             delay = seconds / 4 + -(time.time() + seconds / 4) % seconds
+            self._interval_start = self._read_at
             self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
 
-    def _start_batch(self) -> None:
-        queue, now = self._queue, self._read_at
-        batch = queue.pop_batch(MAX_BATCH_SIZE if self._running_count < _MAX_RUNNING_REQUESTS else 0)
-        shed_batch = None
-        if now - self._emptied_at > _OVERLOAD_SECONDS and (count := queue.count_older(now - _OVERLOAD_QUEUE_DELAY)):
-            shed_batch = queue.pop_batch(count)
-        self._running_count += len(batch.records)
-        start_task(self._answer_batch(batch, shed_batch))
-
-    async def _answer_batch(self, batch: Batch, shed_batch: Batch | None) -> None:
+    async def _answer_batch(self, batch: Batch) -> None:
         try:
-            if len(batch.records):
-                await self._responder.answer_batch(batch)
+            await self._responder.answer_batch(batch)
         finally:
-            self._running_count -= len(batch.records)
-        if shed_batch:  # On a pipelined connection, these responses follow those of `batch`.
-            self._responder.shed_batch(shed_batch)
+            self._running_count -= 1

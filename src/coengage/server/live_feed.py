@@ -1,6 +1,7 @@
 """Applies the log to the live state of one version."""
 
 import asyncio
+import functools
 import time
 from collections.abc import Callable, Mapping
 
@@ -17,6 +18,7 @@ from coengage.server.shard_client import ShardClient
 from coengage.server.shard_service import GRAPH_READ
 
 _RETRY_DELAY = 0.25
+_MAX_INLINE_EVENTS = 10_000  # About 5 ms of work. For less, the switch to a thread is a large part of the cost.
 _logger = structlog.get_logger(__name__)
 
 
@@ -40,23 +42,29 @@ class LiveFeed:
 
     async def apply_chunk(self, chunk: LogChunk) -> None:
         if chunk.directives.num_rows:
-            await self._run_until_applied(lambda: self._writer.apply_directives(chunk.directives))
+            await self._run_until_applied(lambda: self._writer.apply_directives(chunk.directives), is_inline=False)
         if chunk.events.num_rows:
             await self._run_until_applied(
-                lambda: self._writer.apply_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms)
+                lambda: self._writer.apply_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms),
+                is_inline=chunk.events.num_rows <= _MAX_INLINE_EVENTS,
             )
         if chunk.read_at is not None:
             self._writer.set_clock(self._clock.get_time_ms())
             self._loaded.set_applied_time(chunk.read_at)
             self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (time.monotonic() - chunk.read_at))
 
-    async def _run_until_applied(self, create_exchange: Callable[[], Exchange[None]]) -> None:
+    async def _run_until_applied(self, create_exchange: Callable[[], Exchange[None]], is_inline: bool) -> None:
         while True:
-            exchange, replies = create_exchange(), None
             try:
-                while messages := await asyncio.to_thread(_advance_exchange, exchange, replies):
-                    replies, _ = await self._shards.read_shards(self._loaded.version, GRAPH_READ, messages)
-                return
+                return await self._run_exchange(create_exchange(), is_inline)
             except UnavailableError as error:
                 _logger.warning("cannot apply the log", version=self._loaded.version, error=str(error))
                 await asyncio.sleep(_RETRY_DELAY)
+
+    async def _run_exchange(self, exchange: Exchange[None], is_inline: bool) -> None:
+        replies = None
+        while True:
+            advance = functools.partial(_advance_exchange, exchange, replies)
+            if (messages := advance() if is_inline else await asyncio.to_thread(advance)) is None:
+                return
+            replies, _ = await self._shards.read_shards(self._loaded.version, GRAPH_READ, messages)

@@ -84,6 +84,8 @@ class RecommendationBody(RecommendationOptions, kw_only=True):
     ] = ()
 
     def to_request(self) -> Request:
+        if self.user_id is None and not self.seed_items:
+            raise InvalidInputError("invalid request body: user_id is required unless seed_items is given")
         return self.create_request(self.user_id)._replace(
             seed_items=[encode_id(item_id, "an ID in seed_items") for item_id in self.seed_items],
             exclude_items=[encode_id(item_id, "an ID in exclude_items") for item_id in self.exclude_items],
@@ -96,6 +98,9 @@ def parse_query(query: bytes, parameter_type: type[Parameters]) -> Parameters:
         values = dict(pairs)
         if len(values) < len(pairs):
             raise InvalidInputError(f"invalid query: a parameter is repeated in {[name for name, _ in pairs]}")
+        for name in values.keys() & {"count", "min_version"}:
+            if not values[name].isdigit():  # msgspec would also accept "1e2" and "null".
+                raise InvalidInputError(f"invalid query: {name} must be a non-negative integer, got {values[name]!r}")
         return msgspec.convert(values, parameter_type, strict=False)
     except (UnicodeDecodeError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"invalid query: {error}") from error

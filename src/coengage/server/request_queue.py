@@ -67,9 +67,6 @@ class RequestQueue:
             self._item_lists.append((self._removed_count + self.length, request))
         self.length += 1
 
-    def count_older(self, arrival_time: float) -> int:
-        return int(np.count_nonzero(self._records[self._start :][: self.length]["arrival_time"] < arrival_time))
-
     def pop_batch(self, max_size: int) -> Batch:
         size = min(max_size, self.length)
         records = np.frombuffer(self._bytes[self._start : self._start + size].copy(), QUEUED_REQUEST)
