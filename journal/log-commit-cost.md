@@ -71,3 +71,4 @@ the log, and 3 storage nodes on one otherwise idle 32-core machine. Three altern
 | Groups of 1 MiB, relay | 67, 61, 67 | 172, 152, 164 | 0.90, 0.93, 0.98 | 0.34, 0.29, 0.31 |
 
 At this rate, groups fill before the interval ends, so only polls use the relay.
+With 8 servers, most groups stay below 1 MiB; one run on a busy machine gave a p99 of 224 ms.

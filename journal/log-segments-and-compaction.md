@@ -44,14 +44,27 @@ each failed at least one test in `tests/log`.
 Storage nodes merge, 16 slots at a time; the controller only plans and commits. New segments are merged at 192 MiB or
 after a minute. Merged segments are merged again only if the result is 8 times its largest input, or final (96 MiB).
 
-`python -m benchmarks.log_compaction`, 160M events through one writer, one run on a busy machine with one disk:
+A merge costs about 0.5 CPU-µs per event, 40% of it in the kernel. So 463,000 events/s take a quarter of a core.
 
-| Written | Merged, start-up included | Peak backlog | Peak memory of a storage process | Read by 256 tasks |
-| --- | --- | --- | --- | --- |
-| 1.84M events/s | 1.60M events/s | 38M events | 529 MiB | 174 CPU-ns per event |
+**Failure.** At first nothing slowed an import. On separate machines, one of 6M events/s outran the merges, and filled
+the disks at 31 bytes per event. Merges were then refused too, so the log could not shrink. Three changes followed:
+- New events are refused at twice the reserved disk space, and merges and repairs only at the reserved space.
+- Backfill is delayed above 1.5 GiB of unmerged segments, and refused above 3 GiB. Live events are never delayed.
+- Import segments have 256 blocks. With 16, a build of 256 tasks read each unmerged byte 16 times.
 
-A merge costs about 0.5 CPU-µs per event, 40% of it in the kernel. So 463,000 events/s take a quarter of a core. Nothing
-slows an import that outruns the merges: its backlog takes 36 bytes per event until they catch up.
+Compressing at write time was not built. An import batch has about 800 rows per slot, where Parquet's cost per block
+should dominate, and every merge would have to decode it again.
+
+`python -m benchmarks.log_compaction`, 160M events, single runs on a busy machine with one disk:
+
+| | Written, events/s | Merged, events/s | Peak backlog | Peak storage process | Read by 256 tasks |
+| --- | --- | --- | --- | --- | --- |
+| Before, 1 writer | 1.84M | 1.60M | 38M events | 529 MiB | 174 CPU-ns per event |
+| After, 4 writers, a pass every 0.5 s under backlog | 2.41M | 2.14M | 44M events | 591 MiB | 177 CPU-ns per event |
+
+The first row hid the failure: one writer was hardly faster than the merges. An import now runs at their speed. Parquet
+encoding is only 20% of a storage node's samples, and most of the rest moves bytes: a merge reads even its own disk
+through HTTP, and each round waits for its slowest merge.
 
 **Limit.** Descriptors take 2 kB per merged segment, about 20 MB for a day of 40B events. Each maintenance pass and each
 server start reads them all, and a cut carries them. Larger final segments are the first thing to try at that size.
