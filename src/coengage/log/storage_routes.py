@@ -41,13 +41,13 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
         return web.Response(body=msgspec.msgpack.encode(segment))
 
     @web.middleware
-    async def reserve_merge_space(http_request: web.Request, handler: Handler) -> web.StreamResponse:
+    async def reserve_merge_space(request: web.Request, handler: Handler) -> web.StreamResponse:
         """Refuse new events at twice the reserved space, so that merges can still write, and so free the disk."""
-        name = http_request.match_info.get("name", "")
-        if http_request.method == "PUT" and name.startswith(f"{WRITTEN_DIRECTORY}/"):
-            size = (http_request.content_length or 0) + (config.node.reserved_disk_mib << 20)
+        name = request.match_info.get("name", "")
+        if request.method == "PUT" and name.startswith(f"{WRITTEN_DIRECTORY}/"):
+            size = (request.content_length or 0) + (config.node.reserved_disk_mib << 20)
             service.store.check_free_space(name, size)
-        return await handler(http_request)
+        return await handler(request)
 
     service.application.middlewares.append(reserve_merge_space)
     append_relay, tail_relay = AppendRelay(config, etcd, uploader), TailRelay(config, etcd, service.store)
