@@ -12,6 +12,7 @@ import httptools
 from coengage.core.errors import InvalidInputError
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
+MAX_CONNECTIONS = 200
 CONNECT_TIMEOUT_SECONDS = 5.0
 CONNECT_INTERVAL_SECONDS = 0.008
 MIN_AVOID_SECONDS = 0.02
@@ -47,8 +48,10 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._pool.connections.add(self)
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._pool.connections.discard(self)
         if self._response is not None and not self._response.done():
             self._response.set_exception(ConnectionError(str(error or "the server closed the connection")))
 
@@ -89,6 +92,7 @@ class ConnectionPool:
     def __init__(self, endpoint: "Endpoint") -> None:
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
+        self.connections: set[Connection] = set()
         self._idle_connections: list[Connection] = []
         self._waiting_requests: deque[tuple[bytes, asyncio.Future[Response]]] = deque()
         self._connect_tasks: set[asyncio.Task[None]] = set()
@@ -110,8 +114,8 @@ class ConnectionPool:
         self._fail_waiting_requests(ConnectionError("the client was closed"))
         for task in self._connect_tasks:
             task.cancel()
-        while self._idle_connections:
-            self._idle_connections.pop().transport.abort()
+        for connection in list(self.connections):
+            connection.transport.abort()
 
     def _dispatch_requests(self) -> None:
         while self._waiting_requests:
@@ -124,7 +128,7 @@ class ConnectionPool:
 
     def _grow(self) -> None:
         self._dispatch_requests()
-        if len(self._connect_tasks) < len(self._waiting_requests):
+        if len(self._connect_tasks) < min(len(self._waiting_requests), MAX_CONNECTIONS - len(self.connections)):
             task = self._loop.create_task(self._open_connection())
             self._connect_tasks.add(task)
             task.add_done_callback(self._connect_tasks.discard)

@@ -4,12 +4,13 @@ import asyncio
 import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 
-from coengage.api.client_connection import Endpoint, Request, Response
+from coengage.api.client_connection import MAX_CONNECTIONS, Endpoint, Request, Response
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
@@ -56,6 +57,10 @@ class EndpointPool:
             raise InvalidInputError("endpoints must hold at least one URL")
         self._endpoints = endpoints
         self._next_index = random.randrange(len(endpoints))
+        # Excess calls wait here without timers, and without hedging against each other.
+        self._semaphores: dict[asyncio.AbstractEventLoop, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONNECTIONS // 2 * len(endpoints))
+        )
 
     def close(self) -> None:
         for endpoint in self._endpoints:
@@ -65,9 +70,20 @@ class EndpointPool:
         self, request: Request, timeout: float, hedge_delay: float = math.inf, first: Endpoint | None = None
     ) -> Result:
         """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
+        deadline = time.monotonic() + timeout
+        async with self._semaphores[asyncio.get_running_loop()]:
+            if time.monotonic() < deadline and (
+                result := await self._run_attempts(request, deadline, hedge_delay, first)
+            ):
+                return result
+        raise UnavailableError(f"no response to {request.method} {request.target:.100} within {timeout=} s")
+
+    async def _run_attempts(
+        self, request: Request, deadline: float, hedge_delay: float, first: Endpoint | None
+    ) -> Result | None:
+        """At `deadline`, raise the last failure, or return None if there was none."""
         attempts: dict[asyncio.Future[Response], Attempt] = {}
         now = time.monotonic()
-        deadline = now + timeout
         tried = [first or self._choose_endpoint((), now)]
         attempts[tried[0].send(request)] = Attempt(tried[0], now)
         next_attempt_at = now + hedge_delay
@@ -98,7 +114,9 @@ class EndpointPool:
             for future in attempts:
                 if not future.cancel():
                     future.exception()  # Otherwise asyncio logs a failure that arrived together with the result.
-        raise failures[-1] if failures else UnavailableError(f"no response from {tried[0].url} within {timeout=} s")
+        if failures:
+            raise failures[-1]
+        return None
 
     def _choose_endpoint(self, tried: Sequence[Endpoint], now: float, pending: Sequence[Endpoint] = ()) -> Endpoint:
         """Rotate over the endpoints. Prefer those that this request has tried least, then those not avoided."""
