@@ -82,19 +82,18 @@ def drop_one_way_connections(node, generator):
     return _drop_packets(node, [generator.choice(["input", "output"])], "tcp dport < 32768")
 
 
+def _resize_disk(node, size):
+    command = ["mount", "-o", f"remount,size={size}", node.data_directory]
+    return subprocess.run(command, stderr=subprocess.DEVNULL).returncode == 0
+
+
 @contextlib.asynccontextmanager
 async def fill_disk(node, _generator):
-    filler_path = node.data_directory / "filler"
-
-    def allocate_free_space():
-        size = filler_path.stat().st_size + shutil.disk_usage(filler_path).free
-        subprocess.run(["fallocate", "--length", str(size), filler_path], stderr=subprocess.DEVNULL)
-
-    filler_path.touch()
-    while shutil.disk_usage(filler_path).free:  # An allocation fails if the node wrote concurrently.
-        await asyncio.to_thread(allocate_free_space)
+    """Shrink the tmpfs to its contents. An attempt fails if the node wrote concurrently."""
+    while not await asyncio.to_thread(_resize_disk, node, max(shutil.disk_usage(node.data_directory).used, 1)):
+        pass
     yield
-    await asyncio.to_thread(filler_path.unlink)
+    assert await asyncio.to_thread(_resize_disk, node, _DISK_BYTES)
 
 
 def _set_clock_offset(node, seconds):

@@ -102,3 +102,14 @@ async def test_registration_follows_status_and_survives_lease_loss(etcd, etcd_co
     task.cancel()
     await asyncio.wait([task])
     assert await list_nodes(etcd) == []
+
+
+async def test_call_opens_at_most_two_connections_to_a_silent_member(etcd_config, first_port):
+    writers = []
+    server = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", first_port + 1)
+    async with server, EtcdClient(etcd_config, [f"127.0.0.1:{first_port}"]) as client:
+        with pytest.raises(UnavailableError):
+            await client.get("/key", timeout=2)
+        for writer in writers:
+            writer.close()
+    assert len(writers) == 2

@@ -100,15 +100,18 @@ def check_offsets(history):
 
 
 def check_single_version(history):
-    """A list is complete, stays within its group, and is the same in every response of its version."""
+    """A list stays within its group, and is the same in every response of its version."""
     first_results = {}
     for read in select_successes(history, "u2i2i", "similar"):
         digest = first_results.setdefault((read.kind, read.key, read.result["version"]), read.result["digest"])
         yield read, read.result["groups"] == [read.key] and read.result["digest"] == digest
-    for read in select_successes(history, "candidates"):
-        yield read, read.result["count"] == 200
     for status in get_statuses(history):
         yield status, status.result == first_results.setdefault(status.result["version"], status.result)
+
+
+def check_full_responses(history):
+    for read in select_successes(history, "candidates"):
+        yield read, read.result["count"] == 200
 
 
 def check_version_tags(history):
@@ -190,7 +193,7 @@ def check_refusals(history):
 
 _CHECKS = (
     *(check_saved_events, check_offsets, check_single_version, check_version_tags, check_monotonic_versions),
-    *(check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
+    *(check_full_responses, check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
 )
 
 

@@ -48,6 +48,8 @@ _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
 # A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
 _UNHEDGED_TIMEOUT = 2.0
 _REPORT_INTERVAL = 1.0
+# Each pending attempt has its own connection. Without a limit, TLS handshakes overload a member that has no quorum.
+_MAX_PENDING_ATTEMPTS_PER_MEMBER = 2
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
 _REFUSAL_CODES = (3, 5, 9, 11)
 
@@ -70,6 +72,7 @@ class _Call:
     body: bytes
     kind: RequestKind
     first_index: int
+    pending_counts: list[int]  # By member.
     unresolved_count: int = 0  # Attempts that a member may have applied.
     last_failure: str = "timeout"
 
@@ -165,7 +168,7 @@ class EtcdClient:
         self, path: str, request: Message, kind: RequestKind = "read", timeout: float = DEFAULT_TIMEOUT
     ) -> Message:
         """Send `request` to the gateway route `/v3/<path>`."""
-        call = _Call(path, msgspec.json.encode(request), kind, self._preferred_index)
+        call = _Call(path, msgspec.json.encode(request), kind, self._preferred_index, [0] * len(self._urls))
         attempts = (functools.partial(self._run_attempt, call, number) for number in itertools.count())
         try:
             async with asyncio.timeout(timeout):
@@ -180,6 +183,9 @@ class EtcdClient:
             if self._highest_revisions and (self._report_task is None or self._report_task.done()):
                 self._report_task = asyncio.create_task(self._report_revisions())
             await asyncio.sleep(0.05)
+        if call.pending_counts[index] == _MAX_PENDING_ATTEMPTS_PER_MEMBER:
+            raise PeerError
+        call.pending_counts[index] += 1
         call.unresolved_count += 1
         try:
             async with (
@@ -196,6 +202,7 @@ class EtcdClient:
                 self._record_revision(message)
                 return message
             _handle_error_response(call, message)
+        call.pending_counts[index] -= 1
         self._avoid_member(index)
         raise call.create_error() if call.kind == "write" and call.unresolved_count else PeerError()
 

@@ -26,10 +26,11 @@ class MemberState(msgspec.Struct, frozen=True):
     is_running: bool = False
     is_joining: bool = False  # It may still be a learner, which doesn't vote.
     has_crashed: bool = False  # etcd failed on this disk within the last seconds.
+    needs_space: bool = False  # etcd is stopped, and its disk is too full to start it.
 
     @property
     def has_log(self) -> bool:
-        return self.position.entry_index > 0 and not self.has_crashed
+        return self.position.entry_index > 0 and not self.has_crashed and not self.needs_space
 
 
 def is_cluster_empty(cluster: ClusterConfig, states: Mapping[str, MemberState]) -> bool:

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import datetime
 import itertools
+import shutil
 import signal
 import time
 from collections.abc import Awaitable, Callable
@@ -38,6 +39,7 @@ _CHECK_INTERVAL = 2.5
 _CHECKS_BEFORE_COMPARISON = 2  # After a restart of all nodes, the last members start within these.
 _CHECKS_PER_COMPARISON = 120
 _MAX_FAILED_CHECKS = 20
+_MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
 
 logger = structlog.get_logger(__name__)
 
@@ -76,7 +78,7 @@ class EtcdMember:
                     executable, dataclasses.replace(mode, serves_clients=True), self._monitor_member
                 )
             except* CorruptFileError as errors:
-                self._crashed_at = time.monotonic()
+                self._crashed_at = None if self._is_disk_full() else time.monotonic()  # A full disk isn't corrupt.
                 logger.error("etcd failed", cause=str(errors.exceptions[0]))
             except* _KilledError:
                 logger.warning("etcd was killed")
@@ -111,6 +113,8 @@ class EtcdMember:
     async def _prepare_start(self, states: dict[str, MemberState], waited_seconds: float) -> StartMode:
         config, cluster = self._config, self._config.cluster
         own_state = states[config.node.address]
+        if own_state.needs_space:
+            raise UnavailableError(f"its disk has less than {_MIN_FREE_BYTES >> 20} MiB free")
         if is_cluster_empty(cluster, states) and not own_state.has_crashed:
             if cluster.bootstrap_until is None or datetime.datetime.now(datetime.UTC) > cluster.bootstrap_until:
                 raise CoengageError(
@@ -188,7 +192,11 @@ class EtcdMember:
             self._is_running,
             mark.is_joining,
             has_crashed=self._crashed_at is not None and time.monotonic() < self._crashed_at + _CRASH_BACKOFF,
+            needs_space=not self._is_running and self._is_disk_full(),
         )
+
+    def _is_disk_full(self) -> bool:
+        return shutil.disk_usage(self._disk.directory).free < _MIN_FREE_BYTES
 
     async def _serve_state(self, _: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(await self._read_state()))

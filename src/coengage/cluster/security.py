@@ -31,6 +31,7 @@ def create_tls_context(files: TlsFiles, *, is_server: bool) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False  # All nodes share one certificate, so that adding a host needs no new one.
     context.verify_mode = ssl.CERT_REQUIRED
+    context.set_ecdh_curve("prime256v1")  # Otherwise etcd chooses P-384, which costs it 20 ms per handshake.
     context.load_verify_locations(files.authority)
     context.load_cert_chain(files.certificate, files.key)
     return context

@@ -1,0 +1,40 @@
+import asyncio
+import shutil
+import signal
+
+import psutil
+import pytest
+
+from coengage.cluster import etcd_member
+from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.etcd_member import EtcdMember
+from coengage.core.config import load_config
+from coengage.core.errors import UnavailableError
+from tests.support.cluster_storage import StorageCluster
+
+
+async def test_member_keeps_its_data_after_a_crash_on_a_full_disk(tmp_path, monkeypatch):
+    with StorageCluster(tmp_path) as cluster:
+        cluster.kill_node(0)
+        config = load_config(next(tmp_path.rglob("storage-0.toml")))
+        async with EtcdClient(config) as client, EtcdClient(config, [config.node.address]) as own_member:
+
+            async def read_member_id(timeout=60):
+                return (await own_member.call("maintenance/status", {}, timeout=timeout))["header"]["member_id"]
+
+            async with asyncio.TaskGroup() as tasks:
+                member_task = tasks.create_task(EtcdMember(config, client).run())
+                member_id = await read_member_id()
+                with monkeypatch.context() as patch:
+                    patch.setattr(etcd_member, "_MIN_FREE_BYTES", shutil.disk_usage(tmp_path).total)
+                    (process,) = (
+                        child
+                        for child in psutil.Process().children()
+                        if str(tmp_path) in str(child.cmdline()) and child.name() == "etcd"
+                    )
+                    process.send_signal(signal.SIGABRT)
+                    await asyncio.sleep(1)
+                    with pytest.raises(UnavailableError):
+                        await read_member_id(timeout=3)
+                assert await read_member_id() == member_id
+                member_task.cancel()
