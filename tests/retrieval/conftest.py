@@ -2,10 +2,13 @@ import json
 
 import pytest
 
+from coengage.core.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from tests.support.live_events import NOW_MS, create_directives, create_events
 from tests.support.serving_files import create_catalog_graph, write_graph
+
+RANKING = RankingConfig(popular_weight=0.1, entry_budget=4096, seed_rank_limit=48)
 
 
 class Deployment:
@@ -33,7 +36,9 @@ class Deployment:
 def deploy(request, tmp_path):
     def create_deployment(graph=None, engine_options=None, **manifest_fields):
         graph = graph or create_catalog_graph()
-        manifest = write_graph(graph, tmp_path, request.param, replicate_ids=False, **manifest_fields)
+        manifest = write_graph(
+            graph, tmp_path, request.param, replicate_ids=False, **{"ranking": RANKING} | manifest_fields
+        )
         return Deployment(LocalEngine(manifest, tmp_path, **engine_options or {}))
 
     return create_deployment

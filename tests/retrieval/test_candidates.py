@@ -6,6 +6,7 @@ import pytest
 
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
+from coengage.core.events import Action
 from coengage.core.rows import Rows
 from coengage.retrieval.formats import NO_INDEX
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
@@ -150,3 +151,12 @@ def test_http_response_has_the_body_length(deploy):
 def test_request_past_a_limit_is_refused(deploy, invalid_request):
     with pytest.raises(InvalidInputError, match="must be between"):
         deploy().engine.recommend([invalid_request], NOW_MS)
+
+
+def test_surplus_head_items_rank_below_other_candidates(deploy):
+    graph = create_catalog_graph()
+    head = name_items(range(20), "popular")  # 1% of the items.
+    graph.item_lists["seed"] = dict.fromkeys(head, 1) | dict.fromkeys(name_items(range(6)), 0.5)
+    deployment = deploy(graph, ranking=RankingConfig(head_limit=0.3))
+    deployment.send_directives(Action.HIDE_ITEM, ["item-0"])
+    assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:3] + name_items(range(1, 6)) + head[3:5]

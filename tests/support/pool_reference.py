@@ -23,8 +23,9 @@ class ReferencePool:
         self.first_level_queues = defaultdict(dict)  # (first-level cluster, stripe) -> position -> entry
         self.trending_sample = {}  # (slot, position) -> entry
 
-    def add_entry(self, cluster, user_hash, item_id, choice, level, time):
-        stripe, new_entry = user_hash >> 60, Entry(user_hash, item_id, level, time)
+    def add_entry(self, cluster, user_hash, item_id, choice, level, time, is_known):
+        queue_level = math.ceil(level * 90 / 256) if is_known else level
+        stripe, new_entry = user_hash >> 60, Entry(user_hash, item_id, queue_level, time)
         queue = self.queues[cluster, stripe]
         own = [position for position, entry in enumerate(queue) if entry.user_hash == user_hash]
         unprotected = [
@@ -53,7 +54,7 @@ class ReferencePool:
             queue.pop()
         position = user_hash % 2**24 + choice % 4
         self.first_level_queues[cluster // self.branch_count, stripe][position % BLOCK_LENGTH] = new_entry
-        self.trending_sample[user_hash >> 56, position % 32] = new_entry
+        self.trending_sample[user_hash >> 56, (user_hash + choice) % 32] = Entry(user_hash, item_id, level, time)
 
     def _weigh_entries(self, entries, now, max_age=math.inf, level_factor=256):
         return [
@@ -80,4 +81,7 @@ class ReferencePool:
                 ]
 
     def read_trending_sample(self, now):
-        return self._weigh_entries([entry for _, entry in sorted(self.trending_sample.items())], now)
+        for _, entry in sorted(self.trending_sample.items()):
+            level = int(entry.level / (1 + (math.sqrt(2) - 1) * (now - entry.time) / 172_800) + 0.5)
+            if level >= 64:
+                yield entry.item_id, (level / 255) ** 2

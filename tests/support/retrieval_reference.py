@@ -109,11 +109,10 @@ class ReferenceEngine:
         time_ms = min(event["acknowledged_at"], now_ms)
         period = max(user.activity_period, time_ms // 900_000)
         user.activity, user.activity_period = (user.activity >> (period - user.activity_period)) + 1, period
-        if time_ms >= now_ms - 1000 * self.pool.window:
-            level = max(1, 255 * 64 // max(64, user.activity))
-            choice = hash_id(item_id) if item_index is None else item_index
-            cluster = self._get_codes(event["user_id"])[0]
-            self.pool.add_entry(cluster, hash_id(event["user_id"]), item_id, choice, level, time_ms // 1000)
+        level = max(1, 255 * 64 // max(64, user.activity))
+        choice = hash_id(item_id) if item_index is None else item_index
+        cluster, user_hash = self._get_codes(event["user_id"])[0], hash_id(event["user_id"])
+        self.pool.add_entry(cluster, user_hash, item_id, choice, level, time_ms // 1000, item_index is not None)
 
     def _get_codes(self, user_id):
         _, codes = self.graph.find_node(formats.USER_IDS, user_id)
@@ -150,14 +149,21 @@ class ReferenceEngine:
                 yield item_id, seed_weight * weight
 
     def _compute_trending(self, now):
-        user_counts = Counter()
-        for item_id, weight in self.pool.read_trending_sample(now):
-            user_counts[item_id] += weight + (item_id in user_counts) / 255**2
-        weights = Counter(
-            {item_id: round(count * 255**2) // 1024 * 1024 / 255**2 - 2 for item_id, count in user_counts.items()}
-        )
-        top = (+weights).most_common(200)
-        return [(item, top[0][1] * (math.ceil(255 * math.sqrt(weight / top[0][1])) / 255) ** 2) for item, weight in top]
+        """Return the trending list and its fusion weight."""
+        sample, sums = list(self.pool.read_trending_sample(now)), Counter()
+        for item_id, weight in sample:
+            sums[item_id] += round(weight * 255**2) + (item_id in sums)
+        user_counts = Counter({item_id: total // 1024 * 1024 / 255**2 for item_id, total in sums.items()})
+        total = sum(weight for _, weight in sample)
+        top = {
+            item: users * min(1, users / 4)
+            for item, users in user_counts.most_common(200)
+            if users > max(1, total / 2048)
+        }
+        new_weight = sum(top[item] for item in top if self.graph.find_node(formats.ITEM_IDS, item)[0] is None)
+        scale = max(top.values(), default=0) / 255**2
+        entries = [(item, scale * math.ceil(math.sqrt(top[item] / scale) - 1e-12) ** 2) for item in top]
+        return entries, self.ranking.trending_weight / (1 - min(new_weight / max(total, 256), 0.7)) ** 4
 
     def score_candidates(self, request, now_ms):
         """Return the score and the sources of every eligible item."""
@@ -171,7 +177,8 @@ class ReferenceEngine:
         excluded = [item.decode() for item in request.exclude_items]
         if request.exclude_seen:
             excluded += [item.decode() for item in request.seed_items] + [entry[0] for entry in events + history]
-        weights = [1, ranking.cluster_weight, ranking.pool_weight, ranking.trending_weight, ranking.popular_weight]
+        trending, trending_weight = self._compute_trending(now_ms // 1000)
+        weights = [1, ranking.cluster_weight, ranking.pool_weight, trending_weight, ranking.popular_weight]
         scores, sources = defaultdict(float), defaultdict(int)
 
         def add_source(entries, source, fusion_weight, min_total=None):
@@ -187,8 +194,7 @@ class ReferenceEngine:
             add_source(self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), U2U2I, ranking.cluster_weight)
             entries = self.pool.read_queues(codes, hash_id(user_id), now_ms // 1000, ranking.probe_weight)
             add_source(entries, U2U2I, ranking.pool_weight, 32)
-        trending = self._compute_trending(now_ms // 1000)
-        add_source(trending if ranking.trending_weight else [], FALLBACK, ranking.trending_weight, 256)
+        add_source(trending if trending_weight else [], FALLBACK, trending_weight, 256)
         add_source(self.popular[:200] if ranking.popular_weight else [], FALLBACK, ranking.popular_weight)
         if len(scores.keys() - excluded) < request.count:
             add_source(trending + self.popular[: request.count + len(excluded)], FALLBACK, 0)

@@ -17,6 +17,8 @@ from coengage.core.intrinsics import get_address
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Buffer, Rows
 from coengage.retrieval.accumulator import create_accumulator
+from coengage.retrieval.context import WEIGHT_FIELDS
+from coengage.retrieval.filters import create_head_bitmap
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
 from coengage.retrieval.memory import map_private_memory
@@ -30,7 +32,7 @@ from coengage.retrieval.planning import (
     plan_profile_reads,
 )
 from coengage.retrieval.profiles import MAX_SEEDS
-from coengage.retrieval.ranking import TRENDING_LENGTH, rank_requests
+from coengage.retrieval.ranking import rank_requests
 from coengage.retrieval.request_profiles import encode_request_profiles
 from coengage.retrieval.requests import (
     MAX_BATCH_SIZE,
@@ -43,9 +45,10 @@ from coengage.retrieval.requests import (
     check_range,
 )
 from coengage.retrieval.response_json import attach_remote_ids, encode_fragments, write_responses
-from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT, TOTAL_SCORE
+from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.texts import COPY_SIZE
+from coengage.retrieval.trending import TRENDING_LENGTH
 from coengage.retrieval.warmup import compile_kernels
 
 TRENDING_REFRESH_MS = 250
@@ -127,20 +130,15 @@ class Engine:
         context["reply_cursors"] = self._reply_cursors.buffer_info()[0]
         context["queue_cursors"] = allocator.allocate(8 * manifest.shard_count)
         context["rank_weights"] = self.rank_weights.ctypes.data
+        context["head_items"] = allocator.pin(
+            create_head_bitmap(self.shard.files.common["popular"], manifest.item_count)
+        )
         self.set_ranking(manifest.ranking)
 
     def set_ranking(self, ranking: RankingConfig) -> None:
-        weights = {
-            "item_share": 1.0,
-            "cluster_share": ranking.cluster_weight,
-            "pool_share": ranking.pool_weight,
-            "trending_share": ranking.trending_weight,
-            "popular_share": ranking.popular_weight,
-        }
         context = self.shard.context
-        for name, weight in weights.items():
-            context[name] = TOTAL_SCORE * weight / sum(weights.values())
-        context["entry_budget"], context["seed_rank_limit"] = ranking.entry_budget, ranking.seed_rank_limit
+        for name in (*WEIGHT_FIELDS, "entry_budget", "seed_rank_limit", "head_limit"):
+            context[name] = getattr(ranking, name)
         context["probe_factor"] = round(256 * math.sqrt(ranking.probe_weight))
         self.rank_weights[:] = np.arange(1.0, MAX_SEEDS + 1) ** -ranking.seed_recency_exponent
 

@@ -53,7 +53,6 @@ EVENT = define_struct(
     type_number=np.uint8,
     level=np.uint8,
     is_new=np.bool_,
-    is_in_window=np.bool_,
 )
 EVENT_SIZE = EVENT.itemsize
 # A user's activity counts events and halves every period. Beyond BUSY_ACTIVITY, the weight of the user's
@@ -138,10 +137,9 @@ def _apply_event(live_state_address: int, lookup_address: int, event_address: in
     period = max(user.activity_period, event.time // ACTIVITY_PERIOD)
     user.activity = (user.activity >> min(31, period - user.activity_period)) + 1
     user.activity_period = period
-    if event.is_in_window:
-        level = max(1, MAX_LEVEL * BUSY_ACTIVITY // max(BUSY_ACTIVITY, user.activity))
-        cluster = get_home_cluster(live_state.pool, lookup_address)
-        add_to_pool(live_state.pool, cluster, lookup.id_hash, key, choice, level, event.time)
+    level = max(1, MAX_LEVEL * BUSY_ACTIVITY // max(BUSY_ACTIVITY, user.activity))
+    cluster = get_home_cluster(live_state.pool, lookup_address)
+    add_to_pool(live_state.pool, cluster, lookup.id_hash, key, choice, level, event.time)
 
 
 @compile_entry

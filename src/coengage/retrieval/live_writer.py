@@ -48,7 +48,6 @@ class LiveWriter:
         records = np.empty(len(rows), EVENT)
         records["timestamp"], records["time"] = timestamps[rows], times_ms // 1000
         records["is_new"] = offsets[rows] > self._shard.manifest.log_offset
-        records["is_in_window"] = times_ms >= now_ms - 1000 * self._shard.pool_window
         records["type_number"], records["level"] = self._encode_types(events["event_type"].combine_chunks(), rows)
         item_ids = Rows.from_arrow(events["item_id"])
         nodes = yield from self._shard.find_nodes(ITEM_IDS, item_ids, rows)

@@ -14,13 +14,14 @@ from coengage.core.intrinsics import (
     load_u32,
     prefetch,
     store_release,
+    store_u8,
     store_u32,
     to_int64,
     view_struct,
 )
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.vectors import compress_lanes, count_lanes, load_halves, store_packed
-from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, NO_INDEX
+from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
 from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
 from coengage.retrieval.texts import get_slot
 
@@ -37,6 +38,11 @@ TRENDING_ENTRIES_PER_SLOT = 32
 ENTRIES_PER_USER = 4
 PROTECTED_SECONDS = 60
 
+_TRENDING_HALF_LIFE = 2 * 86_400
+_DECAY_RATE = (2**0.5 - 1) / _TRENDING_HALF_LIFE
+_MIN_TRENDING_LEVEL = 64  # Drops old entries, and those of very busy users.
+# In a queue, an item that the version knows weighs an eighth, because the other sources already cover it.
+_KNOWN_LEVEL_FACTOR = 90
 _TIME_SHIFT = 40
 _TIME_MASK = (1 << 24) - 1
 MAX_WINDOW = _TIME_MASK >> 1
@@ -80,12 +86,14 @@ def _get_owner(user_hash: int) -> int:
 def _locate_lossy_words(pool_address: int, cluster: int, user_hash: int, choice: int) -> tuple[int, int]:
     """Return the user's `choice`-th word in the first-level queue and in the trending sample."""
     pool = view_struct(pool_address, POOL)
-    position = (user_hash & 0xFFFFFF) + choice
+    position = user_hash & 0xFFFFFF
     queue = _get_queue(pool_address, cluster // pool.branch_count, user_hash)
     first_sample = (get_slot(user_hash) - pool.first_slot) * TRENDING_ENTRIES_PER_SLOT
     return (
-        pool.first_level_words + BLOCK_SIZE * queue + 8 * (1 + position % (BLOCK_LENGTH - 1)),
-        pool.trending_words + 8 * (first_sample + position % TRENDING_ENTRIES_PER_SLOT),
+        pool.first_level_words
+        + BLOCK_SIZE * queue
+        + 8 * (1 + (position + choice % ENTRIES_PER_USER) % (BLOCK_LENGTH - 1)),
+        pool.trending_words + 8 * (first_sample + (position + choice) % TRENDING_ENTRIES_PER_SLOT),
     )
 
 
@@ -128,7 +136,8 @@ def _choose_position(pool_address: int, queue: int, owner: int, key: int, now: i
 def add_to_pool(pool_address: int, cluster: int, user_hash: int, key: int, choice: int, level: int, now: int) -> None:
     """Record an engagement at time `now`. `choice` is any number that is constant for the item."""
     pool = view_struct(pool_address, POOL)
-    queue, word = _get_queue(pool_address, cluster, user_hash), key | (level << 32) | (now << _TIME_SHIFT)
+    queue_level = level if key >= FIRST_LIVE_KEY else (level * _KNOWN_LEVEL_FACTOR + 255) >> 8
+    queue, word = _get_queue(pool_address, cluster, user_hash), key | (queue_level << 32) | (now << _TIME_SHIFT)
     position, length = _choose_position(pool_address, queue, _get_owner(user_hash), key, now)
     if position < 0 and length < BLOCK_LENGTH * pool.block_count:
         position = length
@@ -141,8 +150,9 @@ def add_to_pool(pool_address: int, cluster: int, user_hash: int, key: int, choic
     store_release(header_address, header | (max(length, position + 1) - BLOCK_LENGTH))
     store_release(pool.words + 8 * index, word)
     store_u32(pool.owners + 4 * index, _get_owner(user_hash))
-    for address in _locate_lossy_words(pool_address, cluster, user_hash, choice % ENTRIES_PER_USER):
-        store_release(address, word)
+    first_level_word, trending_word = _locate_lossy_words(pool_address, cluster, user_hash, choice & 0xFFFF)
+    store_release(first_level_word, word)
+    store_release(trending_word, word + ((level - queue_level) << 32))
 
 
 @compile_helper
@@ -154,7 +164,7 @@ def remove_from_pool(pool_address: int, cluster: int, user_hash: int) -> None:
         if _get_owner(load_u32(pool.owners + 4 * index)) == _get_owner(user_hash):
             store_release(pool.words + 8 * index, 0)
             store_u32(pool.owners + 4 * index, 0)
-    for choice in range(ENTRIES_PER_USER):
+    for choice in range(TRENDING_ENTRIES_PER_SLOT):
         for address in _locate_lossy_words(pool_address, cluster, user_hash, choice):
             store_release(address, 0)
 
@@ -223,8 +233,14 @@ def read_queues(pool_address: int, codes: int, salt: int, probe_factor: int, tar
 
 @compile_helper
 def read_trending_sample(pool_address: int, target: int) -> int:
+    """Copy the sample with decayed levels. It outlasts the pool window, which holds too little at low traffic."""
     pool = view_struct(pool_address, POOL)
-    now, end = load_acquire(pool.clock), pool.trending_words + 8 * pool.slot_count * TRENDING_ENTRIES_PER_SLOT
-    for block in range(pool.trending_words, end, BLOCK_SIZE):
-        target = _copy_block(target, block, to_int64(~0), now, pool.window, to_int64(256))
+    now = load_acquire(pool.clock)
+    for index in range(pool.slot_count * TRENDING_ENTRIES_PER_SLOT):
+        word = load_acquire(pool.trending_words + 8 * index)
+        # The weight, which is the squared level, halves at the half-life and then falls with the squared age.
+        level = int(((word >> 32) & 0xFF) / (1 + _DECAY_RATE * (_get_age(word, now) & _TIME_MASK)) + 0.5)
+        store_u32(target, word)
+        store_u8(target + LEVEL_OFFSET, level)
+        target += ENTRY_SIZE * (level >= _MIN_TRENDING_LEVEL)
     return target

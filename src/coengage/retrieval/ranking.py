@@ -1,7 +1,5 @@
 """Fuses the candidate sources of each request of a batch, and selects the results."""
 
-import math
-
 import numpy as np
 
 from coengage.core.intrinsics import (
@@ -10,10 +8,7 @@ from coengage.core.intrinsics import (
     compile_inline,
     load_acquire,
     load_i64,
-    load_u32,
     prefetch,
-    store_u8,
-    store_u32,
     to_int64,
     view_array,
     view_struct,
@@ -29,93 +24,35 @@ from coengage.retrieval.accumulator import (
     sum_entries,
 )
 from coengage.retrieval.context import CONTEXT
+from coengage.retrieval.filters import select_filtered
 from coengage.retrieval.formats import (
     ENTRY_SIZE,
-    FIRST_LIVE_KEY,
     FUSED_POPULAR_LENGTH,
     ITEM_IDS,
-    LEVEL_OFFSET,
-    MAX_LEVEL,
     POPULAR_LENGTH,
     ROW_HEADER,
     ROW_HEADER_SIZE,
 )
 from coengage.retrieval.live_lists import (
     HASH_SIZE,
-    LIVE_LIST,
-    LIVE_LIST_HEADER_SIZE,
-    write_hashed_text,
-    write_live_list_header,
 )
-from coengage.retrieval.live_state import LIVE_STATE, is_bit_set
+from coengage.retrieval.live_state import LIVE_STATE
 from coengage.retrieval.memory import CACHE_LINE_SIZE
 from coengage.retrieval.planning import REQUEST, REQUEST_SIZE, SEED_LIST, SEED_LIST_SIZE
 from coengage.retrieval.profiles import locate_seen_items
-from coengage.retrieval.record_store import find_record
 from coengage.retrieval.requests import FALLBACK
-from coengage.retrieval.selection import RESULT, RESULT_SIZE, SCORE_SHIFT, SOURCE_BIT_COUNT, select_results
+from coengage.retrieval.selection import RESULT, RESULT_SIZE, TOTAL_SCORE
 from coengage.retrieval.tables import LOCAL, PART, find_part, get_table, locate_cell
-from coengage.retrieval.texts import hash_text
+from coengage.retrieval.trending import FULL_VALUE, refresh_trending, stage_replies
 
-TRENDING_LENGTH = 200
 MAX_CLUSTER_LIST_LENGTH = 1024
-# Live sources are normalized as if they had at least this many full entries, so that a few weigh little.
-MIN_POOL_WEIGHT = 32
-MIN_TRENDING_WEIGHT = 256
-TRENDING_USER_DISCOUNT = 2  # An item trends by the number of its users beyond these.
-
-_FULL_VALUE = float(MAX_LEVEL**2)
-
-
-@compile_helper
-def _stage_replies(context_address: int) -> bool:
-    """Stage the next live list of every shard, and return whether one is degraded."""
-    context = view_struct(context_address, CONTEXT)
-    cursors, is_degraded = view_array(context.queue_cursors, np.int64), False
-    for shard in range(context.shard_count):
-        header = view_struct(cursors[shard], LIVE_LIST)
-        stage_live_list(context.accumulator, cursors[shard])
-        is_degraded |= header.is_degraded
-        cursors[shard] += header.byte_count
-    return is_degraded
+MIN_POOL_WEIGHT = 32  # A lighter pool is normalized as if it had this many full entries, so that a few weigh little.
 
 
 @compile_helper
 def _stage_row(accumulator: int, row: int, max_length: int, weight: float) -> None:
     header = view_struct(row, ROW_HEADER)
     stage_entries(accumulator, row + ROW_HEADER_SIZE, min(max_length, to_int64(header.length)), weight * header.scale)
-
-
-@compile_helper
-def _refresh_trending(context_address: int, results: int) -> None:
-    """Merge the shards' trending samples into the context's trending list."""
-    context = view_struct(context_address, CONTEXT)
-    accumulator = context.accumulator
-    reset_accumulator(accumulator)
-    _stage_replies(context_address)
-    end = view_struct(accumulator, ACCUMULATOR).end
-    sum_entries(accumulator, end, end, end)
-    count = select_results(accumulator, to_int64(TRENDING_LENGTH), results)
-    entries_end, max_weight = context.trending + LIVE_LIST_HEADER_SIZE, 0.0
-    for row in range(count):
-        result = view_struct(results + RESULT_SIZE * row, RESULT)
-        score = ((result.score_and_sources >> SOURCE_BIT_COUNT) - 1) << SCORE_SHIFT
-        weight = score / _FULL_VALUE - TRENDING_USER_DISCOUNT
-        if weight <= 0:
-            count = row
-            break
-        max_weight = max(max_weight, weight)
-        store_u32(entries_end, result.key if result.key < context.item_count else FIRST_LIVE_KEY)
-        store_u8(entries_end + LEVEL_OFFSET, int(math.ceil(MAX_LEVEL * math.sqrt(weight / max_weight))))  # noqa: RUF046
-        entries_end += ENTRY_SIZE
-    end = entries_end
-    for row in range(count):
-        key = to_int64(view_struct(results + RESULT_SIZE * row, RESULT).key)
-        if key >= context.item_count:
-            hashed_text = get_hashed_text(accumulator, key)
-            end = write_hashed_text(end, load_u32(hashed_text), hashed_text + HASH_SIZE)
-    write_live_list_header(context.trending, entries_end, end, False)
-    context.min_trending_weight = MIN_TRENDING_WEIGHT / max_weight
 
 
 @compile_helper
@@ -140,7 +77,7 @@ def _prefetch_entries(row: int, length: int) -> None:
 
 
 @compile_helper
-def _stage_seed_lists(context_address: int, request_address: int) -> None:
+def _stage_seed_lists(context_address: int, request_address: int, share: float) -> None:
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
     max_scale = 1e-100
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
@@ -151,7 +88,7 @@ def _stage_seed_lists(context_address: int, request_address: int) -> None:
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         _stage_row(context.accumulator, seed_list.row, seed_list.length, seed_list.weight * (MAX_FACTOR / max_scale))
-    normalize_values(context.accumulator, to_int64(1), context.item_share, 0.0)
+    normalize_values(context.accumulator, to_int64(1), share, 0.0)
 
 
 @compile_helper
@@ -159,32 +96,7 @@ def _stage_trending(context_address: int, share: float) -> None:
     context = view_struct(context_address, CONTEXT)
     start = view_struct(context.accumulator, ACCUMULATOR).end
     stage_live_list(context.accumulator, context.trending)
-    normalize_values(context.accumulator, start, share, context.min_trending_weight * _FULL_VALUE)
-
-
-@compile_helper
-def _is_hidden(context_address: int, key: int) -> bool:
-    context = view_struct(context_address, CONTEXT)
-    live_state = view_struct(context.live_state, LIVE_STATE)
-    if key < context.item_count:
-        return is_bit_set(live_state.hidden_items, key)
-    text = get_hashed_text(context.accumulator, key) + HASH_SIZE
-    return find_record(live_state.hidden_new_items, hash_text(text), text)[0] != 0
-
-
-@compile_helper
-def _select_visible(context_address: int, request_address: int, hidden_count: int) -> int:
-    """Select the results. All candidates are checked only if a result is hidden."""
-    context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
-    accumulator = view_struct(context.accumulator, ACCUMULATOR)
-    count = select_results(context.accumulator, request.count, request.results)
-    for row in range(count if hidden_count != 0 else 0):
-        if _is_hidden(context_address, to_int64(view_struct(request.results + RESULT_SIZE * row, RESULT).key)):
-            for position in range(1, accumulator.end):
-                if _is_hidden(context_address, load_u32(accumulator.keys + 4 * position)):
-                    store_u32(accumulator.scores + 4 * position, -1)
-            return select_results(context.accumulator, request.count, request.results)
-    return count
+    normalize_values(context.accumulator, start, share, context.min_trending_weight * FULL_VALUE)
 
 
 @compile_helper
@@ -192,17 +104,21 @@ def _rank_request(context_address: int, request_address: int) -> int:
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
     accumulator = view_struct(context.accumulator, ACCUMULATOR)
     reset_accumulator(context.accumulator)
-    _stage_seed_lists(context_address, request_address)
+    trending_weight = context.trending_weight * context.trending_factor
+    unit = TOTAL_SCORE / (1 + context.cluster_weight + context.pool_weight + trending_weight + context.popular_weight)
+    _stage_seed_lists(context_address, request_address, unit)
     u2i2i_end, request.is_degraded = accumulator.end, False
     if request.codes != 0:
-        request.is_degraded = _stage_replies(context_address)
-        normalize_values(context.accumulator, u2i2i_end, context.pool_share, MIN_POOL_WEIGHT * _FULL_VALUE)
-        _stage_row(context.accumulator, request.cluster_list, to_int64(MAX_CLUSTER_LIST_LENGTH), context.cluster_share)
+        request.is_degraded = stage_replies(context_address)
+        normalize_values(context.accumulator, u2i2i_end, unit * context.pool_weight, MIN_POOL_WEIGHT * FULL_VALUE)
+        _stage_row(
+            context.accumulator, request.cluster_list, to_int64(MAX_CLUSTER_LIST_LENGTH), unit * context.cluster_weight
+        )
     u2u2i_end, can_fill = accumulator.end, request.sources & FALLBACK != 0
-    if can_fill and context.trending_share > 0:
-        _stage_trending(context_address, context.trending_share)
-    if can_fill and context.popular_share > 0:
-        _stage_row(context.accumulator, context.popular, to_int64(FUSED_POPULAR_LENGTH), context.popular_share)
+    if can_fill and trending_weight > 0:
+        _stage_trending(context_address, unit * trending_weight)
+    if can_fill and context.popular_weight > 0:
+        _stage_row(context.accumulator, context.popular, to_int64(FUSED_POPULAR_LENGTH), unit * context.popular_weight)
     hidden_count = load_acquire(view_struct(context.live_state, LIVE_STATE).hidden_count)
     while True:
         fallback_end = accumulator.end
@@ -211,7 +127,7 @@ def _rank_request(context_address: int, request_address: int) -> int:
                 stage_live_list(context.accumulator, locate_seen_items(profile))
         fill_length = min(request.count + accumulator.end - fallback_end + hidden_count, POPULAR_LENGTH)
         sum_entries(context.accumulator, u2i2i_end, u2u2i_end, fallback_end)
-        count = _select_visible(context_address, request_address, hidden_count)
+        count = select_filtered(context_address, request.count, request.results, hidden_count != 0)
         if count == request.count or not can_fill:
             return count
         _stage_trending(context_address, 0.0)
@@ -245,7 +161,7 @@ def rank_requests(context_address: int, requests: int, request_count: int, resul
             view_array(context.queue_cursors, np.int64)[shard] = cursors[shard] + load_i64(cursors[shard])
             cursors[shard] += 8
     if with_trending:
-        _refresh_trending(context_address, results)
+        refresh_trending(context_address, results)
     requests_end = requests + REQUEST_SIZE * request_count
     for address in range(requests - REQUEST_SIZE, requests_end, REQUEST_SIZE):
         if address + REQUEST_SIZE < requests_end:

@@ -39,7 +39,7 @@ class Shard:
         pool_window: float,
         live_bytes: int,
     ) -> None:
-        self.manifest, self.number, self.pool_window = manifest, number, pool_window
+        self.manifest, self.number = manifest, number
         self.slots = get_shard_slots(number, manifest.shard_count)
         self.files = ShardFiles(manifest, number, directory)
         self.live_state = LiveState(self.files, number, self.slots, live_path, pool_window, live_bytes)

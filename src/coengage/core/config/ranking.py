@@ -28,7 +28,7 @@ class RankingConfig(Section):
     """Neighbor list entries that one request reads, over all its seed items."""
     cluster_weight: float = Field(default=0.15, gt=0)
     """Fusion weight of the cluster's top items at build time, relative to U2I2I."""
-    pool_weight: float = Field(default=0.3, gt=0)
+    pool_weight: float = Field(default=0.08, gt=0)
     """Fusion weight of the cluster's live queue, relative to U2I2I."""
     popular_weight: float = Field(default=0.0, ge=0)
     """Fusion weight of the popular list. At 0 it only fills short responses."""
@@ -38,3 +38,5 @@ class RankingConfig(Section):
     """Weight of a neighboring cluster's live entries, which fill a short queue."""
     trending_weight: float = Field(default=0.1, ge=0)
     """Fusion weight of the trending list. At 0 it only fills short responses."""
+    head_limit: float = Field(default=1.0, ge=0, le=1)
+    """Share of a response that the top 1% of items may take. Further ones rank below all other candidates."""
