@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import json
+import math
 import random
+import re
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -53,10 +55,28 @@ def compute_ingest_gaps(history):
         if "," not in fault.key:
             name = fault.key.rpartition("-")[0]
             overlapping = [
-                end - start for start, end in itertools.pairwise(times) if fault.start < end and start < fault.end
+                end - start for start, end in itertools.pairwise(times) if fault.start < (start + end) / 2 < fault.end
             ]
             gaps[name] = round(max([gaps.get(name, 0), *overlapping]), 2)
     return dict(sorted(gaps.items()))
+
+
+def summarize_failover(history):
+    """Summarize the library's reads from each kill or pause of one server until that server has recovered."""
+    faults = [
+        fault
+        for fault in select_successes(history, "fault")
+        if re.fullmatch(r"(kill|pause)_node server-\d+", fault.key)
+    ]
+    latencies = sorted(
+        read.result["latency"] if read.result else math.inf
+        for read in history
+        if read.client == "library"
+        and read.kind != "batch"
+        and any(fault.start < read.start < fault.end for fault in faults)
+    )
+    p99_seconds = latencies[len(latencies) * 99 // 100] if latencies else None
+    return {"requests": len(latencies), "failed": latencies.count(math.inf), "p99_seconds": p99_seconds}
 
 
 def report_history(history_path):
@@ -71,6 +91,7 @@ def report_history(history_path):
         "checked": {name: verdict.checked_count for name, verdict in verdicts.items()},
         "violations": {name: len(operations) for name, operations in violations.items()},
         "ingest_gap_seconds": compute_ingest_gaps(history),
+        "server_failover": summarize_failover(history),
     }
     click.echo(json.dumps(summary))
     if violations:
