@@ -50,6 +50,11 @@ def describe_hot_routes() -> Schema:
     def name_operation(name: str, description: str, operation: Schema) -> Schema:
         return {"operationId": name, "summary": name.replace("_", " ").title(), "description": description} | operation
 
+    post_operation = describe_operation(Recommendations, body=RecommendationBody)
+    post_operation["x-schemas"][RecommendationBody.__name__]["anyOf"] = [
+        {"required": ["user_id"], "properties": {"user_id": {"anyOf": [{"type": "string"}, {"type": "integer"}]}}},
+        {"required": ["seed_items"], "properties": {"seed_items": {"minItems": 1}}},
+    ]
     return {
         "/v1/recommendations": {
             "get": name_operation(
@@ -60,7 +65,7 @@ def describe_hot_routes() -> Schema:
             "post": name_operation(
                 "query_recommendations",
                 "Return candidates for a user, for seed items or for both, without the excluded items.",
-                describe_operation(Recommendations, body=RecommendationBody),
+                post_operation,
             ),
         },
         "/v1/similar-items": {
