@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from benchmarks.request_load import RequestLoad, sample_user_ids
 from coengage import Client
+from coengage.core.event_validation import normalize_events
 from coengage.core.manifest import Manifest
 from coengage.core.timestamps import get_time_ms
 from coengage.retrieval.requests import Request
@@ -31,6 +32,7 @@ def link_serving_files(cluster, manifest, directory):
 def check_against_reference(cluster, population, rate):
     """Return the number of compared responses. Ingest is paused, because each event changes the expected ones."""
     events = population.generate_live_events(LIVE_EVENT_COUNT, get_time_ms(), 1000, 1000)
+    events = normalize_events(events, None, get_time_ms())
     with Client(cluster.endpoints) as client:
         manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
         offset = client.send_events(events).offset

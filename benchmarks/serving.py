@@ -37,6 +37,7 @@ class Workload:
     seed: int
     hot_user_share: float = 0.0
     viral_item_share: float = MIXED_TRAFFIC.viral_share
+    first_ingest_endpoint: int = 0
     disturb: Callable = lambda cluster: None  # Called in a thread when the measurement starts.
 
 
@@ -59,7 +60,8 @@ def measure_serving(cluster, workload):
     bodies, send_times = generate_event_bodies(workload, duration)
     with ThreadPoolExecutor() as pool:
         load = RequestLoad(cluster.endpoints, user_ids, rate, duration, seed=seed)
-        ingest = pool.submit(uvloop.run, send_batches(cluster.endpoints, bodies, ARROW_MEDIA_TYPE, send_times))
+        endpoints = cluster.endpoints[workload.first_ingest_endpoint :]
+        ingest = pool.submit(uvloop.run, send_batches(endpoints, bodies, ARROW_MEDIA_TYPE, send_times))
         time.sleep(WARMUP_SECONDS)
         initial_cpu_seconds = measure_cpu_seconds(cluster)
         disturbance = pool.submit(workload.disturb, cluster)

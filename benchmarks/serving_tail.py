@@ -14,7 +14,7 @@ from coengage.api.synthetic import Population
 from tests.support.http_socket import HttpSocket, encode_request
 
 BURST_CONNECTION_COUNT = 5000
-FAULTY_SERVER = "server-1"
+FAULTY_SERVER = "server-0"
 
 
 def roll_back(cluster):
@@ -46,8 +46,8 @@ SCENARIOS = {
     "viral-item": {"viral_item_share": 0.5},
     "connection-burst": {"disturb": open_connections},
     "version-switch": {"disturb": roll_back},
-    "paused-replica": {"disturb": pause_replica},
-    "killed-replica": {"disturb": kill_replica},
+    "paused-replica": {"disturb": pause_replica, "first_ingest_endpoint": 1},
+    "killed-replica": {"disturb": kill_replica, "first_ingest_endpoint": 1},
 }
 
 

@@ -51,6 +51,14 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     assert interval.seconds == 0
 
 
+def test_slow_batches_shorten_the_interval():
+    interval = observe_rate(5000, batch_size=2)
+    for _ in range(30):
+        interval.observe_duration(0.8 * interval.seconds)
+        interval.observe_interval(50, 25, late_share=0.5, is_full=False)
+    assert interval.seconds == 0.005
+
+
 class BlockedResponder:
     def __init__(self):
         self.unblocked = asyncio.Event()

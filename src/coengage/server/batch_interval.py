@@ -3,6 +3,7 @@
 import math
 
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
+_LATENCY_FACTOR = 1.5  # An interval and its batch together take at most this multiple of the maximum interval.
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
 
@@ -17,6 +18,7 @@ class BatchInterval:
     def __init__(self, max_interval: float) -> None:
         self._target = 0.0
         self._max_interval = max_interval
+        self._batch_seconds = 0.0
         self._period_start = 0.0
         self._request_count = 0
         self._has_concurrency = False
@@ -24,7 +26,9 @@ class BatchInterval:
     @property
     def seconds(self) -> float:
         """The maximum divided by a power of two, so that servers' batches coincide, or 0 for no waiting."""
-        return self._target and self._max_interval / 2 ** round(math.log2(self._max_interval / self._target))
+        if not self._target:
+            return 0.0
+        return self._max_interval / 2 ** max(0, math.ceil(math.log2(self._max_interval / self._target)))
 
     def observe_interval(self, count: int, late_count: int, late_share: float, is_full: bool) -> None:
         """Adapt to `count` arrivals, `late_count` of them in the last `late_share` of the interval.
@@ -38,8 +42,13 @@ class BatchInterval:
             factor = 0.8
         else:
             factor = 1.25
-        target = min(self._target * factor, self._max_interval)
+        # A batch's duration is taken to be proportional to its interval.
+        limit = _LATENCY_FACTOR * self._max_interval * self.seconds / (self.seconds + self._batch_seconds)
+        target = min(self._target * factor, max(limit, _MIN_INTERVAL))
         self._target = target if target >= _MIN_INTERVAL else 0.0
+
+    def observe_duration(self, batch_seconds: float) -> None:
+        self._batch_seconds += (batch_seconds - self._batch_seconds) / 4
 
     def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
         """Periodically try an interval, if requests overlap and are frequent enough to gain from it."""

@@ -13,8 +13,9 @@ from coengage.server.responder import OVERLOAD_DETAIL, Responder
 from coengage.server.tasks import start_task
 
 _MAX_RUNNING_BATCHES = 2
-# A burst may queue for this long. After that, requests beyond one batch are shed, until none was for this long.
-_BACKLOG_SECONDS = 0.25
+# A burst may queue for this long. After that, requests beyond one batch are shed, until none was for _OVERLOAD_SECONDS.
+_BACKLOG_SECONDS = 0.1
+_OVERLOAD_SECONDS = 1.0
 
 
 class Batcher:
@@ -81,7 +82,7 @@ class Batcher:
         if queue.length <= MAX_BATCH_SIZE:
             self._backlog_since = math.inf
         elif now < self._overloaded_until or now - self._backlog_since > _BACKLOG_SECONDS:
-            self._overloaded_until = now + _BACKLOG_SECONDS
+            self._overloaded_until = now + _OVERLOAD_SECONDS
             self._responder.shed_batch(queue.pop_batch(queue.length - MAX_BATCH_SIZE))
         else:
             self._backlog_since = min(self._backlog_since, now)
@@ -105,7 +106,9 @@ class Batcher:
             self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
 
     async def _answer_batch(self, batch: Batch) -> None:
+        start_time = time.monotonic()
         try:
             await self._responder.answer_batch(batch)
         finally:
             self._running_count -= 1
+        self._interval.observe_duration(time.monotonic() - start_time)

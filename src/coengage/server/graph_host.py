@@ -1,6 +1,7 @@
 """Loads and unloads versions in all processes of a server, as its version agent directs."""
 
 import asyncio
+import time
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from coengage.server.process_pool import ProcessPool
 from coengage.server.shard_client import ShardClient
 from coengage.server.shared_memory import SharedFile
 from coengage.server.version_routes import ShardRoute
+
+_CATCH_UP_TIMEOUT = 30.0
 
 
 class GraphHost:
@@ -61,6 +64,10 @@ class GraphHost:
         task = self._tasks.create_task(subscription.run(self._feeds[version].apply_chunk))
         self._cleanups[version].callback(task.cancel)
         await subscription.caught_up.wait()
+        # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
+        deadline = time.monotonic() + _CATCH_UP_TIMEOUT
+        while loaded.get_pool_lag() > self._config.pool_max_lag / 2 and time.monotonic() < deadline:
+            await asyncio.sleep(0.02)
 
     async def unload(self, version: int) -> None:
         if cleanup := self._cleanups.pop(version, None):

@@ -17,7 +17,7 @@ from coengage.server.shared_memory import SharedFile, map_shared_file
 from coengage.server.tasks import start_task
 
 _BACKLOG = 65535
-_ACCEPTS_PER_ITERATION = 64  # Bounds the time that a burst of connections takes from the requests in progress.
+_ACCEPTS_PER_ITERATION = 16  # Bounds the time that a burst of connections takes from the requests in progress.
 _logger = structlog.get_logger(__name__)
 
 

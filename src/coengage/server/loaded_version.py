@@ -1,8 +1,10 @@
 """One process's view of a graph version that its server has loaded."""
 
 import asyncio
+import gc
 import math
 import time
+import weakref
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -10,6 +12,8 @@ from coengage.core.config.serving import ServingConfig
 from coengage.core.manifest import Manifest
 from coengage.retrieval.engine import Engine
 from coengage.server.shared_memory import map_shared_file
+
+_COLLECTION_DELAY = 10.0  # Longer than any request.
 
 
 class VersionFiles(NamedTuple):
@@ -62,5 +66,13 @@ async def open_version(files: VersionFiles, config: ServingConfig) -> LoadedVers
 
 async def release_version(versions: dict[int, Any], version: int) -> None:
     """Remove `version`, and unmap it off the event loop unless a request still uses it."""
-    references = [versions.pop(version, None)]
-    await asyncio.to_thread(references.clear)
+    if version in versions:
+        references = [versions.pop(version)]
+        asyncio.get_running_loop().call_later(_COLLECTION_DELAY, _collect_if_alive, weakref.ref(references[0]))
+        await asyncio.to_thread(references.clear)
+
+
+def _collect_if_alive(reference: weakref.ref[Any]) -> None:
+    """Free a version that only reference cycles retain, such as the tracebacks of failed requests."""
+    if reference() is not None:
+        gc.collect()

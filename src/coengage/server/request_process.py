@@ -141,6 +141,7 @@ def main() -> None:
         signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates the shutdown.
     sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
     gc.freeze()  # A collection that scans the imported modules takes longer than the latency budget.
+    gc.set_threshold(700, 10, 1000)  # So does one that scans thousands of connections: make those rare.
     uvloop.run(_run_process(socket.socket(fileno=int(sys.argv[1]))))
 
 

@@ -16,7 +16,7 @@ from coengage.server.tasks import start_task
 # Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
 ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
 
-HEDGE_DELAY = 0.02
+HEDGE_DELAY = 0.03
 _CONNECT_TIMEOUT = 2.0
 _SILENCE_TIMEOUT = 5.0  # A new connection recovers from a partition sooner than TCP's retransmission does.
 _AVOIDANCE_SECONDS = 0.25
