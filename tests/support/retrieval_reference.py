@@ -55,7 +55,10 @@ class ReferenceGraph:
         if index not in indexes or self.read_id(table, index) != node_id:
             return None, []
         arrays, row = self._locate_row(table, index)
-        return index, [code for code in arrays["codes"][row].tolist() if code != NO_INDEX]
+        codes = arrays["codes"][row].tolist()
+        while codes and codes[-1] == NO_INDEX:
+            codes.pop()
+        return index, codes
 
     def decode_list(self, data, offset=0, length=None):
         indexes, weights = formats.decode_row(data.data, offset)
@@ -191,7 +194,11 @@ class ReferenceEngine:
         seeds = [(item, compute_level(1)) for item, (index, _) in seed_nodes.items() if index is not None]
         add_source(self._read_seed_lists(request, seeds + self._select_seeds(events, history)), U2I2I, 1, 1e-30)
         if codes := self._get_codes(user_id) or next((codes for _, codes in seed_nodes.values() if codes), []):
-            add_source(self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), U2U2I, ranking.cluster_weight)
+            home_weight = ranking.cluster_weight
+            if codes[formats.CODE_COUNT - 1 :]:
+                add_source(self.graph.read_list(formats.CLUSTER_LISTS, codes[-1], 64), U2U2I, 0.3 * home_weight)
+                home_weight *= 0.7
+            add_source(self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), U2U2I, home_weight)
             entries = self.pool.read_queues(codes, hash_id(user_id), now_ms // 1000, ranking.probe_weight)
             add_source(entries, U2U2I, ranking.pool_weight, 32)
         add_source(trending if trending_weight else [], FALLBACK, trending_weight, 256)

@@ -54,7 +54,8 @@ _USER_ID_OFFSET = PACKED_REQUEST.itemsize - MAX_ID_BYTES
 REQUEST = define_struct(
     *_OPTION_FIELDS,
     "request_profile",
-    *("user_hash", "profile", "codes", "cluster_list", "lists", "lists_end", "results", "results_end", "is_degraded"),
+    *("user_hash", "profile", "codes", "cluster_list", "second_cluster_list"),
+    *("lists", "lists_end", "results", "results_end", "is_degraded"),
 )
 # A seed's list. `row` is 0 while it is on the shard of `part`.
 SEED_LIST = define_struct("row", "part", index=np.uint32, weight=np.float32, length=np.int64)
@@ -125,10 +126,12 @@ def _route_seeds(context_address: int, request_address: int) -> None:
 def _plan_cluster_reads(context_address: int, request_address: int) -> None:
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
     codes = request.profile if load_u32(request.profile) != NO_INDEX else request.request_profile
-    request.codes = request.cluster_list = 0
+    request.codes = request.cluster_list = request.second_cluster_list = 0
     if request.sources & U2U2I and codes != 0 and load_u32(codes) != NO_INDEX:
-        part = find_part(get_table(context.tables, CLUSTER_LISTS), load_u32(codes))
-        request.codes, request.cluster_list = codes, locate_row(part, load_u32(codes))
+        table, second_code = get_table(context.tables, CLUSTER_LISTS), load_u32(codes + CODES_SIZE - 4)
+        if second_code != NO_INDEX:
+            request.second_cluster_list = locate_row(find_part(table, second_code), second_code)
+        request.codes, request.cluster_list = codes, locate_row(find_part(table, load_u32(codes)), load_u32(codes))
         for shard in range(context.shard_count):
             query = append_queue_query(context.outbox, shard)
             copy_bytes(query, codes, CODES_SIZE)

@@ -46,6 +46,9 @@ from coengage.retrieval.tables import LOCAL, PART, find_part, get_table, locate_
 from coengage.retrieval.trending import FULL_VALUE, refresh_trending, stage_replies
 
 MAX_CLUSTER_LIST_LENGTH = 1024
+# The last code is the user's second interest. A prefix of its list gets a share of cluster_weight.
+SECOND_LIST_LENGTH = 64
+SECOND_LIST_SHARE = 0.3
 MIN_POOL_WEIGHT = 32  # A lighter pool is normalized as if it had this many full entries, so that a few weigh little.
 
 
@@ -61,6 +64,7 @@ def _gather_lists(context_address: int, request_address: int) -> None:
     request = view_struct(request_address, REQUEST)
     cursors = view_array(view_struct(context_address, CONTEXT).reply_cursors, np.int64)
     prefetch(request.cluster_list)
+    prefetch(request.second_cluster_list)
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         if seed_list.row == 0:
@@ -71,24 +75,39 @@ def _gather_lists(context_address: int, request_address: int) -> None:
 
 
 @compile_inline
-def _prefetch_entries(row: int, length: int) -> None:
-    for offset in range(0, ENTRY_SIZE * length, CACHE_LINE_SIZE):
+def _prefetch_entries(row: int, max_length: int) -> None:
+    for offset in range(0, ENTRY_SIZE * min(max_length, view_struct(row, ROW_HEADER).length), CACHE_LINE_SIZE):
         prefetch(row + CACHE_LINE_SIZE + offset)
 
 
 @compile_helper
 def _stage_seed_lists(context_address: int, request_address: int, share: float) -> None:
     context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
+    for row, length in (
+        (request.cluster_list, MAX_CLUSTER_LIST_LENGTH),
+        (request.second_cluster_list, SECOND_LIST_LENGTH),
+    ):
+        if row != 0:
+            _prefetch_entries(row, length)
     max_scale = 1e-100
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         header = view_struct(seed_list.row, ROW_HEADER)
         max_scale = max(max_scale, np.float64(seed_list.weight) * header.scale)
-        _prefetch_entries(seed_list.row, min(seed_list.length, to_int64(header.length)))
+        _prefetch_entries(seed_list.row, seed_list.length)
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         _stage_row(context.accumulator, seed_list.row, seed_list.length, seed_list.weight * (MAX_FACTOR / max_scale))
     normalize_values(context.accumulator, to_int64(1), share, 0.0)
+
+
+@compile_helper
+def _stage_cluster_lists(accumulator: int, request_address: int, share: float) -> None:
+    request = view_struct(request_address, REQUEST)
+    if request.second_cluster_list != 0:
+        _stage_row(accumulator, request.second_cluster_list, to_int64(SECOND_LIST_LENGTH), share * SECOND_LIST_SHARE)
+        share *= 1 - SECOND_LIST_SHARE
+    _stage_row(accumulator, request.cluster_list, to_int64(MAX_CLUSTER_LIST_LENGTH), share)
 
 
 @compile_helper
@@ -111,9 +130,7 @@ def _rank_request(context_address: int, request_address: int) -> int:
     if request.codes != 0:
         request.is_degraded = stage_replies(context_address)
         normalize_values(context.accumulator, u2i2i_end, unit * context.pool_weight, MIN_POOL_WEIGHT * FULL_VALUE)
-        _stage_row(
-            context.accumulator, request.cluster_list, to_int64(MAX_CLUSTER_LIST_LENGTH), unit * context.cluster_weight
-        )
+        _stage_cluster_lists(context.accumulator, request_address, unit * context.cluster_weight)
     u2u2i_end, can_fill = accumulator.end, request.sources & FALLBACK != 0
     if can_fill and trending_weight > 0:
         _stage_trending(context_address, unit * trending_weight)
