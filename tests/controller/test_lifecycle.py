@@ -36,6 +36,7 @@ def fault_directory(tmp_path_factory):
 def cluster(tmp_path_factory, fault_directory):
     config = {
         "build": {"encoder": "tests.support.faulty_encoder:FaultyEncoder"},
+        "ranking": {"tune": False},
         "serving": {"stale_after": f"{STALE_AFTER}s"},
     }
     with pytest.MonkeyPatch.context() as patch:
