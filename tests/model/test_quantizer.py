@@ -78,3 +78,21 @@ def test_zero_embeddings_give_users_a_cluster_and_items_none(user_count):
     assert codes.shape == (user_count, PROBE_COUNT)
     np.testing.assert_array_equal(codes[:, 0], hashes % np.uint64(quantizer.cluster_count))
     assert assign_item_codes(quantizer, embeddings).tolist() == [NO_CODE] * user_count
+
+
+@pytest.mark.parametrize("user_count", [64, 128, 192, 256, 3000])
+def test_user_codes_are_distinct_and_padded(user_count):
+    embeddings, hashes = generate_users(user_count)
+    quantizer = train_quantizer(embeddings, user_count, 0)
+    code_count = min(quantizer.cluster_count, PROBE_COUNT - (quantizer.branch_count == 1))
+    for codes in assign_user_codes(quantizer, embeddings, hashes).tolist():
+        assert len(set(codes[:code_count]) - {NO_CODE}) == code_count
+        assert set(codes[code_count:]) <= {NO_CODE}
+
+
+def test_last_code_is_the_second_interest_although_other_clusters_are_nearer():
+    axes = np.eye(8, dtype=np.float32)
+    quantizer = Quantizer(axes[:4], np.tile(0.1 * axes[4:], (4, 1, 1)))
+    embeddings = 0.8 * axes[[0, 1, 2]] + 0.6 * axes[[3, 0, 1]]
+    codes = assign_user_codes(quantizer, embeddings, np.zeros(3, np.uint64))
+    assert (codes // quantizer.branch_count).tolist() == [[0, 0, 0, 3], [1, 1, 1, 0], [2, 2, 2, 1]]

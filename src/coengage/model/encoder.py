@@ -16,7 +16,8 @@ from coengage.model.aggregation import gather_vectors, scatter_vectors, select_a
 DIMENSION = 64
 MAX_ANCHORS = 1 << 17
 BATCH_SIZE = 256
-MAX_BATCHES = 1200
+BASE_BATCH_COUNT = 400
+ANCHORS_PER_EXTRA_BATCH = 160
 MAX_EPOCHS = 4
 TEMPERATURE = 0.2
 LEARNING_RATE = 1.0
@@ -51,7 +52,7 @@ def load_encoder_class(name: str) -> type[Encoder]:
     return encoder_class
 
 
-def _normalize_rows(vectors: NDArray[np.float32]) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+def normalize_rows(vectors: NDArray[np.float32]) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
     """Return the unit vectors and the inverse norms. Both are zero for a zero vector."""
     norms = np.sqrt(np.vecdot(vectors, vectors))[:, None]
     inverse_norms = np.divide(1, norms, out=np.zeros_like(norms), where=norms > 0)
@@ -63,7 +64,7 @@ def compute_contrastive_gradient(vectors: NDArray[np.float32]) -> NDArray[np.flo
 
     `vectors` holds a batch's sources, then their targets. The other targets are a source's negatives.
     """
-    units, inverse_norms = _normalize_rows(vectors)
+    units, inverse_norms = normalize_rows(vectors)
     sources, targets = np.split(units, 2)
     errors = np.exp((sources / TEMPERATURE) @ targets.T)
     errors /= errors.sum(axis=1, keepdims=True)
@@ -86,7 +87,7 @@ class NeighborEncoder:
         items, counts = np.unique(np.append(nodes.item_neighbors.indexes, np.uint32(0)), return_counts=True)
         anchors = np.sort(items[np.argsort(-counts, kind="stable")[:MAX_ANCHORS]])
         table = np.random.default_rng(seed).standard_normal((len(anchors), DIMENSION), np.float32)
-        return cls(anchors, _normalize_rows(table)[0])
+        return cls(anchors, normalize_rows(table)[0])
 
     @classmethod
     def fit(cls, records: EdgeRecords, seed: int) -> Self:
@@ -96,7 +97,8 @@ class NeighborEncoder:
         row_counts = np.bincount(lists.indexes, minlength=len(encoder.anchors)) + 1
         row_scales = np.minimum(np.sqrt(row_counts.mean() / row_counts), 1).astype(np.float32)
         edge_count = len(records.source_rows)
-        batch_count = min(MAX_BATCHES, -(-MAX_EPOCHS * edge_count // BATCH_SIZE))
+        max_batch_count = BASE_BATCH_COUNT + len(encoder.anchors) // ANCHORS_PER_EXTRA_BATCH
+        batch_count = min(max_batch_count, -(-MAX_EPOCHS * edge_count // BATCH_SIZE))
         generator = np.random.default_rng(seed)
         for batch in range(batch_count):
             edges = generator.integers(edge_count, size=BATCH_SIZE)
@@ -108,7 +110,7 @@ class NeighborEncoder:
 
     def encode(self, nodes: NodeFeatures) -> NDArray[np.float32]:
         rows = np.arange(len(nodes.indexes), dtype=np.uint32)
-        return _normalize_rows(gather_vectors(self._select_anchors(nodes), rows, self.table))[0]
+        return normalize_rows(gather_vectors(self._select_anchors(nodes), rows, self.table))[0]
 
     def to_arrays(self) -> Arrays:
         return {"anchors": self.anchors, "table": self.table}

@@ -9,10 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.kernels import compile_kernel
+from coengage.model.encoder import normalize_rows
 
 NO_CODE = 0xFFFFFFFF
 PROBE_COUNT = 4
-USERS_PER_CLUSTER = 64
+MIN_CLUSTER_SIZE, MAX_CLUSTER_SIZE = 64, 256  # Of the mean, which grows with the square root of the user count.
 MAX_CLUSTERS = 250_000
 CAPACITY_FACTOR = 4  # A cluster's capacity, relative to the mean cluster size.
 SAMPLES_PER_CENTROID = 128
@@ -106,7 +107,8 @@ def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArr
 
 def get_level_sizes(user_count: int) -> tuple[int, int]:
     """Return the number of first-level centroids, and of second-level centroids under each."""
-    cluster_count = min(max(user_count // USERS_PER_CLUSTER, 1), MAX_CLUSTERS)
+    cluster_size = min(max(math.isqrt(user_count) // 2, MIN_CLUSTER_SIZE), MAX_CLUSTER_SIZE)
+    cluster_count = min(max(user_count // cluster_size, 1), MAX_CLUSTERS)
     branch_count = min(max(math.isqrt(cluster_count) // 2, 1), _MAX_BRANCHES)
     return cluster_count // branch_count, branch_count
 
@@ -165,14 +167,32 @@ def enforce_capacity(
         codes[0] = code
 
 
+def _find_second_interests(
+    quantizer: Quantizer, embeddings: NDArray[np.float32], home_codes: NDArray[np.uint32]
+) -> NDArray[np.uint32]:
+    """Return the code nearest to the component of each embedding that is orthogonal to its home centroid."""
+    first, second = np.divmod(home_codes, quantizer.branch_count)
+    centroids, _ = normalize_rows(quantizer.first_level[first] + quantizer.second_level[first, second])
+    components, _ = normalize_rows(embeddings - centroids * np.vecdot(embeddings, centroids)[:, None])
+    return find_nearest_codes(quantizer, components, 1).ravel()
+
+
 def assign_user_codes(
     quantizer: Quantizer, embeddings: NDArray[np.float32], hashes: NDArray[np.uint64]
 ) -> NDArray[np.uint32]:
-    """Return each user's home cluster, followed by the nearest other clusters. Capacity applies within one call."""
+    """Return each user's home cluster, the nearest other clusters, and last the cluster of a second interest.
+
+    A user's codes are distinct, and padded with NO_CODE. Capacity applies within one call.
+    """
     candidates = find_nearest_codes(quantizer, embeddings, _CANDIDATE_COUNT)
     capacity = CAPACITY_FACTOR * math.ceil(len(embeddings) / quantizer.cluster_count)
     enforce_capacity(candidates, hashes, quantizer.cluster_count, capacity)
-    return candidates[:, :PROBE_COUNT].copy()
+    home_codes, nearest_codes = candidates[:, 0], candidates[:, 1:PROBE_COUNT]
+    second_codes = _find_second_interests(quantizer, embeddings, home_codes)
+    second_codes[(second_codes == home_codes) | (nearest_codes[:, -1] == NO_CODE)] = NO_CODE
+    is_shifted = np.logical_or.accumulate(nearest_codes[:, :-1] == second_codes[:, None], axis=1)
+    probe_codes = np.where(is_shifted, nearest_codes[:, 1:], nearest_codes[:, :-1])
+    return np.column_stack([home_codes, probe_codes, second_codes])
 
 
 def assign_item_codes(quantizer: Quantizer, embeddings: NDArray[np.float32]) -> NDArray[np.uint32]:
