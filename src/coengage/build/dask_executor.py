@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import pickle
+import random
 import shutil
 import statistics
 import time
 import uuid
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
 
 import structlog
@@ -18,7 +19,7 @@ from distributed.scheduler import heartbeat_interval
 from coengage.build.dask_settings import SCHEDULER_KEY, configure_dask
 from coengage.build.executor import Executor, Inputs, Result, Store
 from coengage.build.progress import BuildError, StageProgress
-from coengage.build.remote_store import FileExchange, RemoteStore
+from coengage.build.remote_store import COPY_COUNT, FileExchange, RemoteStore
 from coengage.build.speculation import Attempt, plan_attempts
 from coengage.build.worker_node import TaskOutcome, execute_task
 from coengage.cluster.etcd import EtcdClient
@@ -27,6 +28,7 @@ from coengage.cluster.file_store import FileStore
 from coengage.cluster.membership import list_nodes
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference
 
 _POLL_INTERVAL = 0.2
 _MISSED_HEARTBEATS = 3  # After these, a worker's tasks are duplicated and it gets no new ones.
@@ -134,6 +136,10 @@ class DaskExecutor:
         outcomes = asyncio.run_coroutine_threadsafe(stage, self.scheduler.exchange.loop).result()
         return [pickle.loads(outcomes[index].pickled_result) for index in range(task_count)]
 
+    def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
+        if COPY_COUNT < len(self._home_workers) < reads_per_row:
+            self.run_stage("broadcast", _cache_files, files, len(self._home_workers))
+
     async def _run_stage(self, progress: StageProgress, pickled_stage: bytes) -> dict[int, TaskOutcome]:
         outcomes: dict[int, TaskOutcome] = {}
         running: dict[asyncio.Task[TaskOutcome | Exception], Attempt] = {}
@@ -186,6 +192,11 @@ class DaskExecutor:
         self._penalties[attempt.worker] += 1
         if sum(failure.index == attempt.index for failure in failures) >= _MAX_TASK_FAILURES:
             raise BuildError(stage, f"task {attempt.index}: {type(error).__name__}: {error}") from error
+
+
+def _cache_files(store: Store, files: Sequence[FileReference], index: int) -> None:
+    assert isinstance(store, RemoteStore)
+    store.cache_files(random.Random(index).sample(files, len(files)))  # Different orders spread the senders' load.
 
 
 def _summarize_stage(progress: StageProgress, outcomes: Collection[TaskOutcome], seconds: float) -> StageProgress:

@@ -63,6 +63,7 @@ class SampleResult(NamedTuple):
     window_references: FileReference
     item_edges: FileReference
     segment_count: int
+    referenced_bytes: int  # The sizes of all engagements' segments.
 
 
 def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> ItemFeatures:
@@ -89,6 +90,7 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
         write_columns(store, "window-references", partition, sample.window_references),
         write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
         sample.segments.row_count,
+        int(np.diff(sample.segments.offsets)[sample.engagements.segments].sum()),
     )
 
 

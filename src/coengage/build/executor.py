@@ -53,3 +53,6 @@ class Executor(Protocol):
         A task is a deterministic module-level function, and may run several times. `inputs` and
         the results are small and picklable.
         """
+
+    def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
+        """Copy row files to every worker, if they fit and that moves fewer bytes than the coming reads would."""

@@ -52,3 +52,6 @@ class LocalExecutor:
     ) -> list[Result]:
         with threadpool_limits(1), ThreadPoolExecutor(self.thread_count, thread_name_prefix=name) as pool:
             return list(pool.map(partial(task, self.store, inputs), range(task_count)))
+
+    def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
+        """Do nothing: all threads share the files."""

@@ -103,9 +103,12 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     task_count, delete_files = plan.partition_count, executor.store.delete_files
     samples = executor.run_stage("sample", sample_partition, inputs, task_count)
     delete_files([result.histories for result in aggregates] + [result.features for result in indexes])
+    segments = [sample.segments for sample in samples]
+    reads_per_row = sum(sample.referenced_bytes for sample in samples) / sum(file.size for file in segments)
+    executor.broadcast_files(segments, reads_per_row)
     item_inputs = ItemJoinInputs(plan, [result.nodes for result in indexes], samples)
     item_joins = executor.run_stage("item-edges", join_items, item_inputs, task_count)
-    delete_files([file for sample in samples for file in (sample.segments, sample.engagements)])
+    delete_files(segments + [sample.engagements for sample in samples])
     user_inputs = UserJoinInputs(plan, [result.nodes for result in aggregates], samples, item_joins)
     user_graphs = executor.run_stage("user-edges", join_users, user_inputs, task_count)
     delete_files([sample.window_references for sample in samples] + [join.windows for join in item_joins])

@@ -21,6 +21,7 @@ COPY_COUNT = 2
 _HEDGE_DELAY = 1.0
 _MIN_BYTES_PER_SECOND = 30e6  # A slower upload is hedged to another worker.
 _DELETE_TIMEOUT = 1.0
+_CONCURRENT_DOWNLOADS = 8
 _ROW_OVERHEAD = 8  # Bytes of a row's index and length in a multi-get.
 
 
@@ -31,6 +32,8 @@ class FileExchange:
     client: FileClient
     disk: FileStore
     address: str | None  # Of the file service that serves `disk`, if any.
+    cache_limit: int = 0  # Bytes of row files that this worker may copy, instead of fetching their rows.
+    cached_names: set[str] = field(default_factory=set)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
     _downloads: dict[str, asyncio.Task[None]] = field(default_factory=dict)
 
@@ -64,6 +67,17 @@ class FileExchange:
             self._downloads[file.name] = download
             download.add_done_callback(lambda _: self._downloads.pop(file.name))
         await self._downloads[file.name]
+
+    async def cache_files(self, files: Sequence[FileReference]) -> None:
+        """Replace the cached set by `files`."""
+        self.cached_names, remaining_files = set(), iter(files)
+
+        async def download_remaining() -> None:
+            for file in remaining_files:
+                await self.download_file(file)
+                self.cached_names.add(file.name)
+
+        await asyncio.gather(*(download_remaining() for _ in range(_CONCURRENT_DOWNLOADS)))
 
     async def delete_files(self, peers: Sequence[str], names: Sequence[str]) -> None:
         """Delete on the peers that answer in time. The others are cleaned up when the build is removed."""
@@ -106,8 +120,14 @@ class RemoteStore:
         self.network_bytes += file.size
         return self.exchange.disk.open_arrays(file.name, file.checksum)
 
+    def cache_files(self, files: Sequence[FileReference]) -> None:
+        remote_files = [file for file in files if not self._is_local(file)]
+        if remote_files and sum(file.size for file in files) <= self.exchange.cache_limit:
+            self._run(self.exchange.cache_files(remote_files))
+            self.network_bytes += sum(file.size for file in remote_files)
+
     def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
-        is_local = [self.exchange.address in file.addresses for file, _ in requests]
+        is_local = [self._is_local(file) for file, _ in requests]
         local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
         remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.client.read_rows(remote_requests), self.exchange.loop)
@@ -120,6 +140,9 @@ class RemoteStore:
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         self._run(self.exchange.delete_files(self.peers, [file.name for file in files]))
+
+    def _is_local(self, file: FileReference) -> bool:
+        return self.exchange.address in file.addresses or file.name in self.exchange.cached_names
 
     def _run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         return asyncio.run_coroutine_threadsafe(coroutine, self.exchange.loop).result()

@@ -50,6 +50,10 @@ def execute_task(pickled_stage: bytes, index: int, build_id: str, peers: Sequenc
     return TaskOutcome(result, time.monotonic() - start_time, time.thread_time() - start_cpu_time, store.network_bytes)
 
 
+def _get_thread_count(config: Config) -> int:
+    return config.node.threads or len(os.sched_getaffinity(0))
+
+
 async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange) -> None:
     """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
     scheduler = await etcd.get(SCHEDULER_KEY)
@@ -58,7 +62,7 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
     worker = Worker(
         scheduler.value.decode(),
         name=config.node.address,
-        nthreads=config.node.threads or len(os.sched_getaffinity(0)),
+        nthreads=_get_thread_count(config),
         local_directory=str(config.node.data_directory),
         memory_limit=0,  # Dask holds no data that it could spill.
         heartbeat_interval="500ms",
@@ -98,7 +102,8 @@ async def run_node(config: Config) -> None:
         asyncio.TaskGroup() as tasks,
     ):
         tasks.create_task(Registration(etcd, config, "worker").run())
-        exchange = FileExchange(client, service.store, config.node.address)
+        cache_limit = config.build.task_memory * _get_thread_count(config)
+        exchange = FileExchange(client, service.store, config.node.address, cache_limit)
         while True:
             try:
                 await _serve_scheduler(config, etcd, exchange)

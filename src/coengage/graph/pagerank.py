@@ -70,7 +70,9 @@ def compute_pagerank(
     """
     is_item_list = nodes.node_type == target_type == NodeType.ITEM
     first_hop_factors = compute_transition_factors(nodes) * restart_probability * (1 - restart_probability)
-    beams = budget.beam, budget.item_beam if is_item_list else budget.beam
+    beams = [budget.beam, budget.item_beam if is_item_list else budget.beam]
+    if nodes.node_type == target_type:  # Paths through the other type take two improbable steps.
+        beams[1 - target_type] = -(-budget.beam // 4)
     frontiers = [
         scale_rows(truncate_rows(edges, beam), factors * (1 - restart_probability))
         for edges, beam, factors in zip(nodes.edges, beams, first_hop_factors, strict=True)

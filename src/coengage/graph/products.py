@@ -84,7 +84,7 @@ def _add_rows(
 ) -> int:
     for reference in range(block.offsets[source], block.offsets[source + 1]):
         next_start = block.starts[min(reference + _PREFETCH_DISTANCE, len(block.starts) - 1)]
-        for line in range(4):
+        for line in range(6):
             prefetch(next_start + 64 * line)
         start, end, row_weight = block.starts[reference], block.ends[reference], block.weights[reference]
         if len(proximity) == 0:
