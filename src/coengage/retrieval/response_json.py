@@ -86,10 +86,13 @@ def _close_array(bracket: int, end: int, next_fragment: int) -> int:
 def _write_arrays(target: int, results: int, results_end: int, fragments: int) -> int:
     bracket = target = target - 1
     for address in range(results, results_end, RESULT_SIZE):
-        prefetch(view_struct(address + _PREFETCH_DISTANCE, RESULT).text)
         text, start = get_cell_text(view_struct(address, RESULT).text), target
         # The comma and the opening quote replace the text's header.
         target = copy_text(start, text) if load_u16(text) < ESCAPE_FLAG else _write_escaped(start + 2, text)
+        later_text = view_struct(address + _PREFETCH_DISTANCE, RESULT).text
+        prefetch(later_text)
+        if target - start > 2 * COPY_SIZE:  # Cells of this size cross cache lines.
+            prefetch(later_text + target - start - 1)
         store_u16(start, _ITEM_START)
         store_u8(target, _QUOTE)
         target += 1

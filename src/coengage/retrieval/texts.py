@@ -59,10 +59,12 @@ def copy_text(target: int, text: int) -> int:
     """Copy `text`, and return the end address. Up to COPY_SIZE bytes after it are overwritten."""
     size = get_text_size(text)
     copy_bytes(target, text, COPY_SIZE)
-    if size > COPY_SIZE:
-        copy_bytes(target + COPY_SIZE, text + COPY_SIZE, COPY_SIZE)
-        if size > 2 * COPY_SIZE:
-            copy_bytes(target, text, size)
+    for offset in (COPY_SIZE, 2 * COPY_SIZE):
+        if size <= offset:
+            return target + size
+        copy_bytes(target + offset, text + offset, COPY_SIZE)
+    if size > 3 * COPY_SIZE:
+        copy_bytes(target, text, size)
     return target + size
 
 
