@@ -9,7 +9,7 @@ from pathlib import Path
 
 _CLIENT_ADDRESS = "10.0.1.1"
 _NODE_SUBNET = "10.0.0.0/24"
-_DISK_BYTES = 1 << 30
+_DISK_BYTES = 4 << 30
 _CLONE_NEWNS, _CLONE_NEWNET = 0x20000, 0x40000000
 # libfaketime 0.9.10 shifts absolute monotonic deadlines, which breaks `time.sleep`. This bypasses its wrapper.
 _SLEEP_SOURCE = """

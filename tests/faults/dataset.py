@@ -12,7 +12,9 @@ HIDEABLE_ITEM_COUNT = 30
 KNOWN_ACTIVE_USER_COUNT = 64
 STALE_AFTER = 15
 POOL_MAX_LAG = 1
-CONFIG = {"ranking": {"tune": False}, "serving": {"stale_after": f"{STALE_AFTER}s"}}
+# With this cluster_weight, an item's score exceeds MIN_POOL_SCORE only if the item is in a queue.
+MIN_POOL_SCORE = 1e-5
+CONFIG = {"ranking": {"tune": False, "cluster_weight": 1e-6}, "serving": {"stale_after": f"{STALE_AFTER}s"}}
 
 _FIRST_TIMESTAMP = 1_700_000_000_000
 _MASK = (1 << 64) - 1

@@ -22,7 +22,8 @@ def summarize_response(body, expected_item=None):
     items = body["items"]
     summary = {name: body[name] for name in ("version", "stale", "pool_degraded") if name in body}
     if expected_item:
-        return summary | {"has_item": expected_item in items, "count": len(items)}
+        score = dict(zip(items, body["scores"], strict=True)).get(expected_item, -1)
+        return summary | {"has_item": score > dataset.MIN_POOL_SCORE, "score": score, "count": len(items)}
     return summary | {
         "count": len(set(items)),
         "digest": zlib.crc32(" ".join(items).encode()),

@@ -10,6 +10,7 @@ from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.slots import get_shard_slots
+from coengage.log import committer
 from coengage.log import tailer as tailer_module
 from coengage.log.relay_channel import RelayChannel
 from coengage.log.tailer import LogTailer
@@ -21,7 +22,7 @@ from tests.support.waiting import wait_until_async
 class Consumer:
     def __init__(self, subscription):
         self.subscription = subscription
-        self.rows, self.directives = [], []
+        self.rows, self.directives, self.times_ms = [], [], []
 
     async def apply_chunk(self, chunk):
         assert max(len(chunk.events), len(chunk.directives)) <= tailer_module.MAX_CHUNK_ROWS
@@ -30,6 +31,7 @@ class Consumer:
             if directive["action"] == Action.DELETE_USER:
                 self.rows = [row for row in self.rows if row[0] != directive["id"]]
         self.rows += convert_to_tuples(chunk.events)
+        self.times_ms += chunk.events["acknowledged_at"].to_pylist()
 
     async def wait_for_rows(self):
         """Return the rows once everything that was acknowledged before this call is applied."""
@@ -174,3 +176,18 @@ async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(stora
             storage_cluster.pause_node(0)
             assert not await is_relayed()
             await wait_until_async(is_relayed, "a read through the next node's relay")
+
+
+@pytest.mark.parametrize("is_wrong_since_start", [False, True])
+async def test_replay_keeps_the_recent_events_of_a_writer_with_a_slow_clock(
+    log, tailer, monkeypatch, is_wrong_since_start
+):
+    start_time_ms = 1000 * (time.time() - 1)
+    monkeypatch.setattr(committer, "get_time_ms", lambda: 1)
+    if is_wrong_since_start:
+        monkeypatch.setattr(committer, "convert_monotonic_time", lambda _: 1)
+        async with run_consumer(tailer) as previous_consumer:
+            await previous_consumer.wait_for_rows()
+    async with run_consumer(tailer, log_offset=await log.append_events(5)) as consumer:
+        assert await consumer.wait_for_rows() == log.get_expected_rows()
+    assert min(consumer.times_ms) > start_time_ms

@@ -13,6 +13,7 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.timestamps import get_time_ms
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
+from coengage.log.commit_times import convert_monotonic_time
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.quorum import QuorumUploader
 from coengage.log.segment import (
@@ -80,7 +81,8 @@ class Committer:
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(unnamed_segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
-        segment = msgspec.structs.replace(segment, acknowledged_at=get_time_ms())
+        acknowledged_at = max(get_time_ms(), convert_monotonic_time(time.monotonic()))
+        segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
         operations = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
         if not segment.holds_directives or segment.holds_deletions:

@@ -17,8 +17,8 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.core.slots import SLOT_COUNT
-from coengage.core.timestamps import get_time_ms
 from coengage.log.catalog import Catalog, read_catalog
+from coengage.log.commit_times import PollHistory, convert_monotonic_time
 from coengage.log.directives import decode_directives, remove_deleted, select_deletions
 from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.reader import SegmentReader, Window
@@ -50,6 +50,7 @@ class LogTailer:
         self._polls = SharedPolls(self._read_poll)
         self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
         self._prefetched: RangeContents = {}
+        self._history = PollHistory(config.serving.pool_window)
 
     async def __aenter__(self) -> Self:
         return self
@@ -60,15 +61,18 @@ class LogTailer:
 
     def subscribe(self, slots: range, log_offset: int) -> "Subscription":
         """Subscribe to the events above `log_offset` or within the pool window."""
-        window = Window(log_offset, get_time_ms() - self._config.serving.pool_window * 1000)
+        start_time_ms = convert_monotonic_time(time.monotonic() - self._config.serving.pool_window)
+        window = Window(self._history.limit_offset(log_offset), start_time_ms)
         storage_nodes = self._config.cluster.storage_nodes
         event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched)
         directive_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
-        return Subscription(functools.partial(self._wait_for_segments, slots), event_reader, directive_reader, window)
+        wait_for_segments = functools.partial(self._wait_for_segments, slots)
+        return Subscription(wait_for_segments, event_reader, directive_reader, window, self._history)
 
     async def _wait_for_segments(self, slots: range, after_revision: int) -> Poll:
         self._slot_ranges.add((slots.start, slots.stop))
         poll = await self._polls.wait_for_poll()
+        self._history.record_poll(poll.catalog.revision, poll.started_at)
         if poll.after_revision <= after_revision:
             return poll
         return Poll(time.monotonic(), after_revision, await read_catalog(self._etcd, after_revision))
@@ -92,10 +96,11 @@ class Subscription:
         event_reader: SegmentReader,
         directive_reader: SegmentReader,
         window: Window,
+        history: PollHistory,
     ) -> None:
         self.applied_at = -math.inf  # The monotonic start time of the last read that was fully applied.
         self.caught_up = asyncio.Event()
-        self._wait_for_segments, self._window = wait_for_segments, window
+        self._wait_for_segments, self._window, self._history = wait_for_segments, window, history
         self._event_reader, self._directive_reader = event_reader, directive_reader
         self._event_offset = self._directive_offset = 0  # Everything up to these offsets is applied.
         self._deletions = _NO_DIRECTIVES  # The applied deletions above `_event_offset`, newest first.
@@ -130,6 +135,8 @@ class Subscription:
             rows = await self._event_reader.read_group(group)
             if group[0].is_merged:
                 rows = await asyncio.to_thread(self._select_merged_rows, rows)
+            if not self.caught_up.is_set():
+                rows = self._history.correct_times(rows)
             for chunk in _split_table(remove_deleted(rows, self._deletions).drop_columns("slot")):
                 await apply(LogChunk(_NO_DIRECTIVES, chunk, None))
             self._event_offset = group[-1].last_offset
