@@ -10,13 +10,14 @@ from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
     load_u32,
+    prefetch,
     store_i64,
     store_u32,
     view_struct,
 )
 from coengage.core.vectors import LANE_COUNT, find_first_lane, load_packed
 from coengage.retrieval.formats import ENTRY_SIZE, FIRST_LIVE_KEY
-from coengage.retrieval.record_store import RECORD, RECORD_HEADER_SIZE, find_live_key
+from coengage.retrieval.record_store import RECORD, RECORD_HEADER_SIZE, find_live_key, locate_live_key
 from coengage.retrieval.texts import TEXT_HEADER_SIZE, copy_text
 
 LIVE_LIST = np.dtype([("byte_count", "<i4"), ("entry_count", "<i2"), ("is_degraded", "?")])
@@ -50,9 +51,18 @@ def find_live_lanes(entries: int, end: int) -> int:
 
 
 @compile_helper
-def finish_live_list(new_items: int, live_list: int, live_end: int, entries_end: int, is_degraded: bool) -> int:
-    """Add the header and the texts to the entries, and return the end. No live key follows `live_end`."""
-    target, entries = entries_end, live_list + LIVE_LIST_HEADER_SIZE
+def prefetch_texts(new_items: int, entries: int, end: int) -> None:
+    for block in range(entries, end, ENTRY_SIZE * MASK_LENGTH):
+        mask = find_live_lanes(block, end)
+        while mask != 0:
+            prefetch(locate_live_key(new_items, load_u32(block + ENTRY_SIZE * find_first_lane(mask))))
+            mask &= mask - 1
+
+
+@compile_helper
+def write_texts(new_items: int, entries: int, live_end: int, target: int) -> tuple[int, bool]:
+    """Write the hashed text of each live key. Return the end, and whether an item was evicted."""
+    is_evicted = False
     while entries < live_end:
         mask = find_live_lanes(entries, live_end)
         while mask != 0:
@@ -61,7 +71,14 @@ def finish_live_list(new_items: int, live_list: int, live_end: int, entries_end:
                 target = write_hashed_text(target, view_struct(record, RECORD).id_hash, record + RECORD_HEADER_SIZE)
             else:
                 store_i64(target, 0)
-                target, is_degraded = target + HASH_SIZE + TEXT_HEADER_SIZE, True
+                target, is_evicted = target + HASH_SIZE + TEXT_HEADER_SIZE, True
             mask &= mask - 1
         entries += ENTRY_SIZE * MASK_LENGTH
-    return write_live_list_header(live_list, entries_end, target, is_degraded)
+    return target, is_evicted
+
+
+@compile_helper
+def finish_live_list(new_items: int, live_list: int, live_end: int, entries_end: int) -> int:
+    """Add the header and the texts to the entries, and return the end. No live key follows `live_end`."""
+    end, is_evicted = write_texts(new_items, live_list + LIVE_LIST_HEADER_SIZE, live_end, entries_end)
+    return write_live_list_header(live_list, entries_end, end, is_evicted)

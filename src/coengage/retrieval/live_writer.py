@@ -39,6 +39,7 @@ class LiveWriter:
         self.set_clock(now_ms)
         if events.num_rows == 0:
             return
+        events = events.combine_chunks()
         offsets, timestamps = events["offset"].to_numpy(), events["timestamp"].to_numpy()
         rows = np.flatnonzero(~events["backfill"].to_numpy() & self._find_undeleted(events, offsets))
         if len(rows) == 0:

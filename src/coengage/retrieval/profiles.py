@@ -18,7 +18,6 @@ from coengage.core.intrinsics import (
     prefetch,
     store_u16,
     store_u32,
-    to_bool,
     view_struct,
 )
 from coengage.retrieval.context import CONTEXT
@@ -149,7 +148,7 @@ def _write_profile(context_address: int, lookup_address: int, profile: int) -> i
     live_end = seen_items + LIVE_LIST_HEADER_SIZE + ENTRY_SIZE * event_count
     copy_bytes(seen_items + LIVE_LIST_HEADER_SIZE, events, ENTRY_SIZE * event_count)
     copy_bytes(live_end, history, ENTRY_SIZE * length)
-    return finish_live_list(live_state.new_items, seen_items, live_end, live_end + ENTRY_SIZE * length, to_bool(False))
+    return finish_live_list(live_state.new_items, seen_items, live_end, live_end + ENTRY_SIZE * length)
 
 
 @compile_helper

@@ -11,7 +11,6 @@ from coengage.core.intrinsics import (
     load_u32,
     prefetch,
     store_i64,
-    to_bool,
     to_int64,
     view_struct,
 )
@@ -28,7 +27,14 @@ from coengage.retrieval.formats import (
     USER_IDS,
     USER_LISTS,
 )
-from coengage.retrieval.live_lists import LIVE_LIST_HEADER_SIZE, finish_live_list
+from coengage.retrieval.live_lists import (
+    LIVE_LIST,
+    LIVE_LIST_HEADER_SIZE,
+    finish_live_list,
+    prefetch_texts,
+    write_live_list_header,
+    write_texts,
+)
 from coengage.retrieval.live_state import LIVE_STATE
 from coengage.retrieval.memory import CACHE_LINE_SIZE
 from coengage.retrieval.messages import (
@@ -70,6 +76,7 @@ from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get
 
 MALFORMED, OVERRUN = -1, -2
 OUTPUT_CAPACITY = 1 << 30  # Exceeds the largest reply, and a batch of responses with only escaped, longest IDs.
+_DRAFT_OFFSET = OUTPUT_CAPACITY * 3 // 4
 _PREFETCH_DISTANCE = 16
 
 
@@ -176,24 +183,44 @@ def _write_lists(table: int, queries: int, count: int, target: int) -> int:
 
 
 @compile_helper
-def _write_live_lists(live_state_address: int, message_address: int, target: int) -> int:
+def _draft_queues(live_state_address: int, message_address: int, target: int) -> None:
+    """Write the live list of each QUEUE_QUERY without its texts."""
     live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
-    if message.with_trending:
-        end = read_trending_sample(live_state.pool, target + LIVE_LIST_HEADER_SIZE)
-        target = finish_live_list(live_state.new_items, target, end, end, to_bool(False))
     queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
     queries = queries_end - QUEUE_QUERY_SIZE * message.queue_count
-    distance = QUEUE_QUERY_SIZE * (1 + 4 // view_struct(live_state.pool, POOL).stripe_count)
+    distance = QUEUE_QUERY_SIZE * (1 + 8 // view_struct(live_state.pool, POOL).stripe_count)
     for query in range(queries - 2 * distance, queries_end, QUEUE_QUERY_SIZE):
         if query + 2 * distance < queries_end:
             prefetch_queues(live_state.pool, query + 2 * distance, to_int64(0), to_int64(1))
         if queries <= query + distance < queries_end and probe_factor != 0:
             prefetch_queues(live_state.pool, query + distance, to_int64(1), CODE_COUNT + 1)
-        if query < queries:
-            continue
-        entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
-        end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
-        target = finish_live_list(live_state.new_items, target, end, end, is_degraded)
+        if query >= queries:
+            entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
+            end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
+            target = write_live_list_header(target, end, end, is_degraded)
+
+
+@compile_helper
+def _write_live_lists(live_state_address: int, message_address: int, drafts: int, target: int) -> int:
+    live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
+    if message.with_trending:
+        end = read_trending_sample(live_state.pool, target + LIVE_LIST_HEADER_SIZE)
+        target = finish_live_list(live_state.new_items, target, end, end)
+    _draft_queues(live_state_address, message_address, drafts)
+    draft = drafts
+    for _ in range(message.queue_count):
+        end = draft + view_struct(draft, LIVE_LIST).byte_count
+        prefetch_texts(live_state.new_items, draft + LIVE_LIST_HEADER_SIZE, end)
+        draft = end
+    for _ in range(message.queue_count):
+        header = view_struct(drafts, LIVE_LIST)
+        size = to_int64(header.byte_count)
+        copy_bytes(target, drafts, size)
+        end, is_evicted = write_texts(
+            live_state.new_items, drafts + LIVE_LIST_HEADER_SIZE, drafts + size, target + size
+        )
+        target = write_live_list_header(target, target + size, end, header.is_degraded | is_evicted)
+        drafts += size
     return target
 
 
@@ -212,7 +239,7 @@ def answer_message(context_address: int, message_address: int, size: int, reply:
     elif message.kind == READ_LISTS:
         end = _write_lists(table, queries, count, reply + 8)
         store_i64(reply, end - reply)
-        end = _write_live_lists(context.live_state, message_address, end)
+        end = _write_live_lists(context.live_state, message_address, reply + _DRAFT_OFFSET, end)
     else:
         end = _answer_texts(context_address, table, message.kind == READ_PROFILES, queries, count, reply)
     if has_overrun_reader(live_state.users, user_head) or has_overrun_reader(live_state.new_items, item_head):
