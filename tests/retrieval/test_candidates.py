@@ -7,11 +7,10 @@ import pytest
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.events import Action
-from coengage.core.rows import Rows
 from coengage.retrieval.formats import NO_INDEX
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
 from tests.support.live_events import NOW_MS
-from tests.support.serving_files import Graph, create_catalog_graph, encode_ids
+from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes
 
 
 def name_items(numbers, prefix="item"):
@@ -128,9 +127,9 @@ def test_rank_returns_the_indexes_of_the_responses(deploy):
     responses = [json.loads(body) for body in engine.recommend(requests, NOW_MS)]
     items, scores = ([value for response in responses for value in response[name]] for name in ("items", "scores"))
     assert candidates.offsets[[1, 2, -1]].tolist() == [200, 203, 203 * 300]
-    assert candidates.items.tolist() == engine.resolve_items(encode_ids(items)).tolist()
+    assert candidates.items.tolist() == find_item_indexes(engine, items)
     assert candidates.scores[:500] == pytest.approx(scores[:500])
-    assert engine.resolve_items(Rows.from_buffers([b"unknown"])).tolist() == [NO_INDEX]
+    assert find_item_indexes(engine, ["unknown"]) == [NO_INDEX]
 
 
 def test_http_response_has_the_body_length(deploy):

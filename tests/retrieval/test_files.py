@@ -8,7 +8,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.validation import validate_shard
 from tests.support.live_events import NOW_MS, create_events
-from tests.support.serving_files import create_catalog_graph, encode_ids, generate_graph, write_file, write_graph
+from tests.support.serving_files import create_catalog_graph, find_item_indexes, generate_graph, write_file, write_graph
 
 
 def copy_arrays(path):
@@ -89,4 +89,4 @@ def test_indexes_above_2_to_31_and_offsets_above_2_to_32(tmp_path, shard_count, 
         user_ids = [user_id.encode() for user_id in graph.histories]
         results.append(engine.recommend(user_ids, NOW_MS) + [engine.find_similar_users(user, 9) for user in user_ids])
     assert results[0] == results[1] and len(json.loads(results[1][0])["items"]) == 200
-    assert engines[1].resolve_items(encode_ids(graph.items)).min() == first_index
+    assert min(find_item_indexes(engines[1], graph.items)) == first_index

@@ -15,7 +15,7 @@ from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
 from coengage.retrieval import encoders
-from coengage.retrieval.formats import CODE_COUNT, NO_INDEX
+from coengage.retrieval.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
 
 
 @dataclass
@@ -84,6 +84,10 @@ def create_catalog_graph():
 
 def encode_ids(ids):
     return Rows.from_buffers([node_id.encode() for node_id in ids])
+
+
+def find_item_indexes(local_engine, item_ids):
+    return local_engine.run(local_engine.engines[0].shard.find_nodes(ITEM_IDS, encode_ids(item_ids)))["index"].tolist()
 
 
 def _order_ids(ids):

@@ -7,14 +7,12 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import explain
-from coengage.retrieval.formats import ITEM_IDS
 from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
 from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Result
@@ -73,10 +71,6 @@ class LocalEngine:
     def explain(self, request: Request, now_ms: int) -> dict[str, Any]:
         self._set_clock(now_ms)
         return self.run(explain(self._front, request, _get_envelope, now_ms))
-
-    def resolve_items(self, ids: Rows) -> NDArray[np.uint32]:
-        """Return each item's index, or NO_INDEX."""
-        return self.run(self._front.shard.find_nodes(ITEM_IDS, ids))["index"].copy()
 
     def find_similar_items(self, item_id: bytes, count: int) -> Neighbors:
         return self.run(self._front.find_similar_items(item_id, count))
