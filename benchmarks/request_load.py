@@ -80,7 +80,7 @@ class LoadResult:
 class RequestLoad:
     """Requests recommendations for `user_ids`, in order and repeatedly, at `rate` requests/s."""
 
-    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=1000, seed=0):
+    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0):
         compile_generator()
         self._directory = tempfile.TemporaryDirectory()
         process_count = math.ceil(rate / MAX_RATE_PER_PROCESS)

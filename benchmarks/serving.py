@@ -38,6 +38,7 @@ class Workload:
     hot_user_share: float = 0.0
     viral_item_share: float = MIXED_TRAFFIC.viral_share
     first_ingest_endpoint: int = 0
+    failover_ms: int = 2000  # The silence after which the generator stops using an endpoint.
     disturb: Callable = lambda cluster: None  # Called in a thread when the measurement starts.
 
 
@@ -59,7 +60,7 @@ def measure_serving(cluster, workload):
     user_ids = sample_user_ids(workload.population, rate * duration, seed, workload.hot_user_share)
     bodies, send_times = generate_event_bodies(workload, duration)
     with ThreadPoolExecutor() as pool:
-        load = RequestLoad(cluster.endpoints, user_ids, rate, duration, seed=seed)
+        load = RequestLoad(cluster.endpoints, user_ids, rate, duration, workload.failover_ms, seed)
         endpoints = cluster.endpoints[workload.first_ingest_endpoint :]
         ingest = pool.submit(uvloop.run, send_batches(endpoints, bodies, ARROW_MEDIA_TYPE, send_times))
         time.sleep(WARMUP_SECONDS)

@@ -46,7 +46,7 @@ SCENARIOS = {
     "viral-item": {"viral_item_share": 0.5},
     "connection-burst": {"disturb": open_connections},
     "version-switch": {"disturb": roll_back},
-    "paused-replica": {"disturb": pause_replica, "first_ingest_endpoint": 1},
+    "paused-replica": {"disturb": pause_replica, "failover_ms": 250, "first_ingest_endpoint": 1},
     "killed-replica": {"disturb": kill_replica, "first_ingest_endpoint": 1},
 }
 
@@ -64,6 +64,7 @@ def main(nodes, shards, rate, seconds, names):
             if name == "version-switch":
                 cluster.run_command("build")  # A rollback switches versions while the workers use no CPU.
             result = measure_serving(cluster, Workload(population, rate, seconds, seed, **SCENARIOS[name]))
+            del result["cpu_microseconds"], result["responses_per_cpu_second"]  # A killed process's time is lost.
             print(name, json.dumps(result), flush=True)
 
 
