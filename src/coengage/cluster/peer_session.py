@@ -21,6 +21,12 @@ class _PeerConnector(aiohttp.BaseConnector):
         async with asyncio.timeout(timeout.sock_connect):
             return await self._peer_transport.connect(create_protocol, req.url.host, req.url.port)
 
+    def _release(self, key: Any, protocol: ResponseHandler, *, should_close: bool = False) -> None:
+        # If a body ends while reading is paused, aiohttp 3.14 restarts the read timer on the idle connection.
+        # Its expiry would fail the next request.
+        protocol.read_timeout = None
+        super()._release(key, protocol, should_close=should_close)
+
 
 def create_peer_session(config: Config, timeout: float) -> aiohttp.ClientSession:
     """Return a session whose requests fail when connecting or a read takes more than `timeout` seconds."""

@@ -1,0 +1,24 @@
+import asyncio
+
+from aiohttp import web
+
+from coengage.cluster.file_service import FileService
+from coengage.cluster.peer_session import create_peer_session
+from coengage.core.config import parse_config
+
+BODY = bytes((2 << 20) + 1)  # Its last byte fills the client's buffer, which pauses reading.
+
+
+async def test_a_body_that_ends_while_reading_is_paused_leaves_no_timer(tmp_path, first_port):
+    async def get_body(request):
+        return web.Response(body=BODY)
+
+    config = parse_config({"node": {"port": first_port}})
+    service = FileService(config, tmp_path)
+    service.application.add_routes([web.get("/body", get_body)])
+    async with service, create_peer_session(config, timeout=2) as session:
+        for idle_seconds in (2.5, 0):
+            async with session.get(f"http://{config.node.address}/body") as response:
+                await asyncio.sleep(0.5)
+                assert b"".join([chunk async for chunk, _ in response.content.iter_chunks()]) == BODY
+            await asyncio.sleep(idle_seconds)
