@@ -1,16 +1,22 @@
 """Time builds of a synthetic log on a warm local cluster, from the request until the version is served."""
 
 import json
+import re
 import signal
+import threading
 import time
+from pathlib import Path
 
 import click
 
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
 from coengage.api.synthetic import Population
+from coengage.core.files import compute_checksum
+from coengage.core.manifest import Manifest
 
-FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+FAULTS = "kill", "pause", "slow"
+FAULT_NODE = "worker-0"
 FAULT_STAGE = "item-edges"
 
 
@@ -24,25 +30,50 @@ def print_stages(stages):
         )
 
 
+def run_fault(cluster, fault, is_finished):
+    """Kill a worker, pause it, or let it run a tenth of the time, until `is_finished` is set."""
+    while not is_finished.is_set():
+        cluster.signal_node(FAULT_NODE, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+        is_finished.wait(0.18 if fault == "slow" else None)
+        cluster.signal_node(FAULT_NODE, signal.SIGCONT)
+        time.sleep(0.02)
+
+
+def get_peak_memory_mib(node):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10
+
+
+def get_output_checksum(client):
+    manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
+    groups = manifest.common_files, manifest.export_files, *manifest.shard_files
+    return compute_checksum(file.checksum.encode() for files in groups for file in files)
+
+
 def measure_build(cluster, node_count, fault):
-    pending_signals = [FAULT_SIGNALS[fault]] if fault else []
+    is_finished = threading.Event()
+    fault_thread = threading.Thread(target=run_fault, args=(cluster, fault, is_finished))
 
     def inject_fault(status):
-        if pending_signals and status["build"]["stage"] == FAULT_STAGE:
-            cluster.signal_node("worker-0", pending_signals.pop())
+        if fault and not fault_thread.ident and status["build"]["stage"] == FAULT_STAGE:
+            fault_thread.start()
 
     with Client(cluster.endpoints) as client:
         start_time, initial_cpu_seconds = time.monotonic(), measure_cpu_seconds(cluster)
-        event_count = client.build(inject_fault)["event_count"]
+        try:
+            event_count = client.build(inject_fault)["event_count"]
+        finally:
+            is_finished.set()
         seconds, cpu_seconds = time.monotonic() - start_time, measure_cpu_seconds(cluster) - initial_cpu_seconds
-        stages = client.get_status()["build"]["stages"]
-    cluster.signal_node("worker-0", signal.SIGCONT)
+        stages, checksum = client.get_status()["build"]["stages"], get_output_checksum(client)
+    workers = [node for node in cluster.get_nodes() if node["role"] == "worker"]
     print_stages(stages)
     return {
         "event_count": event_count,
         "seconds": round(seconds, 1),
         "cpu_microseconds_per_node": round(cpu_seconds.total() / node_count * 1e6, 1),
         "worker_network_bytes_per_node": sum(stage["network_bytes"] for stage in stages) // node_count,
+        "worker_peak_memory_mib": max(map(get_peak_memory_mib, workers)),
+        "output_checksum": checksum,
     }
 
 
@@ -52,12 +83,12 @@ def measure_build(cluster, node_count, fault):
 @click.option("--threads", default=4, help="Per worker.")
 @click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
 @click.option("--runs", default=3)
-@click.option("--fault", type=click.Choice(list(FAULT_SIGNALS)), help="Alternate with builds that lose a worker.")
-def main(nodes, workers, threads, outliers, runs, fault):
+@click.option("--fault", "faults", type=click.Choice(FAULTS), multiple=True, help="Alternate with these worker faults.")
+def main(nodes, workers, threads, outliers, runs, faults):
     config = {"node": {"threads": threads}}
     with start_loaded_cluster(Population(nodes, outliers=outliers), config, workers=workers) as (cluster, _):
-        for run_fault in ([None, fault] if fault else [None]) * runs:
-            print(json.dumps({"fault": run_fault} | measure_build(cluster, nodes, run_fault)), flush=True)
+        for fault in [None, *faults] * runs:
+            print(json.dumps({"fault": fault} | measure_build(cluster, nodes, fault)), flush=True)
 
 
 if __name__ == "__main__":

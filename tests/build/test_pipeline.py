@@ -8,7 +8,7 @@ import pytest
 from coengage.build.edge_stages import get_table_name
 from coengage.build.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
-from coengage.build.pipeline import STAGE_NAMES, STAGE_SHARES, build_graph
+from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tables import read_lists
 from coengage.core.config import parse_config
 from coengage.graph.budgets import SMALL_LISTS, SMALL_SAMPLING
@@ -76,7 +76,7 @@ def test_output_is_independent_of_workers_retries_and_event_order(tmp_path, defa
     events = pa.concat_tables([EVENTS[::-1], EVENTS[:100]])
     executor = RepeatingExecutor(LocalStore(tmp_path, "build"), 4)
     assert run_build(tmp_path, events, executor=executor, shard_count=3) == default_build[1]
-    assert tuple(name for name in stage_names if not name.startswith("tune-")) == STAGE_NAMES
+    assert sorted(name for name in stage_names if not name.startswith("tune-")) == sorted(STAGE_SHARES)
     assert sum(STAGE_SHARES.values()) == pytest.approx(1)
 
 

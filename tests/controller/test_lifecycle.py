@@ -14,7 +14,7 @@ import httpx
 import pytest
 
 from coengage import Client
-from coengage.build.pipeline import STAGE_NAMES
+from coengage.build.pipeline import STAGE_SHARES
 from coengage.cli.node_files import override_config, write_config
 from coengage.cli.supervisor_process import NodeProcess
 from coengage.core.config import load_config
@@ -124,7 +124,7 @@ def test_failed_builds_name_their_cause_and_the_graph_turns_stale(cluster, clien
         with pytest.raises(CoengageError, match="injected write error"):
             build_new_graph(client)
         status = client.get_status()
-        assert status["build"]["last_error"]["stage"] in STAGE_NAMES
+        assert status["build"]["last_error"]["stage"] in STAGE_SHARES
         log_path = cluster.data_directory / "logs" / f"{status['leader']}.log"
         assert "injected write error" in log_path.read_text()
         time.sleep(max(STALE_AFTER - status["graph_age_seconds"], 0))

@@ -15,7 +15,9 @@ from coengage.graph.sorting import find_distinct, sort_lexically
 from tests.support.graph_reference import convert_to_rows, create_lists
 
 # The large indexes collide in the hash table, and exceed what float32 and int32 represent.
-INDEXES = st.integers(0, 12) | st.sampled_from([4095, 8191, 2**24 + 1, 2**31 + 1, 2**32 - 2])
+INDEXES = st.integers(0, 12) | st.sampled_from(
+    [4095, 8191, 2**23 + 1, 2**24 + 1, 2**25 + 1, 2**26 + 1, 2**31 + 1, 2**32 - 2]
+)
 POWERS_OF_TWO = st.integers(-6, 0).map(lambda exponent: 2.0**exponent)
 STORED_WEIGHTS = st.builds(lambda digits, exponent: digits * 2.0**exponent, st.integers(1, 511), st.integers(-20, 0))
 
@@ -95,11 +97,14 @@ def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, bl
         assert list(dict(actual).values()) == pytest.approx([weight for _, weight in sums.most_common(cap)], rel=0.004)
 
 
-def test_operand_weights_have_a_bounded_relative_error():
-    weights = np.geomspace(1e-9, 1, 1000)
-    operand = create_operand(pack_operand(create_lists([[(0, weight)] for weight in weights])), column_count=1)
+@pytest.mark.parametrize(
+    ("index", "min_weight", "error"), [(0, 1e-9, 0.047), (2**24, 1e-6, 0.062), (2**25, 2e-4, 0.074)]
+)
+def test_operand_weights_have_a_bounded_relative_error(index, min_weight, error):
+    weights = np.geomspace(min_weight, 1, 1000)
+    operand = create_operand(pack_operand(create_lists([[(index, weight)] for weight in weights])), NO_INDEX)
     references = References(np.arange(1001), np.arange(1000), np.ones(1000, np.float32))
-    np.testing.assert_allclose(multiply_capped(references, operand, 1).weights, weights, rtol=0.047)
+    np.testing.assert_allclose(multiply_capped(references, operand, 1).weights, weights, rtol=error)
 
 
 def test_offsets_exceed_32_bits():

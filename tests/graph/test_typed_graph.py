@@ -18,10 +18,11 @@ from coengage.graph.budgets import (
     get_list_budget,
     get_sampling_budget,
 )
-from coengage.graph.packing import TIMED_OPERAND_ENTRY
+from coengage.graph.packing import MIN_ENTRY_BYTES
 from coengage.graph.pagerank import NodeType
+from coengage.graph.products import References, multiply_capped
 from coengage.graph.sampling import ItemFeatures, count_windows, sample_users
-from coengage.graph.single_block import build_typed_graph
+from coengage.graph.single_block import build_typed_graph, create_operand
 from tests.support.graph_reference import (
     aggregate_table,
     compute_exact_pagerank,
@@ -94,8 +95,11 @@ def sample_histories(histories, budget):
 def test_a_history_is_capped_and_split_evenly(degree, expected_lengths):
     histories = aggregate_table(create_events([0] * degree, range(degree), timestamps=range(degree))).histories
     segments = sample_histories(histories, LARGE_SAMPLING._replace(history_length=30, segment_length=10)).segments
-    assert (np.diff(segments.offsets) // TIMED_OPERAND_ENTRY.itemsize).tolist() == expected_lengths
-    assert segments.data.view(TIMED_OPERAND_ENTRY)["index"].tolist() == histories.items[:30].tolist()
+    assert (np.diff(segments.offsets) // MIN_ENTRY_BYTES).tolist() == expected_lengths
+    rows = np.arange(segments.row_count)
+    references = References(np.array([0, len(rows)]), rows, np.ones(len(rows), np.float32), rows.astype(np.uint16))
+    product = multiply_capped(references, create_operand(segments, degree), degree, proximity=np.ones(1, np.float32))
+    assert product.indexes.tolist() == histories.items[:30].tolist()
 
 
 def create_viral_events(user_count):
@@ -114,7 +118,7 @@ def test_a_viral_item_and_a_bot_are_sampled_before_the_shuffle():
     sample = sample_histories(histories, LARGE_SAMPLING)
     assert np.bincount(sample.engagements.items).max() == pytest.approx(np.sqrt(150_000 * 1024), rel=0.05)
     assert np.diff(histories.offsets).argmax() not in sample.engagements.users
-    assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * TIMED_OPERAND_ENTRY.itemsize
+    assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * MIN_ENTRY_BYTES + 1
     assert np.diff(sample.window_references.offsets).max() == LARGE_SAMPLING.window_count
 
 

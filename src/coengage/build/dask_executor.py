@@ -147,7 +147,9 @@ class DaskExecutor:
         start_time = time.monotonic()
         self.on_progress(progress)
         while unfinished := set(range(progress.task_count)) - outcomes.keys():
-            free_threads = await self._wait_for_workers(progress.name, failures)
+            # A single task queues on a busy worker, so that a concurrent stage can't starve it.
+            min_threads = int(progress.task_count == 1 and not running)
+            free_threads = await self._wait_for_workers(progress.name, failures, min_threads)
             durations = [outcome.seconds for outcome in outcomes.values()]
             now = time.monotonic()
             self._home_workers = self._home_workers or sorted(free_threads)
@@ -172,7 +174,7 @@ class DaskExecutor:
                     self.on_progress(_summarize_stage(progress, outcomes.values(), time.monotonic() - start_time))
         return outcomes
 
-    async def _wait_for_workers(self, stage: str, failures: Collection[Attempt]) -> dict[str, int]:
+    async def _wait_for_workers(self, stage: str, failures: Collection[Attempt], min_threads: int) -> dict[str, int]:
         """Return the free threads by worker. Only the workers with the fewest `failures` have any."""
         for _ in range(int(_NO_WORKER_TIMEOUT / _POLL_INTERVAL)):
             if self.is_closed:
@@ -182,7 +184,10 @@ class DaskExecutor:
                 counts = Counter(attempt.worker for attempt in failures)
                 min_count = min(counts[worker] for worker in free_threads)
                 # One extra failure is tolerated, since a peer may have caused it.
-                return {worker: count * (counts[worker] <= min_count + 1) for worker, count in free_threads.items()}
+                return {
+                    worker: max(count, min_threads) * (counts[worker] <= min_count + 1)
+                    for worker, count in free_threads.items()
+                }
             await asyncio.sleep(_POLL_INTERVAL)
         raise BuildError(stage, f"no worker connected within timeout={_NO_WORKER_TIMEOUT:g} s")
 

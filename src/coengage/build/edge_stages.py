@@ -69,10 +69,11 @@ class SampleResult(NamedTuple):
 def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> ItemFeatures:
     replies = read_messages(store, [result.features for result in inputs.indexes], partition, ItemFeatures)
     first_windows = compute_offsets([result.window_count for result in inputs.indexes])
-    for sender, reply in enumerate(replies):
-        reply.indexes[:] += inputs.plan.get_first_index(NodeType.ITEM, sender)
-        reply.first_windows[:] += first_windows[sender]
-    return concatenate_columns(replies)
+    features, lengths = concatenate_columns(replies), [len(reply.indexes) for reply in replies]
+    return features._replace(
+        indexes=features.indexes + np.repeat(inputs.plan.boundaries[NodeType.ITEM][:-1].astype(np.uint32), lengths),
+        first_windows=features.first_windows + np.repeat(first_windows[:-1], lengths),
+    )
 
 
 def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> SampleResult:
@@ -82,6 +83,7 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
     first_user = plan.get_first_index(NodeType.USER, partition)
     sample = sample_users(histories, first_user, features, plan.sampling, plan.lists.cross_type_edges, plan.config.seed)
     engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
+    engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
     messages = split_columns(engagements, np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM]))
     return SampleResult(
         write_columns(store, "histories", partition, histories._replace(items=features.indexes[histories.items])),
@@ -129,9 +131,9 @@ class ItemJoinResult(NamedTuple):
 def _read_engagements(store: Store, samples: Sequence[SampleResult], partition: int) -> Engagements:
     messages = read_messages(store, [sample.engagements for sample in samples], partition, Engagements)
     first_segments = compute_offsets([sample.segment_count for sample in samples])
-    for sender, message in enumerate(messages):
-        message.segments[:] += first_segments[sender]
-    return concatenate_columns(messages)
+    engagements = concatenate_columns(messages)
+    shifts = np.repeat(first_segments[:-1], [len(message.items) for message in messages])
+    return engagements._replace(segments=engagements.segments + shifts)
 
 
 def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoinResult:

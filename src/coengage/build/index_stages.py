@@ -130,7 +130,7 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     pair_count = sum(result.pair_count for result in inputs.aggregates)
     target_factors = compute_target_factors(statistics, pair_count, inputs.ranking)
     first_windows = compute_offsets(count_windows(degrees, inputs.sampling))
-    replies = ItemFeatures(indexes, degrees[indexes], target_factors[indexes], first_windows[indexes])
+    replies = ItemFeatures(indexes, degrees[indexes], target_factors[indexes], first_windows.astype(np.uint32)[indexes])
     popular = np.argsort(-statistics.popularity, kind="stable")[:POPULAR_LENGTH].astype(np.uint32)
     return IndexResult(
         write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),

@@ -1,7 +1,10 @@
 """Runs the stages of a build in order, and deletes each intermediate file after its last reader."""
 
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
+
+from threadpoolctl import threadpool_limits
 
 from coengage.build.edge_stages import (
     GraphFiles,
@@ -16,6 +19,7 @@ from coengage.build.edge_stages import (
 )
 from coengage.build.executor import Executor
 from coengage.build.index_stages import AggregateInputs, IndexInputs, aggregate_partition, index_items
+from coengage.build.list_stages import CommonInputs, ListInputs, ShardFile, write_common_file, write_list_files
 from coengage.build.model_stages import (
     MAX_MODEL_TASKS,
     CodebookInputs,
@@ -30,12 +34,11 @@ from coengage.build.model_stages import (
 )
 from coengage.build.plan import Plan, get_partition_count, split_evenly
 from coengage.build.serving_stages import (
-    CommonInputs,
+    ClusterInputs,
     EncodeInputs,
-    encode_partition,
+    encode_slots,
     get_cluster_boundaries,
     write_cluster_lists,
-    write_common_file,
 )
 from coengage.build.tuning import tune_ranking
 from coengage.core.config import Config
@@ -44,6 +47,7 @@ from coengage.core.events import EventSource
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.rows import compute_offsets
+from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import CHECKSUM_MODULUS
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
 from coengage.graph.pagerank import NodeType
@@ -54,20 +58,20 @@ from coengage.retrieval.encoders import REPLICATED_ID_BYTES
 # Each stage's typical share of a large build's time.
 STAGE_SHARES = {
     "aggregate": 0.15,
-    "index": 0.04,
-    "sample": 0.07,
-    "item-edges": 0.15,
-    "user-edges": 0.07,
-    "pagerank": 0.24,
+    "index": 0.05,
+    "sample": 0.1,
+    "item-edges": 0.2,
+    "user-edges": 0.04,
+    "pagerank": 0.2,
     "records": 0.01,
     "train": 0.06,
     "residuals": 0.01,
     "codebooks": 0.01,
-    "encode": 0.16,
-    "clusters": 0.02,
+    "lists": 0.03,
     "common": 0.01,
+    "encode": 0.11,
+    "clusters": 0.02,
 }
-STAGE_NAMES = tuple(STAGE_SHARES)
 
 
 class _ServingFiles(NamedTuple):
@@ -115,13 +119,12 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     return [user_graphs, [join.graph for join in item_joins]], [sample.histories for sample in samples]
 
 
-def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
+def _train_models(executor: Executor, train_inputs: TrainInputs) -> Models:
+    inputs, records = train_inputs
     plan, ranks = inputs
-    task_count = min(plan.partition_count, MAX_MODEL_TASKS)
-    records = executor.run_stage("records", write_records, inputs, task_count)
-    [trained] = executor.run_stage("train", train_encoder, TrainInputs(inputs, records), 1)
+    [trained] = executor.run_stage("train", train_encoder, train_inputs, 1)
     parent_count, branch_count = get_level_sizes(plan.get_node_count(NodeType.USER))
-    boundaries = split_evenly(parent_count, task_count)
+    boundaries = split_evenly(parent_count, len(records))
     task_count = len(boundaries) - 1
     residuals = executor.run_stage(
         "residuals", write_residuals, ResidualInputs(inputs, trained, boundaries), task_count
@@ -129,31 +132,45 @@ def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
     codebook_inputs = CodebookInputs(residuals, boundaries, branch_count, plan.config.seed)
     codebooks = executor.run_stage("codebooks", train_codebooks, codebook_inputs, task_count)
     rank_files = [file for rank in ranks for file in (*rank.degrees, rank.sampled_edges)]
-    executor.store.delete_files(records + residuals + rank_files)
+    executor.store.delete_files([*records, *residuals, *rank_files])
     return Models(*trained, codebooks, parent_count * branch_count, branch_count)
 
 
-def _write_serving_files(executor: Executor, inputs: EncodeInputs, popular: Sequence[FileReference]) -> _ServingFiles:
-    plan, models = inputs.plan, inputs.models
-    results = executor.run_stage("encode", encode_partition, inputs, plan.partition_count)
-    executor.store.delete_files(inputs.histories)
-    users, items = [result[0] for result in results], [result[1] for result in results]
-    common_inputs = CommonInputs(plan, inputs.shard_count, models, users, items, popular)
-    task_count = len(get_cluster_boundaries(plan, models)) - 1
-    common_files = executor.run_stage("clusters", write_cluster_lists, common_inputs, task_count)
-    common_files += executor.run_stage("common", write_common_file, common_inputs, 1)
-    executor.store.delete_files(
-        [*popular, *(part.cluster_terms for part in users), *(part.hot_lists for part in items)]
-    )
+def _write_lists(
+    executor: Executor, inputs: ListInputs, popular: Sequence[FileReference]
+) -> tuple[list[ShardFile], list[FileReference]]:
+    """Return the sharded and the common serving files that hold no codes."""
+    lists = executor.run_stage("lists", write_list_files, inputs, inputs.plan.partition_count)
+    common_inputs = CommonInputs(inputs.plan, inputs.shard_count, lists, popular)
+    common_files = executor.run_stage("common", write_common_file, common_inputs, 1)
+    executor.store.delete_files([*popular, *(part.hot_lists for part in lists)])
+    return [file for part in lists for file in part.users + part.items], common_files
 
-    sharded = [file for part in users for file in part.records] + [file for part in items for file in part.lists]
-    item_ids = [file for part in items for file in part.ids]
+
+def _write_codes(
+    executor: Executor, inputs: EncodeInputs, sharded: list[ShardFile], common_files: list[FileReference]
+) -> _ServingFiles:
+    """Return all serving files: those that depend on codes, and the given ones."""
+    plan = inputs.graph.plan
+    results = executor.run_stage("encode", encode_slots, inputs, min(plan.partition_count, SLOT_COUNT))
+    terms, boundaries = (
+        [file for part in results for file in part.cluster_terms],
+        get_cluster_boundaries(plan, inputs.models),
+    )
+    cluster_inputs = ClusterInputs(terms, boundaries, plan.lists.cluster_items)
+    common_files = (
+        executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1) + common_files
+    )
+    executor.store.delete_files([*inputs.graph.histories, *terms])
+
+    user_ids, item_ids = ([file for part in results for file in part.ids[node_type]] for node_type in NodeType)
+    sharded = user_ids + sharded
     if sum(part.file.size for part in item_ids) <= REPLICATED_ID_BYTES:
         common_files += [part.file for part in item_ids]
     else:
         sharded += item_ids
-    shard_files = [[part.file for part in sharded if part.shard == shard] for shard in range(inputs.shard_count)]
-    return _ServingFiles(common_files, shard_files, [part.embeddings for result in results for part in result])
+    shard_files = [[part.file for part in sharded if part.shard == shard] for shard in range(inputs.graph.shard_count)]
+    return _ServingFiles(common_files, shard_files, [file for part in results for file in part.embeddings])
 
 
 def build_graph(
@@ -175,10 +192,16 @@ def build_graph(
     ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
     all_graphs = [graph for typed_graphs in graphs for graph in typed_graphs]
     executor.store.delete_files([file for graph in all_graphs for file in graph.transitions])
-    models = _train_models(executor, RecordInputs(plan, ranks))
+    record_inputs = RecordInputs(plan, ranks)
+    records = executor.run_stage("records", write_records, record_inputs, min(plan.partition_count, MAX_MODEL_TASKS))
     nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
-    encode_inputs = EncodeInputs(plan, shard_count, nodes, histories, ranks, models)
-    serving = _write_serving_files(executor, encode_inputs, [result.popular for result in indexed.indexes])
+    list_inputs = ListInputs(plan, shard_count, nodes, histories, ranks)
+    # Training occupies few threads, so the others write lists. A stage that ends must not lift the BLAS limit.
+    with threadpool_limits(1), ThreadPoolExecutor(1) as pool:
+        training = pool.submit(_train_models, executor, TrainInputs(record_inputs, records))
+        list_files = _write_lists(executor, list_inputs, [result.popular for result in indexed.indexes])
+        models = training.result()
+    serving = _write_codes(executor, EncodeInputs(list_inputs, models), *list_files)
     return Manifest(
         build_id=build_id,
         log_offset=log_offset,

@@ -20,7 +20,7 @@ def get_partition_count(event_count: int, config: BuildConfig) -> int:
     """Return a power of two. A shuffle costs partition_count^2 requests, so it grows as the square root of events."""
     parallel_bits = min(round(math.log2(max(event_count / 12_000, 1)) / 2), SLOT_BITS)
     memory_bits = math.ceil(math.log2(max(event_count * _BYTES_PER_EVENT / config.task_memory, 1)))
-    return 1 << min(max(parallel_bits, memory_bits), SLOT_BITS)
+    return 1 << max(parallel_bits, memory_bits)
 
 
 def split_evenly(count: int, max_part_count: int) -> NDArray[np.int64]:

@@ -13,13 +13,11 @@ from coengage.core.kernels import compile_kernel
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import NeighborLists
 from coengage.graph.lists import concatenate_lists, create_empty_lists, slice_rows, sum_rows
-from coengage.graph.packing import CODE_WEIGHTS, OPERAND_ENTRY, TIMED_OPERAND_ENTRY
+from coengage.graph.packing import CODE_WEIGHTS, MIN_ENTRY_BYTES, get_entry_format
 from coengage.graph.selection import Candidates, allocate_candidates, write_top
 from coengage.graph.sorting import Integers, find_distinct
 
 NO_INDEX = 0xFFFFFFFF
-_ENTRY_BYTES = OPERAND_ENTRY.itemsize
-_TIMED_ENTRY_BYTES = TIMED_OPERAND_ENTRY.itemsize
 _PREFETCH_DISTANCE = 6  # In rows.
 
 
@@ -35,7 +33,7 @@ class References(NamedTuple):
     """A left operand: for each source, the weighted rows of the right operand that it sums."""
 
     offsets: NDArray[np.int64]
-    rows: NDArray[np.int64]
+    rows: Integers
     weights: NDArray[np.float32]
     time_positions: NDArray[np.uint16] = np.empty(0, np.uint16)  # The source's position in each timed row.
 
@@ -73,33 +71,29 @@ def _add_weight(table: _Table, mask: np.uint64, count: int, key: np.uint32, weig
     return count + (found_key == NO_INDEX)
 
 
-@compile_inline
-def _read_entry(address: int) -> tuple[np.uint32, np.float32]:
-    return np.uint32(load_u32(address)), CODE_WEIGHTS[load_u8(address + 4)]
-
-
 @compile_helper
 def _add_rows(
     table: _Table, mask: np.uint64, count: int, block: _Block, source: int, proximity: NDArray[np.float32]
 ) -> int:
+    time_bits = int(len(proximity) > 0)
     for reference in range(block.offsets[source], block.offsets[source + 1]):
         next_start = block.starts[min(reference + _PREFETCH_DISTANCE, len(block.starts) - 1)]
         for line in range(6):
             prefetch(next_start + 64 * line)
         start, end, row_weight = block.starts[reference], block.ends[reference], block.weights[reference]
-        if len(proximity) == 0:
-            while start < end:
-                key, weight = _read_entry(start)
-                count = _add_weight(table, mask, count, key, row_weight * weight)
-                start += _ENTRY_BYTES
-        else:
-            distance = len(proximity) // 2 - np.int64(block.time_positions[reference])
-            while start < end:
-                key, weight = _read_entry(start)
-                distance += load_u8(start + _ENTRY_BYTES)
+        index_bits = load_u8(start) & 63
+        index_mask, code_shift = (1 << index_bits) - 1, index_bits + time_bits
+        size, code_mask, code_row = get_entry_format(index_bits, time_bits)
+        distance = len(proximity) // 2 - np.int64(block.time_positions[reference]) if time_bits else 0
+        start += 1
+        while start < end:
+            entry = load_u32(start) | load_u8(start + size - 1) << 32  # The code's mask drops a repeated byte.
+            weight = row_weight * CODE_WEIGHTS[np.uint64(code_row), np.uint64(entry >> code_shift & code_mask)]
+            if time_bits:
+                distance += entry >> index_bits & 1
                 weight *= proximity[np.uint64(min(max(distance, 0), len(proximity) - 1))]
-                count = _add_weight(table, mask, count, key, row_weight * weight)
-                start += _TIMED_ENTRY_BYTES
+            count = _add_weight(table, mask, count, np.uint32(entry & index_mask), weight)
+            start += size
     return count
 
 
@@ -136,7 +130,7 @@ def _fetch_block(references: References, operand: Operand, sources: slice) -> tu
     """Return a block, and the object that keeps its rows alive."""
     offsets = references.offsets[sources.start : sources.stop + 1]
     entries = slice(offsets[0], offsets[-1])
-    distinct_rows, positions = find_distinct(references.rows[entries])
+    distinct_rows, positions = find_distinct(references.rows[entries].astype(np.int64, copy=False))
     starts, lengths, owner = operand.fetch_rows(distinct_rows).select(positions)
     columns = starts, starts + lengths, references.weights[entries], references.time_positions[entries]
     return _Block(offsets - offsets[0], *columns), owner
@@ -150,8 +144,7 @@ def _multiply_block(
     caps: NDArray[np.int64],
     column_count: int,
 ) -> NeighborLists:
-    entry_bytes = _TIMED_ENTRY_BYTES if len(proximity) else _ENTRY_BYTES
-    term_counts = sum_rows(block.ends - block.starts, block.offsets) // entry_bytes + np.diff(addend.offsets)
+    term_counts = sum_rows(block.ends - block.starts, block.offsets) // MIN_ENTRY_BYTES + np.diff(addend.offsets)
     # 4,096 slots fit in the L1 cache, and a table with a slot per column has no collisions.
     slot_counts = np.minimum(np.maximum(4 * term_counts, 4096), column_count + 1)
     masks = np.exp2(np.ceil(np.log2(slot_counts))).astype(np.uint64) - 1

@@ -15,7 +15,7 @@ from coengage.graph.lists import get_entry_positions, get_entry_rows, repeat_row
 from coengage.graph.packing import pack_operand
 from coengage.graph.products import References
 from coengage.graph.selection import select_top
-from coengage.graph.sorting import mark_run_starts
+from coengage.graph.sorting import Integers, mark_run_starts
 from coengage.graph.weights import (
     compute_time_steps,
     compute_user_item_weights,
@@ -33,7 +33,7 @@ class ItemFeatures(NamedTuple):
     indexes: NDArray[np.uint32]
     degrees: NDArray[np.uint32]
     target_factors: NDArray[np.float32]
-    first_windows: NDArray[np.int64]  # Row numbers in the U-U operand.
+    first_windows: Integers  # Row numbers in the U-U operand.
 
 
 class Engagements(NamedTuple):
@@ -42,7 +42,7 @@ class Engagements(NamedTuple):
     items: NDArray[np.uint32]
     users: NDArray[np.uint32]
     user_degrees: NDArray[np.uint32]
-    segments: NDArray[np.int64]  # Row numbers in the I-I operand.
+    segments: Integers  # Row numbers in the I-I operand.
     time_positions: NDArray[np.uint16]
 
 

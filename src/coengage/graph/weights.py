@@ -88,7 +88,7 @@ def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists
 
 
 def compute_time_steps(times: NDArray[np.int64]) -> NDArray[np.uint8]:
-    """Return each history entry's distance from the previous entry, at most 63. Equal times have distance 0."""
+    """Return each history entry's distance from the previous entry: 0 for equal times, otherwise 1."""
     return (np.diff(times, prepend=0) != 0).view(np.uint8)
 
 

@@ -50,10 +50,17 @@ def encode_item_lists(first_index: int, neighbors: NeighborLists) -> Arrays:
 def encode_users(
     first_index: int, ids: Rows, codes: NDArray[np.uint32], histories: Histories, user_neighbors: NeighborLists
 ) -> Arrays:
+    return {**encode_user_ids(first_index, ids, codes), **encode_user_lists(first_index, histories, user_neighbors)}
+
+
+def encode_user_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
+    return _name_tables(first_index, ids.row_count, user_ids=_encode_ids(ids, codes[:, :CODE_COUNT]))
+
+
+def encode_user_lists(first_index: int, histories: Histories, user_neighbors: NeighborLists) -> Arrays:
     return _name_tables(
         first_index,
-        ids.row_count,
-        user_ids=_encode_ids(ids, codes[:, :CODE_COUNT]),
+        len(histories.offsets) - 1,
         histories=_encode_histories(histories),
         user_lists=_encode_lists(user_neighbors),
     )

@@ -41,7 +41,8 @@ class VersionFiles:
                 file = pending.pop()
                 path = self.directory / file.name
                 if not await asyncio.to_thread(_is_intact, path, file):
-                    await self._client.download(replace(file, addresses=(*file.addresses, *peers)), path, sync=True)
+                    holders = random.sample(file.addresses, len(file.addresses))
+                    await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
 
         try:
             async with asyncio.TaskGroup() as group:
