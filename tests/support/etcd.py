@@ -8,7 +8,7 @@ import pytest
 
 from coengage.cluster.etcd import Delete, EtcdClient
 from coengage.cluster.etcd_binary import find_etcd
-from coengage.cluster.etcd_process import StartMode, create_etcd_arguments
+from coengage.cluster.etcd_process import ETCD_ENVIRONMENT, StartMode, create_etcd_arguments
 from coengage.core.config import parse_config
 from tests.support.ports import reserve_ports
 
@@ -26,7 +26,7 @@ def session_etcd_config(tmp_path_factory):
         cluster = {"storage_nodes": [f"127.0.0.1:{port}"]}
         config = parse_config({"cluster": cluster, "node": node})
         arguments = create_etcd_arguments(config, StartMode(is_new_cluster=True))
-        with subprocess.Popen([find_etcd(config), *arguments], env={}) as process:
+        with subprocess.Popen([find_etcd(config), *arguments], env=ETCD_ENVIRONMENT) as process:
             yield parse_config({"cluster": cluster})
             process.kill()
 

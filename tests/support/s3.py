@@ -2,13 +2,14 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import urllib.request
 
 import pytest
 from pyarrow import fs
 
-from coengage.cluster.etcd_binary import find_program
+from coengage.cluster.etcd_binary import install_program
 from tests.support.waiting import wait_until
 
 _ACCESS_KEY, _SECRET_KEY, _REGION, _BUCKET = "test-access-key", "test-secret-key", "us-east-1", "bucket"
@@ -39,7 +40,8 @@ def get_s3_url(tmp_path, first_port, monkeypatch):
         with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{address}/minio/health/cluster"):
             return True
 
-    command = [find_program("minio", "minio-server"), "server", "--quiet", "--address", address, tmp_path / "s3"]
+    executable = shutil.which("minio") or install_program("minio", "minio-server")
+    command = [executable, "server", "--quiet", "--address", address, tmp_path / "s3"]
     with subprocess.Popen(command, env=os.environ | server_variables) as server:
         try:
             wait_until(is_ready, "MinIO")

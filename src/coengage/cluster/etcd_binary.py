@@ -1,6 +1,7 @@
 """Finds the etcd executable, and installs it from conda-forge on first use."""
 
 import asyncio
+import re
 import shutil
 import subprocess
 import sys
@@ -10,23 +11,39 @@ from pathlib import Path
 import filelock
 import platformdirs
 
+from coengage.cluster.etcd_process import ETCD_ENVIRONMENT
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, InvalidInputError
 
+# Earlier versions lack learners and our flags, and 3.5.0 to 3.5.2 can lose applied writes in a crash.
+_SUPPORTED_VERSIONS = ">=3.4.16,!=3.5.0,!=3.5.1,!=3.5.2"
+
 
 def find_etcd(config: Config) -> Path:
-    """Return `node.etcd_path`, else the etcd on PATH, else the one in the user's cache directory."""
+    """Return `node.etcd_path`, else a supported etcd on PATH, else the one in the user's cache directory."""
     if configured_path := config.node.etcd_path:
-        if shutil.which(configured_path) is None:
-            raise InvalidInputError(f"node.etcd_path={configured_path} is not an executable file")
+        if not _is_supported_etcd(configured_path):
+            raise InvalidInputError(
+                f"node.etcd_path={configured_path} is not an etcd executable of version {_SUPPORTED_VERSIONS}"
+            )
         return configured_path
-    return find_program("etcd", "etcd >=3.4.16,<4")
-
-
-def find_program(name: str, package_spec: str) -> Path:
-    """Return the statically linked executable `name` from PATH, or from the conda-forge package `package_spec`."""
-    if system_path := shutil.which(name):
+    if (system_path := shutil.which("etcd")) and _is_supported_etcd(Path(system_path)):
         return Path(system_path)
+    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS},<3.8")
+
+
+def _is_supported_etcd(path: Path) -> bool:
+    try:
+        output = subprocess.run([path.absolute(), "--version"], capture_output=True, env=ETCD_ENVIRONMENT).stdout
+    except OSError:
+        return False
+    match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+    version = tuple(map(int, match.groups())) if match else ()
+    return (3, 4, 16) <= version < (3, 5, 0) or version >= (3, 5, 3)
+
+
+def install_program(name: str, package_spec: str) -> Path:
+    """Return the cached, statically linked executable `name` of the conda-forge package `package_spec`."""
     path = platformdirs.user_cache_path("coengage", ensure_exists=True) / name
     with filelock.FileLock(path.with_suffix(".lock")):
         if not path.exists():
@@ -35,11 +52,11 @@ def find_program(name: str, package_spec: str) -> Path:
             result = subprocess.run(command, capture_output=True, text=True)
             if not path.exists():
                 cause = result.stderr.strip().rpartition("\n")[2]
-                raise CoengageError(f"cannot install {name} from conda-forge ({cause}): put it on PATH")
+                raise CoengageError(f"cannot install {package_spec} from conda-forge ({cause}): put it on PATH")
     return path
 
 
-async def _install_program(package_spec: str, path: Path) -> None:
+async def _extract_program(package_spec: str, path: Path) -> None:
     import rattler
 
     with tempfile.TemporaryDirectory(dir=path.parent) as directory_name:
@@ -55,4 +72,4 @@ async def _install_program(package_spec: str, path: Path) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(_install_program(sys.argv[1], Path(sys.argv[2])))
+    asyncio.run(_extract_program(sys.argv[1], Path(sys.argv[2])))

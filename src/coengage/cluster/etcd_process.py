@@ -35,8 +35,12 @@ _FIXED_FLAGS = {
     # The strict check refuses to replace a member while any other member is down.
     "strict-reconfig-check": "false",
 }
-# These bound the Raft log in memory. etcd 3.6 deprecates them, and it ignores an unknown variable, unlike a flag.
-_FIXED_ENVIRONMENT = {"ETCD_SNAPSHOT_COUNT": "5000", "ETCD_MAX_SNAPSHOTS": "2"}
+ETCD_ENVIRONMENT = {
+    # These bound the Raft log in memory. etcd 3.6 deprecates them, and it ignores an unknown variable, unlike a flag.
+    "ETCD_SNAPSHOT_COUNT": "5000",
+    "ETCD_MAX_SNAPSHOTS": "2",
+    "ETCD_UNSUPPORTED_ARCH": "arm64",  # Without it, etcd 3.4 exits on that architecture.
+}
 
 
 @dataclass(frozen=True)
@@ -103,7 +107,7 @@ def check_etcd_ports(config: Config) -> None:
 @contextlib.asynccontextmanager
 async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
-    environment = _FIXED_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
+    environment = ETCD_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
     exit_with_parent = None
     if sys.platform == "linux":
         exit_with_parent = functools.partial(ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGKILL)
