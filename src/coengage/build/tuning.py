@@ -1,5 +1,6 @@
 """Chooses the ranking parameters that the configuration leaves unset. See journal/self-tuning.md."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
@@ -7,7 +8,7 @@ from typing import Any
 
 from coengage.build.executor import Executor
 from coengage.build.tuning_sample import MAX_SAMPLE_EVENTS, write_validation_sample
-from coengage.build.tuning_trials import TrialInputs, score_rankings, write_sample_codes
+from coengage.build.tuning_trials import TrialInputs, limit_head_items, score_rankings, write_sample_codes
 from coengage.core.config import Config
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.events import EventSource
@@ -31,15 +32,18 @@ _TIME_GRIDS: Grids = {
     "seed_recency_exponent": (0.0, 0.25, 0.5, 1.0, 1.5),
     "seed_rank_limit": (8, 16, 32, 64, 256),
 }
-_HALF_LIVES_PER_SPAN = 1 / 1024, 1 / 256, 1 / 64, 1 / 16, 1 / 4, 1
+_HALF_LIVES_PER_SPAN = 1 / 1024, 1 / 256, 1 / 64, 1 / 16, 1 / 4
 _REQUEST_PARAMETERS = {"cluster_weight", "popular_weight", "entry_budget", "seed_recency_exponent", "seed_rank_limit"}
 _MIN_EVENT_COUNT = 30_000
 _MAX_ROUNDS = 4
-_MIN_GAIN = 0.001
+_SCORE_NOISE = 0.1  # A gain below this, divided by the square root of the validation users, is ignored.
 
 
 def search_grids(
-    start: RankingConfig, grids: Grids, score: Callable[[int, Sequence[RankingConfig]], Mapping[RankingConfig, float]]
+    start: RankingConfig,
+    grids: Grids,
+    score: Callable[[int, Sequence[RankingConfig]], Mapping[RankingConfig, float]],
+    min_gain: float,
 ) -> RankingConfig:
     """Return the best ranking found. A round scores the nearby values of all parameters, and moves them all at once."""
     scores: dict[RankingConfig, float] = {}
@@ -56,16 +60,14 @@ def search_grids(
         scores |= score(round_number, list(rankings))
         best = max(scores, key=scores.__getitem__)
         moves = {name: max(group, key=scores.__getitem__) for name, group in neighbors.items()}
-        update = {
-            name: getattr(move, name) for name, move in moves.items() if scores[move] > scores[center] + _MIN_GAIN
-        }
+        update = {name: getattr(move, name) for name, move in moves.items() if scores[move] > scores[center] + min_gain}
         # Simultaneous moves can overshoot. The search then resumes from the best ranking so far.
         center = center.model_copy(update=update)
         if center in visited or best not in moves.values():
             center = best
         if center in visited:
             break
-    return best if scores[best] > scores[start] + _MIN_GAIN else start
+    return best if scores[best] > scores[start] + min_gain else start
 
 
 def _run_trials(
@@ -98,7 +100,12 @@ def tune_ranking(executor: Executor, source: EventSource, config: Config) -> Ran
     grids = {**_GRIDS, **_TIME_GRIDS, "half_life": half_lives} if sample.time_span else _GRIDS
     if free_grids := {name: grid for name, grid in grids.items() if name not in ranking.model_fields_set}:
         [codes] = executor.run_stage("tune-codes", write_sample_codes, (sample.file, ranking), 1)
-        ranking = search_grids(ranking, free_grids, partial(_run_trials, executor, sample.file, codes))
+        score = partial(_run_trials, executor, sample.file, codes)
+        ranking = search_grids(ranking, free_grids, score, min_gain=_SCORE_NOISE / math.sqrt(sample.user_count))
+        if "head_limit" not in ranking.model_fields_set:
+            [ranking] = executor.run_stage(
+                "tune-head", limit_head_items, TrialInputs(sample.file, codes, [[ranking]]), 1
+            )
         executor.store.delete_files([codes])
     executor.store.delete_files([sample.file])
     return ranking

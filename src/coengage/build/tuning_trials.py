@@ -2,7 +2,10 @@
 
 import math
 import tempfile
-from collections.abc import Sequence
+from bisect import bisect
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,13 +43,18 @@ from coengage.retrieval.encoders import (
 )
 from coengage.retrieval.formats import POPULAR_LENGTH
 from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.requests import DEFAULT_COUNT
 
 _MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
 _CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
-# Penalties, in units of log recall.
-_COST_PER_BUDGET_DOUBLING = 0.003
-_COST_PER_LOG_HEAD_EXCESS = 0.0
-_HEAD_SHARE_MARGIN = 0.95
+_COST_PER_BUDGET_DOUBLING = 0.003  # In units of log recall.
+_MAX_HEAD_LIMIT_COST = 0.015
+_MAX_HEAD_RATIO = 0.97
+
+
+class _Trial(NamedTuple):
+    score: float  # The weighted log recall, less the cost of the requests.
+    head_ratio: float  # The most popular items' share of the candidates, relative to their share of the engagements.
 
 
 class TrialInputs(NamedTuple):
@@ -105,20 +113,20 @@ def _encode_serving_files(sample: ValidationSample, codes: NDArray[np.uint32], r
     ]
 
 
-def _score_ranking(engine: LocalEngine, sample: ValidationSample, ranking: RankingConfig) -> float:
-    """Return the mean log recall, less the cost of the requests and of overexposing the most popular items."""
+def _evaluate_ranking(engine: LocalEngine, sample: ValidationSample, ranking: RankingConfig) -> _Trial:
     engine.set_ranking(ranking)
     candidates = ItemLists(*engine.rank(sample.user_ids.to_arrow().to_pylist(), 0)[:2])
     hits, degrees = find_hits(candidates, sample.held_out), np.bincount(sample.histories.items)
-    head_ratio = compute_head_share(candidates.items, degrees) / compute_head_share(sample.histories.items, degrees)
-    return (
-        sum(weight * math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff, weight in _CUTOFF_WEIGHTS.items())
-        - _COST_PER_BUDGET_DOUBLING * math.log2(ranking.entry_budget)
-        - _COST_PER_LOG_HEAD_EXCESS * math.log(max(head_ratio / _HEAD_SHARE_MARGIN, 1))
+    recall = sum(weight * math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff, weight in _CUTOFF_WEIGHTS.items())
+    return _Trial(
+        recall - _COST_PER_BUDGET_DOUBLING * math.log2(ranking.entry_budget),
+        compute_head_share(candidates.items, degrees) / compute_head_share(sample.histories.items, degrees),
     )
 
 
-def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
+@contextmanager
+def _serve_sample(store: Store, inputs: TrialInputs, task: int) -> Iterator[Callable[[RankingConfig], _Trial]]:
+    """Build the graph of a group, and yield the function that evaluates a ranking on it."""
     sample, rankings = read_columns(store, inputs.sample, ValidationSample), inputs.groups[task]
     serving_files = _encode_serving_files(sample, store.read_arrays(inputs.codes)["codes"], rankings[0])
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
@@ -137,5 +145,27 @@ def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
             shard_files=[[trial_store.write_arrays("serving", arrays) for arrays in serving_files]],
             export_files=[],
         )
-        engine = LocalEngine(manifest, trial_store.directory)
-        return [_score_ranking(engine, sample, ranking) for ranking in rankings]
+        yield partial(_evaluate_ranking, LocalEngine(manifest, trial_store.directory), sample)
+
+
+def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
+    with _serve_sample(store, inputs, task) as evaluate:
+        return [evaluate(ranking).score for ranking in inputs.groups[task]]
+
+
+def limit_head_items(store: Store, inputs: TrialInputs, task: int) -> RankingConfig:
+    """Set the mildest `head_limit` that ends the overexposure of popular items, unless it costs too much recall."""
+    [ranking] = inputs.groups[task]
+
+    def set_limit(item_count: int) -> RankingConfig:
+        return ranking.model_copy(update={"head_limit": item_count / DEFAULT_COUNT})
+
+    with _serve_sample(store, inputs, task) as evaluate:
+        unlimited = evaluate(ranking)
+        if unlimited.head_ratio <= _MAX_HEAD_RATIO:
+            return ranking
+        item_counts = range(1, DEFAULT_COUNT // 2)
+        limited = set_limit(
+            bisect(item_counts, _MAX_HEAD_RATIO, key=lambda count: evaluate(set_limit(count)).head_ratio)
+        )
+        return limited if evaluate(limited).score > unlimited.score - _MAX_HEAD_LIMIT_COST else ranking
