@@ -4,6 +4,8 @@ The API key comes from $COENGAGE_API_KEY.
 """
 
 import asyncio
+import contextlib
+import gzip
 import json
 import os
 import time
@@ -23,10 +25,11 @@ from coengage.core.timestamps import get_time_ms
 EVENTS_PER_BATCH = 2000
 MAX_DISTINCT_REQUESTS = 2_000_000
 UNIFORM_USER_SHARE = 0.2  # Without it, the least active users would never enter the pool.
+STATUS_INTERVAL = 2.0
 
 
-def generate_events(population, seed):
-    events = population.generate_live_events(EVENTS_PER_BATCH, get_time_ms(), 1, seed)
+def generate_events(population, seed, time_ms):
+    events = population.generate_live_events(EVENTS_PER_BATCH, time_ms, 1, seed)
     generator, users = np.random.default_rng(seed), events["user_id"].to_numpy()
     # A multiple of the topic count keeps the user's main interest.
     ranks = generator.integers(population.user_count // population.topic_count, size=len(users))
@@ -35,24 +38,55 @@ def generate_events(population, seed):
     return events.set_column(0, "user_id", pa.array(np.where(is_uniform, uniform_users, users)))
 
 
-async def send_events(endpoints, population, rate, seconds, seed):
-    """Return each batch's scheduled time and its latency, which is None if it was not acknowledged."""
+async def send_events(client, population, rate, seconds, seed, part):
+    """Return a record of each batch. Only an acknowledged one has an offset and a latency."""
     send_times = np.sort(np.random.default_rng(seed).uniform(0, seconds, int(rate * seconds / EVENTS_PER_BATCH)))
-    results = []
+    batches, time_ms, start_time = [], 0, time.monotonic()
 
-    async def send_batch(index, send_time):
-        try:
-            await client.send_events(generate_events(population, seed << 32 | index))
-            results.append((send_time, time.monotonic() - start_time - send_time))
-        except UnavailableError:
-            results.append((send_time, None))
+    async def send_batch(events, send_time):
+        distinct_events = events.group_by(events.column_names, use_threads=False).aggregate([])
+        batches.append(batch := {"second": round(send_time, 3), "distinct_count": len(distinct_events)})
+        with contextlib.suppress(UnavailableError):
+            batch["offset"] = (await client.send_events(events)).offset
+            batch["latency"] = round(time.monotonic() - start_time - send_time, 3)
 
-    async with AsyncClient(endpoints, api_key=os.getenv("COENGAGE_API_KEY")) as client, asyncio.TaskGroup() as tasks:
-        start_time = time.monotonic()
+    async with asyncio.TaskGroup() as tasks:
         for index, send_time in enumerate(send_times.tolist()):
             await asyncio.sleep(start_time + send_time - time.monotonic())
-            tasks.create_task(send_batch(index, send_time))
-    return results
+            # No two batches of any clients share a timestamp, so that their distinct counts add up.
+            time_ms = max(get_time_ms(), time_ms + 1)
+            time_ms += (part[0] - time_ms) % part[1]
+            tasks.create_task(send_batch(generate_events(population, seed << 32 | index, time_ms), send_time))
+    return batches
+
+
+async def record_statuses(client, seconds):
+    statuses, start_time = [], time.monotonic()
+    while (second := time.monotonic() - start_time) < seconds:
+        with contextlib.suppress(UnavailableError):
+            status = await client.get_status()
+            status["nodes"] = {node["name"]: node["state"] for node in status["nodes"] if node["state"] != "up"}
+            status["build"].pop("stages")
+            statuses.append({"second": round(second, 1)} | status)
+        await asyncio.sleep(STATUS_INTERVAL)
+    return statuses
+
+
+def print_version_counts(statuses, batches, initial_event_count):
+    """Compare each version's event_count with the batches up to its log_offset. Unacknowledged ones may be saved."""
+    uncertain_count = sum(batch["distinct_count"] for batch in batches if "offset" not in batch)
+    for version, status in sorted({status["version"]: status for status in reversed(statuses)}.items()):
+        counts = [batch["distinct_count"] for batch in batches if batch.get("offset", np.inf) <= status["log_offset"]]
+        surplus_count = status["event_count"] - initial_event_count - sum(counts)
+        print(
+            f"version {version} from second {status['second']}: event_count={status['event_count']},",
+            f"{surplus_count=}, expected 0 to {uncertain_count}",
+        )
+
+
+def read_records(paths, *names):
+    records = [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
+    return [[row for record in records for row in record[name]] for name in names]
 
 
 @click.group(help=__doc__)
@@ -60,42 +94,63 @@ def main():
     pass
 
 
-@main.command(context_settings={"show_default": True})
+@main.command("run", context_settings={"show_default": True})
 @click.argument("endpoints", nargs=-1, required=True)
-@click.option("--output", type=click.Path(path_type=Path), required=True)
+@click.option("--output", type=click.Path(path_type=Path), required=True, help="The record, as gzipped JSON.")
 @click.option("--nodes", default=50_000_000)
 @click.option("--user-share", default=Population.user_share)
-@click.option("--rate", default=25_000, help="This client's requests/s.")
+@click.option("--rate", default=25_000, help="Requests/s of all clients together.")
 @click.option("--events-per-request", default=1.852)
 @click.option("--seconds", default=60)
 @click.option("--failover-ms", default=250, help="Silence after which an endpoint's requests go to the others.")
-@click.option("--seed", default=0, help="Different on each client.")
-def run(endpoints, output, nodes, user_share, rate, events_per_request, seconds, failover_ms, seed):
+@click.option("--part", nargs=2, default=(1, 1), metavar="I N", help="This is client I of N.")
+@click.option("--start-time", default=0.0, help="The Unix time at which all clients start.")
+@click.option("--seed", default=0, help="Different in each run.")
+def run_load(
+    endpoints, output, nodes, user_share, rate, events_per_request, seconds, failover_ms, part, start_time, seed
+):
     """Send this client's share of the load, and write its record."""
-    population = Population(nodes, user_share=user_share)
-    users = sample_users(population.user_count, min(rate * seconds, MAX_DISTINCT_REQUESTS), seed).tolist()
+    population, rate, seed = Population(nodes, user_share=user_share), rate / part[1], seed * part[1] + part[0]
+    users = sample_users(population.user_count, min(int(rate * seconds), MAX_DISTINCT_REQUESTS), seed).tolist()
+
+    async def run_client():
+        async with AsyncClient(endpoints, api_key=os.getenv("COENGAGE_API_KEY")) as client:
+            return await asyncio.gather(
+                send_events(client, population, rate * events_per_request, seconds, seed, part),
+                record_statuses(client, seconds if part[0] == 1 else 0),
+            )
+
+    time.sleep(max(start_time - time.time(), 0))
     load = RequestLoad(endpoints, users, rate, seconds, failover_ms, seed)
-    batches = uvloop.run(send_events(endpoints, population, rate * events_per_request, seconds, seed))
-    output.write_text(json.dumps({"windows": load.wait_for_result().windows, "batches": batches}))
+    record = {"start_time": time.time()}
+    record["batches"], record["statuses"] = uvloop.run(run_client())
+    record["windows"] = load.wait_for_result().windows
+    output.write_bytes(gzip.compress(json.dumps(record).encode()))
 
 
-@main.command()
+@main.command("report")
 @click.argument("paths", nargs=-1, type=click.Path(exists=True, path_type=Path))
 @click.option("--window-seconds", default=60)
-def report(paths, window_seconds):
-    """Merge the clients' records."""
-    records = [json.loads(path.read_text()) for path in paths]
-    windows, batches = ([row for record in records for row in record[name]] for name in ("windows", "batches"))
-    for start in range(0, max(window["second"] for window in windows), window_seconds):
+def print_report(paths, window_seconds):
+    """Merge the clients' records of one run."""
+    windows, batches = read_records(paths, "windows", "batches")
+    for start in range(0, max(window["second"] for window in windows) + 1, window_seconds):
         print(
             start, summarize_windows([window for window in windows if 0 <= window["second"] - start < window_seconds])
         )
     print("total", LoadResult(windows, []).summarize(window_seconds=window_seconds))
-    latencies = [latency for _, latency in batches if latency is not None]
+    latencies = [batch["latency"] for batch in batches if "latency" in batch]
     print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
-    print(
-        "acknowledgement: p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies, [0.5, 0.99, 1]))
-    )
+    if latencies:
+        print("p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies, [0.5, 0.99, 1])))
+
+
+@main.command("check")
+@click.argument("paths", nargs=-1, type=click.Path(exists=True, path_type=Path))
+def check_event_counts(paths):
+    """Check the versions' event counts against the records of all runs since the oldest version in them."""
+    statuses, batches = read_records(paths, "statuses", "batches")
+    print_version_counts(statuses, batches, min(status["event_count"] for status in statuses))
 
 
 if __name__ == "__main__":
