@@ -1,6 +1,5 @@
 """Chooses the ranking parameters that the configuration leaves unset. See journal/self-tuning.md."""
 
-import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
@@ -35,20 +34,21 @@ _TIME_GRIDS: Grids = {
 _HALF_LIVES_PER_SPAN = 1 / 1024, 1 / 256, 1 / 64, 1 / 16, 1 / 4
 _REQUEST_PARAMETERS = {"cluster_weight", "popular_weight", "entry_budget", "seed_recency_exponent", "seed_rank_limit"}
 _MIN_EVENT_COUNT = 30_000
-_MAX_ROUNDS = 4
-_SCORE_NOISE = 0.1  # A gain below this, divided by the square root of the validation users, is ignored.
+_MAX_CHEAP_EVENT_COUNT = 300_000  # Up to here, the search gets twice the rounds.
+_ROUND_COUNT = 4
+_MIN_GAIN = 0.001
 
 
 def search_grids(
     start: RankingConfig,
     grids: Grids,
     score: Callable[[int, Sequence[RankingConfig]], Mapping[RankingConfig, float]],
-    min_gain: float,
+    round_count: int,
 ) -> RankingConfig:
     """Return the best ranking found. A round scores the nearby values of all parameters, and moves them all at once."""
     scores: dict[RankingConfig, float] = {}
     center, visited = start, set()
-    for round_number in range(1, _MAX_ROUNDS + 1):
+    for round_number in range(1, round_count + 1):
         visited.add(center)
         neighbors = {}
         for name, grid in grids.items():
@@ -60,14 +60,16 @@ def search_grids(
         scores |= score(round_number, list(rankings))
         best = max(scores, key=scores.__getitem__)
         moves = {name: max(group, key=scores.__getitem__) for name, group in neighbors.items()}
-        update = {name: getattr(move, name) for name, move in moves.items() if scores[move] > scores[center] + min_gain}
+        update = {
+            name: getattr(move, name) for name, move in moves.items() if scores[move] > scores[center] + _MIN_GAIN
+        }
         # Simultaneous moves can overshoot. The search then resumes from the best ranking so far.
         center = center.model_copy(update=update)
         if center in visited or best not in moves.values():
             center = best
         if center in visited:
             break
-    return best if scores[best] > scores[start] + min_gain else start
+    return best if scores[best] > scores[start] + _MIN_GAIN else start
 
 
 def _run_trials(
@@ -101,7 +103,9 @@ def tune_ranking(executor: Executor, source: EventSource, config: Config) -> Ran
     if free_grids := {name: grid for name, grid in grids.items() if name not in ranking.model_fields_set}:
         [codes] = executor.run_stage("tune-codes", write_sample_codes, (sample.file, ranking), 1)
         score = partial(_run_trials, executor, sample.file, codes)
-        ranking = search_grids(ranking, free_grids, score, min_gain=_SCORE_NOISE / math.sqrt(sample.user_count))
+        ranking = search_grids(
+            ranking, free_grids, score, _ROUND_COUNT * (1 + (source.row_count <= _MAX_CHEAP_EVENT_COUNT))
+        )
         if "head_limit" not in ranking.model_fields_set:
             [ranking] = executor.run_stage(
                 "tune-head", limit_head_items, TrialInputs(sample.file, codes, [[ranking]]), 1

@@ -38,7 +38,6 @@ class ValidationSample(NamedTuple):
 class SampleSummary(NamedTuple):
     file: FileReference
     time_span: float  # Seconds between the 5th and the 95th percentile of the known times.
-    user_count: int
 
 
 def _select_entries(histories: Histories, is_selected: NDArray[np.bool_]) -> Histories:
@@ -83,4 +82,4 @@ def write_validation_sample(store: Store, inputs: tuple[EventSource, Config], ta
     if slot_count < SLOT_COUNT and np.median(np.bincount(items)[items]) < MIN_SAMPLED_DEGREE:
         return None
     time_span = np.ptp(np.quantile(times[times > 0], [0.05, 0.95])) / 1000 if times.any() else 0
-    return SampleSummary(write_columns(store, "validation-sample", task, sample), float(time_span), len(sample.users))
+    return SampleSummary(write_columns(store, "validation-sample", task, sample), float(time_span))

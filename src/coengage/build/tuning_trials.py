@@ -48,13 +48,15 @@ from coengage.retrieval.requests import DEFAULT_COUNT
 _MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
 _CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
 _COST_PER_BUDGET_DOUBLING = 0.003  # In units of log recall.
-_MAX_HEAD_LIMIT_COST = 0.015
-_MAX_HEAD_RATIO = 0.97
+_MAX_HEAD_LIMIT_COST = 0.022
+_COST_DEVIATION = 0.5  # Per validation user: a small sample cannot show that a cost is low.
+_MAX_HEAD_RATIO = 0.95
 
 
 class _Trial(NamedTuple):
     score: float  # The weighted log recall, less the cost of the requests.
     head_ratio: float  # The most popular items' share of the candidates, relative to their share of the engagements.
+    user_count: int
 
 
 class TrialInputs(NamedTuple):
@@ -121,6 +123,7 @@ def _evaluate_ranking(engine: LocalEngine, sample: ValidationSample, ranking: Ra
     return _Trial(
         recall - _COST_PER_BUDGET_DOUBLING * math.log2(ranking.entry_budget),
         compute_head_share(candidates.items, degrees) / compute_head_share(sample.histories.items, degrees),
+        len(sample.users),
     )
 
 
@@ -168,4 +171,5 @@ def limit_head_items(store: Store, inputs: TrialInputs, task: int) -> RankingCon
         limited = set_limit(
             bisect(item_counts, _MAX_HEAD_RATIO, key=lambda count: evaluate(set_limit(count)).head_ratio)
         )
-        return limited if evaluate(limited).score > unlimited.score - _MAX_HEAD_LIMIT_COST else ranking
+        cost = unlimited.score - evaluate(limited).score + _COST_DEVIATION / math.sqrt(unlimited.user_count)
+        return limited if cost < _MAX_HEAD_LIMIT_COST else ranking
