@@ -50,3 +50,20 @@ share one graph.
 Dividing by the user's degree dilutes a crawler, but not a few accounts that click on 25 items thousands of times.
 Users far above the 95th percentile of degree or of repetitions are left out of edges and popularity. Percentiles
 alone made the graph depend on the partition count, so absolute minimums apply too; on ordinary data those decide.
+
+## Exposure of popular items
+
+The top 1% of items took 21% of the candidates on gowalla (13% of the engagements) and 12% on tmall (7%).
+
+| Option | gowalla | tmall |
+| --- | --- | --- |
+| No limit | 18.8 / 49.4, share 0.172 | 15.6 / 40.6, share 0.117 |
+| A penalty in the search's objective | share 0.152; it only moved the search to worse values | share 0.117 |
+| A higher popularity exponent | 17.9 / 47.8, share 0.136 | 14.8 / 39.2, share 0.064 |
+| Per response, at most the engagements' share | 18.8 / 48.2, share 0.104 | 15.4 / 40.5, share 0.072 |
+| **The mildest per-response limit that holds on average** | 18.7 / 48.7, share 0.125 | 15.4 / 40.4, share 0.068 |
+
+A limit demotes only the lowest-ranked popular items, so recall@20 stays. On tiktok it would cost 16% of the
+validation score, and is not applied. On movielens it cost 1% of recall@200, which 610 users can't measure, so the
+allowed cost shrinks with the sample. Also ignoring small gains of the search on small samples was a mistake: the
+search stopped early, and movielens fell to 14.6 / 46.4. Its recall@200 moved between 46.4 and 49.6 over these variants.
