@@ -75,6 +75,10 @@ class Scenario:
         result = {"phase": name, "seconds": round(seconds, 1)}
         result |= {key: round((value - before[key]) / seconds, 2) for key, value in self.read_counters().items()}
         result["controller_mib"] = self.controller.memory_info().rss >> 20
+        stages = Counter(
+            {stage["name"]: round(stage["seconds"]) for stage in self.client.get_status()["build"]["stages"]}
+        )
+        result["slowest_stages"] = dict(stages.most_common(3))
         if load_seconds:
             result["requests"] = load.wait_for_result().summarize()
         print(json.dumps(result), flush=True)
