@@ -63,3 +63,10 @@ rows that score higher let a single user's item trend.
 
 ## Cost
 
+`python -m benchmarks.active_pool` simulates 16 minutes of 463,000 events/s from 30M active users in 16 shards. It counts
+the writer, including page faults, but not the reading of the log.
+
+| Measured shards | Cores for 16 shards | Slowest poll | Live memory of 16 shards | Evictions of active users |
+| --: | --: | --: | --: | --: |
+| 1 | 0.48 | 71 ms | 30.7 GB | 0 |
+| 4 | 0.54 | 87 ms | 30.7 GB | 0 |

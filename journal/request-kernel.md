@@ -8,7 +8,7 @@ Its first correct version (6f5d384) took 34 µs with one shard and 49 µs with e
 ## Method
 
 `python -m benchmarks.engine` drives all shards in one process, with Zipf(0.8) users and 1.85 live events per
-request. The steps below were measured on a 2M-node graph (660 MB of files, 20 times the L3 cache), on a shared
+request. The steps below were measured on a 2M-node graph (690 MB of files, 20 times the L3 cache), on a shared
 2.85 GHz EPYC virtual machine where identical runs differ by up to 2x. Each ratio is therefore the median of 40
 interleaved slices of 3,072 requests on one core. Absolute times of different rows are not comparable.
 
