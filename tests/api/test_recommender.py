@@ -1,3 +1,8 @@
+import os
+import pickle
+import subprocess
+import sys
+
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -35,6 +40,33 @@ def test_withheld_item_ranks_first(recommender):
 @pytest.mark.parametrize("convert", [pd.DataFrame, pl.DataFrame, pa.Table.from_pylist, lambda events: events[::-1]])
 def test_input_type_and_row_order_change_nothing(recommender, convert):
     assert Recommender.fit(convert(EVENTS)).recommend("a-1") == recommender.recommend("a-1")
+
+
+def test_explanation_names_the_seeds(recommender):
+    explanation = recommender.explain("a-1", count=1)
+    assert explanation["items"] == ["a-1"]
+    assert set(explanation["seeds"]) == {"a-0", "a-2", "a-3", "a-4", "a-5"}
+
+
+def test_empty_input_and_pickling_are_refused(recommender):
+    with pytest.raises(InvalidInputError, match="at least one event"):
+        Recommender.fit([])
+    with pytest.raises(TypeError, match="use save"):
+        pickle.dumps(recommender)
+
+
+def test_background_compilation_fills_a_cold_cache_once(tmp_path):
+    script = """
+from unittest import mock
+from coengage.retrieval import warmup
+warmup._SCALAR_KERNELS, warmup._LARGE_KERNELS = [warmup.plan_id_reads], []
+with warmup.compile_in_background():
+    pass
+with mock.patch("subprocess.Popen", None), warmup.compile_in_background():
+    warmup._compile_scalar_kernel(warmup.plan_id_reads)
+assert warmup.plan_id_reads.stats.cache_hits
+"""
+    subprocess.run([sys.executable, "-c", script], env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}, check=True)
 
 
 def test_live_events_become_seeds():

@@ -5,7 +5,7 @@ import tempfile
 import threading
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import msgspec
 import pyarrow as pa
@@ -24,6 +24,7 @@ from coengage.core.results import Acknowledgement, Recommendations, SimilarItems
 from coengage.core.timestamps import get_time_ms
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, SOURCE_BITS, Request
+from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
 _DECODER = msgspec.json.Decoder(Recommendations)
@@ -57,6 +58,10 @@ class Recommender:
         self._offset = manifest.log_offset
         self._write_lock = threading.Lock()
 
+    def __reduce__(self) -> NoReturn:
+        # Without this, pickle copies gigabytes of untouched live state before it fails.
+        raise TypeError("a Recommender can't be pickled or copied: use save(path) and Recommender.load(path)")
+
     @classmethod
     def fit(
         cls, events: EventInput, config: Mapping[str, Any] | str | os.PathLike[str] | None = None, **read_options: Any
@@ -67,8 +72,11 @@ class Recommender:
         """
         settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
         table = read_event_table(events, ReadOptions(**read_options), event_types=settings.events.weights)
+        if not table:
+            raise InvalidInputError("events must hold at least one event")
         directory = tempfile.TemporaryDirectory(prefix="coengage-")
-        recommender = cls(build_locally(table, settings, Path(directory.name)), Path(directory.name))
+        with compile_in_background():
+            recommender = cls(build_locally(table, settings, Path(directory.name)), Path(directory.name))
         recommender._temporary_directory = directory
         return recommender
 
@@ -79,7 +87,7 @@ class Recommender:
         try:
             manifest = Manifest.model_validate_json((directory / _MANIFEST_NAME).read_bytes())
         except ValidationError as error:
-            raise CorruptFileError(f"{directory / _MANIFEST_NAME} is not a supported manifest: {error}") from error
+            raise CorruptFileError(f"{directory / _MANIFEST_NAME} is not a manifest that this release reads") from error
         for file in manifest.get_serving_files(0):
             file_path = (directory / file.name).resolve()
             if not file_path.is_relative_to(directory.resolve()) or compute_file_checksum(file_path) != file.checksum:
@@ -135,6 +143,10 @@ class Recommender:
 
     def get_similar_users(self, user_id: Id, count: int = DEFAULT_COUNT) -> SimilarUsers:
         return SimilarUsers(0, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
+
+    def explain(self, user_id: Id, count: int = DEFAULT_COUNT) -> dict[str, Any]:
+        """Return a user's candidates with the seed items and the cluster behind each."""
+        return self._engine.explain(Request(format_id(user_id).encode(), count), get_time_ms())
 
     def send_events(self, events: EventInput, **read_options: Any) -> Acknowledgement:
         """Apply live events: they become seeds, seen items and pool entries, but don't change the graph."""

@@ -12,9 +12,10 @@ from coengage.api.read_options import ReadOptions
 from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
 from coengage.cli.options import config_option, json_option, pass_read_options
-from coengage.cli.output import print_json, print_table
+from coengage.cli.output import create_progress, print_json, print_table
 from coengage.core.config import load_config
 from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.warmup import compile_in_background
 
 
 @click.command(context_settings={"show_default": True})
@@ -50,8 +51,11 @@ def command(
         split = create_replay_split(read_table(replay), train_share, steps)
     else:
         raise click.UsageError("pass either --train and --test, or --replay")
-    with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
-        manifest = build_locally(split.train, config, Path(directory))
+    with tempfile.TemporaryDirectory(prefix="coengage-") as directory, create_progress() as progress:
+        task = progress.add_task(f"building from {len(split.train):,} events", total=None)
+        with compile_in_background():
+            manifest = build_locally(split.train, config, Path(directory))
+        progress.update(task, description="ranking")
         engine = LocalEngine(manifest, Path(directory), pool_window=config.serving.pool_window)
         report = evaluate_rankers(split, [EngineRanker(engine), PopularityRanker(split.train)], max_queries)
     if as_json:
