@@ -28,6 +28,7 @@ _LOG_ID_KEY = "/log/id"  # A random value that the first backup assigns.
 _MANIFEST_NAME = "coengage-backup.json"
 _SEGMENT_SUFFIX = ".coengage-segment"
 _BLOCKS_PER_BATCH = 16
+_MIN_RESTORE_ROWS = 50_000
 
 _ReportProgress: TypeAlias = Callable[[int, int], None]  # Finished and total bytes.
 
@@ -130,8 +131,15 @@ async def restore_log(config: Config, source: str, report_progress: _ReportProgr
     tables = [rows for segment in segments if segment.holds_directives for rows in location.read_rows(segment)]
     directives = decode_directives(pa.concat_tables([ROW_SCHEMA.empty_table(), *tables]))
     deletions = select_deletions(directives)
-    event_count = offset = finished_size = 0
-    total_size = sum(segment.size for segment in segments)
+    event_count = offset = 0
+
+    def read_events() -> Iterator[pa.Table]:
+        finished_size, total_size = 0, sum(segment.size for segment in segments)
+        for segment in segments:
+            for rows in () if segment.holds_directives else location.read_rows(segment):
+                yield remove_deleted(rows, deletions).select(EVENT_SCHEMA.names)
+            report_progress(finished_size := finished_size + segment.size, total_size)
+
     async with EtcdClient(config) as etcd, FileClient(config) as files, LogWriter(config, etcd, files) as writer:
         if not force and await etcd.get(COMMIT_COUNTER_KEY):
             raise InvalidInputError("the cluster's log is not empty: restore into a new cluster, or pass --force")
@@ -139,13 +147,22 @@ async def restore_log(config: Config, source: str, report_progress: _ReportProgr
             ids = directives["id"].filter(pc.equal(directives["action"], int(action)))
             for start in range(0, len(ids), MAX_BATCH_ROWS):
                 offset = await writer.append_directives(action, ids.slice(start, MAX_BATCH_ROWS).to_pylist())
-        for segment in segments:
-            for rows in () if segment.holds_directives else location.read_rows(segment):
-                if events := remove_deleted(rows, deletions).select(EVENT_SCHEMA.names):
-                    offset = await writer.append_events(events, backfill=True)
-                    event_count += len(events)
-            report_progress(finished_size := finished_size + segment.size, total_size)
+        for events in _combine_small_tables(read_events()):
+            offset = await writer.append_events(events, backfill=True)
+            event_count += len(events)
     return event_count, offset
+
+
+def _combine_small_tables(tables: Iterator[pa.Table]) -> Iterator[pa.Table]:
+    """Save a commit per segment: a backup of a busy log has hundreds of segments with a few events each."""
+    pending, row_count = [], 0
+    for table in tables:
+        pending.append(table)
+        if (row_count := row_count + len(table)) >= _MIN_RESTORE_ROWS:
+            yield pa.concat_tables(pending)
+            pending, row_count = [], 0
+    if row_count:
+        yield pa.concat_tables(pending)
 
 
 def _get_file_name(segment: Segment) -> str:
