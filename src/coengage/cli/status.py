@@ -8,6 +8,13 @@ import click
 from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import format_cell, print_json, print_table, print_version
+from coengage.core.errors import UnavailableError
+
+
+def require_version(client: Client) -> None:
+    """Fail at once before the first version, where the client would retry until its timeout."""
+    if client.get_status()["version"] is None:
+        raise UnavailableError("no version is published yet: import events, then run `coengage build`")
 
 
 def print_status(status: dict[str, Any]) -> None:
@@ -24,6 +31,8 @@ def print_status(status: dict[str, Any]) -> None:
     click.echo(f"Build: {build['state']}{progress}")
     if failure := build["last_error"]:
         click.echo(f"The last build failed in stage {failure['stage']}: {format_cell(failure['cause'])}")
+    if status["problems"]:
+        click.echo(f"Problems: {', '.join(status['problems'])}")
     click.echo()
     columns = ["name", "role", "address", "state", "detail"]
     print_table(columns, ([node[column] for column in columns] for node in status["nodes"]))

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from coengage.cluster.membership import NodeInfo, list_nodes
 from coengage.controller.commands import read_status
-from coengage.controller.records import BuildStatus, ControllerStatus, ServerReport
+from coengage.controller.records import BuildStatus, ControllerStatus, ServerReport, VersionRecord
 from coengage.core.config.cluster import Role
 from coengage.log.status import LogStatus, read_log_status
 from coengage.server.context import ServerContext
@@ -45,6 +45,7 @@ class Status(Struct, kw_only=True):
     log: LogStatus | None
     build: BuildStatus
     nodes: list[NodeStatus]
+    problems: Annotated[tuple[str, ...], Meta(description="What needs an operator's attention, worst first.")] = ()
 
 
 def describe_server(report: ServerReport | None, controller: ControllerStatus) -> tuple[NodeState, str]:
@@ -77,6 +78,41 @@ def describe_nodes(
     return sorted(nodes.values(), key=lambda node: (get_args(Role).index(node.role), len(node.name), node.name))
 
 
+def list_problems(status: Status, controller: ControllerStatus) -> tuple[str, ...]:
+    up_nodes = {node.name: node.role for node in status.nodes if node.state == "up"}
+    served_shards = {
+        holding.shard
+        for report in controller.servers
+        for version, holding in report.holdings.items()
+        if version == status.version and report.name in up_nodes
+    }
+    conditions = {
+        **{f"no server for shard {shard}": shard not in served_shards for shard in range(status.shard_count or 0)},
+        "graph is stale": status.stale,
+        "pool is degraded": status.pool_degraded,
+        "build failed": status.build.last_error is not None,
+        "no controller": status.leader is None,
+        "no worker": "worker" not in up_nodes.values(),
+        "node is down": any(node.state == "down" for node in status.nodes),
+    }
+    return tuple(problem for problem, is_present in conditions.items() if is_present)
+
+
+def set_version_fields(status: Status, current: VersionRecord, context: ServerContext) -> None:
+    status.version = current.version
+    for name, value in vars(current.graph).items():
+        if name in Status.__struct_fields__:
+            setattr(status, name, value)
+    serving = context.get_serving_status()
+    if serving and serving.version == status.version:
+        status.graph_age_seconds = serving.age_seconds
+    else:
+        status.graph_age_seconds = time.time() - current.graph.cut_time_ms / 1000
+    status.stale = status.graph_age_seconds > context.config.serving.stale_after
+    status.pool_degraded = serving is None or serving.pool_degraded
+    status.pool_lag_seconds = serving.pool_lag_seconds if serving else None
+
+
 async def read_cluster_status(context: ServerContext) -> Status:
     etcd = context.etcd
     controller, members, log = await asyncio.gather(read_status(etcd), list_nodes(etcd), read_log_status(etcd))
@@ -88,18 +124,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
         build=controller.build,
         nodes=describe_nodes(members, controller, context.config.cluster.storage_nodes),
     )
-    if controller.current is None:
-        return status
-    status.version = controller.current.version
-    for name, value in vars(controller.current.graph).items():
-        if name in Status.__struct_fields__:
-            setattr(status, name, value)
-    serving = context.get_serving_status()
-    if serving and serving.version == status.version:
-        status.graph_age_seconds = serving.age_seconds
-    else:
-        status.graph_age_seconds = time.time() - controller.current.graph.cut_time_ms / 1000
-    status.stale = status.graph_age_seconds > context.config.serving.stale_after
-    status.pool_degraded = serving is None or serving.pool_degraded
-    status.pool_lag_seconds = serving.pool_lag_seconds if serving else None
+    if controller.current:
+        set_version_fields(status, controller.current, context)
+    status.problems = list_problems(status, controller)
     return status

@@ -55,14 +55,7 @@ function renderSummary(status) {
   }
   setText("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
   setText("server", `on ${status.server}`);
-  const problems = [
-    status.stale && "graph is stale",
-    status.pool_degraded && "pool is degraded",
-    status.build.last_error && "build failed",
-    !status.leader && "no controller",
-    status.nodes.some((node) => node.state === "down") && "node is down",
-  ].filter(Boolean);
-  if (problems.length) renderHealth(problems.join(", "), "down");
+  if (status.problems.length) renderHealth(status.problems.join(", "), "down");
   else if (status.version) renderHealth("healthy", "up");
   else renderHealth("no version yet", "loading");
 }
