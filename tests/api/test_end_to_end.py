@@ -73,12 +73,17 @@ def test_mistakes_print_one_line(cluster, tmp_path, first_port):
         ("import", tmp_path, "--event-type", "VIEW", "SOURCE=TYPE"),
         ("recommend", "a", "--count", "5000", "count"),
         ("hide", "", "item_ids"),
+        ("delete-user", "-7", "--dry-run", "No such option"),
         ("status", "--url", f"http://127.0.0.1:{first_port}", "cannot reach"),
         ("state", "No such command"),
     ]:
         result = run_cli(command, "--url", cluster.url, *arguments)
         assert result.returncode and not result.stdout
         assert result.stderr.count("\n") == 1 and expected in result.stderr
+
+
+def test_negative_numbers_are_ids(cluster):
+    assert cluster.run_command("hide", "-3499919498720038879", "unknown", "-7")["accepted"] == 3
 
 
 def test_batch_equals_single_requests(client):

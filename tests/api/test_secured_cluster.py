@@ -86,8 +86,13 @@ def test_page_shows_the_cluster_after_a_key_is_entered(cluster, certificate):
         assert page.locator("img").count() == 0
 
 
+def test_missing_key_names_its_option(cluster, certificate):
+    with pytest.raises(InvalidInputError, match="--api-key"):
+        Client(cluster.url, ca_file=certificate).get_status()
+
+
 def test_client_verifies_the_certificate(cluster):
-    with pytest.raises(UnavailableError, match="certificate verify failed"):
+    with pytest.raises(UnavailableError, match=r"certificate verify failed.*--ca-file"):
         Client(cluster.url, api_key=API_KEYS["read"]).get_status()
 
 

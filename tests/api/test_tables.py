@@ -122,6 +122,15 @@ def test_float_column_that_may_be_rounded_is_refused(ids):
         read_rows(pd.DataFrame({"user_id": ids, "item_id": 1}))
 
 
+@pytest.mark.parametrize("fields", [{}, {"event_type": None}])
+def test_missing_event_type_can_be_renamed(fields):
+    events = [{"user_id": "a", "item_id": "b", **fields}]
+    with pytest.raises(InvalidInputError, match=r"a missing type is click.*--event-type"):
+        read_event_table(events, event_types=["view"])
+    table = read_event_table(events, ReadOptions(event_type_map={"click": "view"}), event_types=["view"])
+    assert table["event_type"].to_pylist() == ["view"]
+
+
 def test_options_map_columns_and_event_types(tmp_path):
     path = write_file(tmp_path / "a.csv", "ts,action,content,person,user_id\n1465413032,VIEW,-34,88,x\n,2,5,6,y\n")
     columns = {"user_column": "person", "item_column": "content", "event_type_column": "action"}

@@ -1,6 +1,7 @@
 """The asyncio client. `Client` runs the same code on a background thread."""
 
 import asyncio
+import importlib
 import operator
 import os
 import time
@@ -56,6 +57,11 @@ def create_post_request(path: str, parameters: dict[str, Any]) -> Request:
     return Request("POST", path, msgspec.json.encode(parameters))
 
 
+def load_importer() -> None:
+    importlib.import_module("coengage.api.importer")
+    importlib.import_module("pyarrow").array([0])  # The first conversion imports pandas, if that is installed.
+
+
 class AsyncClient:
     """A client of one cluster. The versions that it returns never decrease.
 
@@ -76,6 +82,7 @@ class AsyncClient:
         self._timeout = timeout
         self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
         self._min_version = 0
+        self._is_importer_loaded = False
         self._median_read_seconds = READ_HEDGE_SECONDS / 2
 
     async def __aenter__(self) -> Self:
@@ -155,7 +162,11 @@ class AsyncClient:
         `read_options` are the fields of ReadOptions. Events without a timestamp get the current time, or with
         `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
         """
-        from coengage.api.importer import Importer  # An application that only reads never loads PyArrow.
+        # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
+        if not self._is_importer_loaded:
+            await asyncio.to_thread(load_importer)
+            self._is_importer_loaded = True
+        from coengage.api.importer import Importer
 
         timeout = self._bulk_timeout if backfill else self._timeout
         hedge_delay = BULK_HEDGE_SECONDS if backfill else WRITE_HEDGE_SECONDS

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import ssl
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from coengage.api.client_connection import MAX_CONNECTIONS, Endpoint, Request, Response
+from coengage.api.read_options import describe_option
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
@@ -30,7 +32,17 @@ class Result(NamedTuple):
     attempt: Attempt
 
 
+def describe_connection_error(error: OSError) -> str:
+    if isinstance(error, ConnectionRefusedError):
+        return "connection refused; check the URL, or start a cluster with `coengage up`"
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"certificate verify failed: {error.verify_message}; check the host and {describe_option('ca_file')}"
+    return str(error) or type(error).__name__
+
+
 def describe_problem(response: Response) -> str:
+    if response.status == 401:
+        return f"missing or unknown API key; set {describe_option('api_key')}"
     try:
         return str(msgspec.json.decode(response.body)["detail"])
     except (ValueError, LookupError, TypeError):
@@ -42,7 +54,7 @@ def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
     try:
         response = future.result()
     except OSError as error:
-        raise UnavailableError(f"cannot reach {endpoint.url}: {str(error) or type(error).__name__}") from error
+        raise UnavailableError(f"cannot reach {endpoint.url}: {describe_connection_error(error)}") from error
     if response.status < 300:
         endpoint.record_success()
         return response.body

@@ -28,3 +28,7 @@ class ReadOptions:
     """Renames the input's event types, such as {"VIEW": "click"}."""
     timestamp_format: str | None = None
     """The unit of numbers ("s", "ms", "us", "ns" or "excel"), or a strptime format. Inferred if None."""
+
+
+def describe_option(name: str) -> str:
+    return f"--{name.replace('_', '-')} ({name} in Python)"

@@ -13,6 +13,7 @@ from coengage.api.client import Client
 from coengage.build.export import GraphExport
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json, print_table
+from coengage.cli.status import require_version
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum, write_atomically
 from coengage.core.manifest import Manifest
@@ -71,6 +72,7 @@ def command(
     for path in paths.values():
         if path.exists():
             raise InvalidInputError(f"{path} already exists: remove it or choose another --output-directory")
+    require_version(client)
     manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
     output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory) as directory:

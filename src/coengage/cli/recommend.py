@@ -5,6 +5,7 @@ import click
 from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_json, print_table
+from coengage.cli.status import require_version
 from coengage.core.results import Recommendations
 from coengage.retrieval.requests import DEFAULT_COUNT, SOURCE_BITS
 
@@ -28,6 +29,7 @@ def print_recommendations(result: Recommendations) -> None:
 @json_option
 def command(user_id: str, count: int, sources: str | None, client: Client, as_json: bool) -> None:
     """Print the candidates for USER_ID, best first."""
+    require_version(client)
     result = client.recommend(user_id, count, sources=sources)
     if as_json:
         print_json(result)

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
 
-from coengage.api.read_options import ReadOptions
+from coengage.api.read_options import ReadOptions, describe_option
 from coengage.api.readers.paths import InputFile
 from coengage.core.errors import InvalidInputError
 
@@ -39,10 +39,6 @@ class Reader(ABC):
 class FileReader(Reader):
     def __init__(self, file: InputFile) -> None:
         self._file = file
-
-
-def describe_option(name: str) -> str:
-    return f"--{name.replace('_', '-')} ({name} in Python)"
 
 
 def normalize_name(name: object) -> str:

@@ -9,7 +9,7 @@ from coengage.api.read_options import ReadOptions
 from coengage.api.readers.base import ID_FIELDS
 from coengage.api.readers.timestamps import TimestampParser
 from coengage.core.event_validation import normalize_events
-from coengage.core.events import InvalidEventError
+from coengage.core.events import DEFAULT_EVENT_TYPE, InvalidEventError
 
 SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}
 
@@ -52,24 +52,24 @@ class EventConverter:
         for field in ID_FIELDS:
             if pa.types.is_floating(columns[field].type):
                 columns[field] = convert_float_ids(columns[field], field)
-        if "event_type" in columns:
-            columns["event_type"] = self._rename_event_types(columns["event_type"])
+        columns["event_type"] = self._rename_event_types(columns.get("event_type", pa.nulls(len(chunk))))
         if "timestamp" in columns:
             columns["timestamp"] = self._timestamp_parser.parse(columns["timestamp"])
         return normalize_events(pa.table(columns), self._event_types, self._default_timestamp)
 
     def _rename_event_types(self, values: pa.Array) -> pa.Array:
-        encoded = values.cast(pa.string()).dictionary_encode()
+        encoded = values.cast(pa.string()).dictionary_encode(null_encoding="encode")
         names = [
             self._renames.get(name) or self._renames.get(name.strip().casefold(), name)
-            for name in encoded.dictionary.to_pylist()
+            for name in encoded.dictionary.fill_null(DEFAULT_EVENT_TYPE).to_pylist()
         ]
         # Report all unknown types at once, so that the user needs one more run rather than one per type.
         if self._event_types and (unknown_names := [name for name in names if name not in self._event_types]):
+            note = f" (a missing type is {DEFAULT_EVENT_TYPE})" * (DEFAULT_EVENT_TYPE in unknown_names)
             raise InvalidEventError(
                 encoded.indices.index(names.index(unknown_names[0])).as_py(),
                 "event_type",
-                f"unknown types {unknown_names!s:.300}; map each to one of {', '.join(self._event_types)} "
+                f"unknown types {unknown_names!s:.300}{note}; map each to one of {', '.join(self._event_types)} "
                 "with --event-type SOURCE=TYPE (event_type_map in Python), or add it to [events.weights]",
             )
         renamed = pa.array(names, pa.string()).dictionary_encode()

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from coengage.api.readers.base import describe_option
+from coengage.api.read_options import describe_option
 from coengage.core.events import InvalidEventError
 
 Times = NDArray[np.float64]  # Unix milliseconds; NaN where a value can't be parsed.
