@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import pytest
 
@@ -143,3 +144,20 @@ def test_pacer_groups_independent_clients():
         pacer.record_commit(now, commit_time - commit_time % 0.02, commit_time)
         now, commit_count = commit_time + 0.02, commit_count + 1
     assert commit_count <= 60 / 0.15 + 20
+
+
+async def test_writer_stalled_past_the_deadline_does_not_commit(log, monkeypatch):
+    await log.append_events(1)
+    put_file = log.files.put
+
+    async def block_after_upload(*arguments, **options):
+        await put_file(*arguments, **options)
+        time.sleep(0.5)
+
+    monkeypatch.setitem(writer.MAX_BATCH_AGES, "live", 0.4)
+    monkeypatch.setattr(log.files, "put", block_after_upload)
+    with pytest.raises(UnavailableError, match=r"within 0\.4 s"):
+        await log.append_events(10)
+    monkeypatch.undo()
+    await log.append_events(1)
+    assert await log.read_all_rows() == log.get_expected_rows()

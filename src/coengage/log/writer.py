@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -25,11 +26,11 @@ from coengage.log.cut import read_newest_offset
 from coengage.log.directives import encode_directives
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
-from coengage.log.segment import (
-    Segment,
-)
+from coengage.log.segment import Segment
 
 MAX_QUEUED_BYTES = 64 << 20
+# No commit starts later than this after a batch arrived: its client has timed out, and may have sent a directive since.
+MAX_BATCH_AGES: dict[SegmentKind, float] = {"live": 10.0, "directives": 10.0, "backfill": 60.0}
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
 _RELAY_TIMEOUT = 0.5
 _MAX_EPOCH_AGE = 60.0  # A commit without the relay then keeps garbage collection from ending the epoch.
@@ -62,17 +63,22 @@ class LogWriter:
         await self._relay.close()
         await self._uploader.close()
 
-    async def append_events(self, events: pa.Table, *, backfill: bool = False) -> int:
-        """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not."""
+    async def append_events(self, events: pa.Table, *, backfill: bool = False, received_at: float | None = None) -> int:
+        """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not.
+
+        `received_at` is the monotonic time at which the request arrived, if that was before this call.
+        """
         if backfill:
             await self._backpressure.wait_for_compaction()
-        return await self._append_rows("backfill" if backfill else "live", events)
+        return await self._append_rows("backfill" if backfill else "live", events, received_at)
 
-    async def append_directives(self, action: Action, ids: Sequence[str]) -> int:
-        return await self._append_rows("directives", encode_directives(action, ids))
+    async def append_directives(self, action: Action, ids: Sequence[str], received_at: float | None = None) -> int:
+        return await self._append_rows("directives", encode_directives(action, ids), received_at)
 
-    async def _append_rows(self, kind: SegmentKind, rows: pa.Table) -> int:
-        return await (self._queues[kind].append(rows) if rows.num_rows else read_newest_offset(self._etcd))
+    async def _append_rows(self, kind: SegmentKind, rows: pa.Table, received_at: float | None) -> int:
+        if rows.num_rows == 0:
+            return await read_newest_offset(self._etcd)
+        return await self._queues[kind].append(rows, (received_at or time.monotonic()) + MAX_BATCH_AGES[kind])
 
 
 def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
@@ -89,6 +95,7 @@ class _Group:
     offsets: list[asyncio.Future[int]] = field(default_factory=list)
     byte_count: int = 0
     last_arrival_time: float = 0.0
+    deadline: float = math.inf  # The earliest of its batches.
     is_nonempty: asyncio.Event = field(default_factory=asyncio.Event)
     is_full: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -111,7 +118,8 @@ class _CommitQueue:
         self._pacer = CommitPacer(config.log.commit_interval)
         self._group = _Group()
 
-    def append(self, rows: pa.Table) -> asyncio.Future[int]:
+    def append(self, rows: pa.Table, deadline: float) -> asyncio.Future[int]:
+        self._check_deadline(deadline)
         group = self._group
         if group.byte_count >= MAX_QUEUED_BYTES:
             raise UnavailableError(f"ingest is overloaded: {group.byte_count} bytes are waiting for a commit")
@@ -119,6 +127,7 @@ class _CommitQueue:
         group.offsets.append(asyncio.get_running_loop().create_future())
         group.byte_count += rows.get_total_buffer_size()
         group.last_arrival_time = time.monotonic()
+        group.deadline = min(group.deadline, deadline)
         group.is_nonempty.set()
         if group.byte_count >= _FULL_GROUP_BYTES:
             group.is_full.set()
@@ -154,6 +163,7 @@ class _CommitQueue:
         def encode_group(block_width: int | None = None) -> tuple[Segment, list[Buffer]]:
             return encode_segment(combine_batches(group.tables), self._kind, self._event_types, block_width)
 
+        self._check_deadline(group.deadline)
         epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
         if is_paced and epoch and self._kind == "live" and self._relay.ensure_connection():
             segment, (block,) = encode_group(SLOT_COUNT)
@@ -162,4 +172,15 @@ class _CommitQueue:
                 self._pacer.advance_schedule(response.lateness)
                 return response.offset
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
-        return await self._committer.save_segment(segment, blocks)
+        try:
+            async with asyncio.timeout(group.deadline - time.monotonic()):
+                return await self._committer.save_segment(segment, blocks)
+        except TimeoutError:
+            raise self._create_deadline_error() from None
+
+    def _check_deadline(self, deadline: float) -> None:
+        if time.monotonic() > deadline:
+            raise self._create_deadline_error()
+
+    def _create_deadline_error(self) -> UnavailableError:
+        return UnavailableError(f"the batch was not confirmed within {MAX_BATCH_AGES[self._kind]:g} s of its arrival")
