@@ -29,6 +29,10 @@ def get_required_scopes(path: str) -> tuple[Scope, ...]:
     return _REQUIRED_SCOPES.get(path, ("admin",))
 
 
+def is_write_request(method: str, path: str) -> bool:
+    return method == "POST" and path not in (*_PUBLIC_PATHS, *_READ_PATHS)
+
+
 def _hash_key(key: bytes) -> bytes:
     """Keys are looked up by digest, so that the lookup's timing reveals nothing about them."""
     return hashlib.blake2s(key).digest()

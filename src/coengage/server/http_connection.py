@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import select
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from types import AsyncGeneratorType
@@ -188,6 +189,14 @@ class HttpConnection(asyncio.Protocol):
             record = create_record(self.get_reply_address(0), request, min_version)
             if pattern := create_pattern(http_request):
                 self._template = RequestTemplate(pattern, record)
+
+    def has_client_closed(self) -> bool:
+        """Ask the kernel, because the event loop reports the end of the input only after the last request."""
+        if self._transport.is_closing():
+            return True
+        poller = select.poll()
+        poller.register(self._transport.get_extra_info("socket"), select.POLLRDHUP)
+        return bool(poller.poll(0))
 
     def close_between_requests(self) -> None:
         self._leave_direct_mode()

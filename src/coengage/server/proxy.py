@@ -1,13 +1,16 @@
 """Forwards requests to the web application in the main process."""
 
-from collections.abc import AsyncGenerator
+import time
+from collections.abc import AsyncGenerator, Callable
 
 import aiohttp
 from yarl import URL
 
+from coengage.server.access import is_write_request
 from coengage.server.http_parser import HttpRequest
 from coengage.server.problems import HttpError, encode_error_response
 
+RECEIVED_AT_HEADER = "x-received-at"  # A value of `time.monotonic`.
 _FORWARDED_HEADERS = (b"host", b"accept", b"content-type", b"content-encoding")
 _CONNECTION_HEADERS = (b"connection", b"transfer-encoding")
 
@@ -32,11 +35,14 @@ class ApplicationProxy:
             auto_decompress=False,
         )
 
-    async def close(self) -> None:
-        await self._session.close()
-
-    async def forward_request(self, request: HttpRequest) -> AsyncGenerator[bytes, None]:
+    async def forward_request(
+        self, request: HttpRequest, has_client_closed: Callable[[], bool]
+    ) -> AsyncGenerator[bytes, None]:
         """Yield the bytes of the application's response."""
+        # After a pause, the socket may hold a write that its client has abandoned, and since followed by others.
+        if is_write_request(request.method, request.path) and has_client_closed():
+            yield encode_error_response(HttpError(400, "a write's connection must stay open until its response"))
+            return
         query = request.query.decode("latin-1")
         url = URL.build(scheme="http", host="localhost", path=request.path, query_string=query, encoded=True)
         headers = {
@@ -44,6 +50,7 @@ class ApplicationProxy:
             for name in _FORWARDED_HEADERS
             if (value := request.headers.get(name))
         }
+        headers[RECEIVED_AT_HEADER] = str(time.monotonic())
         try:
             response = await self._session.request(
                 request.method, url, headers=headers, data=request.body or None, allow_redirects=False

@@ -55,7 +55,7 @@ class Router:
         methods = _RETRIEVAL_METHODS.get(request.path)
         try:
             if methods is None:
-                connection.send_response(sequence, self._proxy.forward_request(request))
+                connection.send_response(sequence, self._proxy.forward_request(request, connection.has_client_closed))
             elif request.method not in methods:
                 raise HttpError(405, f"method {request.method} is not allowed", f"allow: {', '.join(methods)}\r\n")
             elif request.path == "/v1/recommendations":
