@@ -54,6 +54,17 @@ def _get_thread_count(config: Config) -> int:
     return config.node.threads or len(os.sched_getaffinity(0))
 
 
+async def _run_worker(worker: Worker) -> None:
+    await asyncio.wait_for(worker.start(), _CONNECT_TIMEOUT)
+    logger.info("connected to scheduler", address=worker.scheduler.address)
+    idle_poll_count = 0
+    while worker.status == Status.running:
+        await asyncio.sleep(_POLL_INTERVAL)
+        idle_poll_count = 0 if worker.state.executing_count else idle_poll_count + 1
+        if idle_poll_count == _IDLE_POLLS_BEFORE_TRIM:
+            await asyncio.to_thread(_LIBC.malloc_trim, 0)
+
+
 async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange) -> None:
     """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
     scheduler = await etcd.get(SCHEDULER_KEY)
@@ -69,19 +80,17 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
         **configure_dask(config),
     )
     worker.extensions[_EXCHANGE_EXTENSION] = exchange
+    task = asyncio.create_task(_run_worker(worker))
     try:
-        await asyncio.wait_for(worker.start(), _CONNECT_TIMEOUT)
-        logger.info("connected to scheduler", address=scheduler.value.decode())
-        idle_poll_count = 0
-        while worker.status == Status.running:
-            await asyncio.sleep(_POLL_INTERVAL)
-            idle_poll_count = 0 if worker.state.executing_count else idle_poll_count + 1
-            if idle_poll_count == _IDLE_POLLS_BEFORE_TRIM:
-                await asyncio.to_thread(_LIBC.malloc_trim, 0)
+        # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.
+        while not (await asyncio.wait([task], timeout=_POLL_INTERVAL))[0]:
             with contextlib.suppress(UnavailableError):
                 if await etcd.get(SCHEDULER_KEY) != scheduler:
                     return
+        await task
     finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
         await asyncio.wait_for(worker.close(timeout=1, executor_wait=False), _CONNECT_TIMEOUT)
 
 
