@@ -19,6 +19,7 @@ from benchmarks.build_stages import END_TIME_MS, FileEventSource, profile_build
 from coengage.api.synthetic import Population
 from coengage.core.config import Config
 
+ITEM_STAGES = "sample", "item-edges"
 NEIGHBOR_COUNT = 100
 SELF_JOIN = f"""
     WITH weights AS (
@@ -67,8 +68,8 @@ def main(nodes, threads):
     matrix = create_matrix(population)
     recommender = CosineRecommender(K=NEIGHBOR_COUNT, num_threads=threads)
     seconds = {
-        "item_edges_with_sampling": sum(cpu for name, _, cpu, _ in executor.stages if name in ("sample", "item-edges")),
-        "whole_build": sum(cpu for _, _, cpu, _ in executor.stages),
+        "item_edges_with_sampling": sum(stage.cpu_seconds for stage in executor.stages if stage.name in ITEM_STAGES),
+        "whole_build": sum(stage.cpu_seconds for stage in executor.stages),
         "implicit_item_knn": measure_cpu_seconds(lambda: recommender.fit(matrix, show_progress=False)),
         "duckdb_self_join_extrapolated": measure_duckdb(matrix, threads),
     }

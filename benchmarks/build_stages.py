@@ -1,17 +1,19 @@
 """Profile one in-process build of a synthetic log by stage, and check the viral item's and the users' lists."""
 
 import json
-import resource
 import statistics
 import tempfile
+import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from collections import namedtuple
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 import click
 import numpy as np
+import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -28,6 +30,8 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.graph.lists import concatenate_lists
 
 END_TIME_MS = 1_700_000_000_000
+STAGE_LOCK = threading.Lock()  # Concurrent stages would count each other's CPU time.
+Stage = namedtuple("Stage", "name seconds cpu_seconds skew peak_memory_mib")
 
 
 def write_chunk(population, directory, chunk):
@@ -55,11 +59,24 @@ class FileEventSource:
                 yield pa.Table.from_batches(map(reader.get_batch, slots))
 
 
+def measure_peak_memory_mib(is_finished):
+    """Poll the resident memory without mapped files, which the kernel can reclaim."""
+    process, peak_bytes = psutil.Process(), 0
+    while not is_finished.wait(0.02):
+        memory = process.memory_info()
+        peak_bytes = max(peak_bytes, memory.rss - memory.shared)
+    return peak_bytes >> 20
+
+
 @dataclass(frozen=True)
 class ProfilingExecutor(LocalExecutor):
     stages: list = field(default_factory=list)
 
     def run_stage(self, name, task, inputs, task_count):
+        with STAGE_LOCK:
+            return self._profile_stage(name, task, inputs, task_count)
+
+    def _profile_stage(self, name, task, inputs, task_count):
         durations = []
 
         def run_task(*arguments):
@@ -69,9 +86,15 @@ class ProfilingExecutor(LocalExecutor):
             return result
 
         start_time, start_cpu_time = time.monotonic(), time.process_time()
-        results = super().run_stage(name, run_task, inputs, task_count)
+        with ThreadPoolExecutor(1) as pool:
+            memory = pool.submit(measure_peak_memory_mib, is_finished := threading.Event())
+            try:
+                results = super().run_stage(name, run_task, inputs, task_count)
+            finally:
+                is_finished.set()
         skew = max(durations) / statistics.median(durations) if durations else 1
-        self.stages.append((name, time.monotonic() - start_time, time.process_time() - start_cpu_time, skew))
+        seconds, cpu_seconds = time.monotonic() - start_time, time.process_time() - start_cpu_time
+        self.stages.append(Stage(name, seconds, cpu_seconds, skew, memory.result()))
         return results
 
 
@@ -111,16 +134,15 @@ def main(nodes, threads, outliers, task_memory):
     with tempfile.TemporaryDirectory() as directory:
         source = FileEventSource(Population(nodes, outliers=outliers), Path(directory))
         executor, manifest = profile_build(source, config, Path(directory), threads)
-        peak_memory_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
         list_checks = describe_lists(executor.store, manifest)
-    print(f"{'stage':12}{'seconds':>9}{'CPU us/node':>13}{'slowest/median':>16}")
-    for name, seconds, cpu_seconds, skew in executor.stages:
-        print(f"{name:12}{seconds:9.1f}{cpu_seconds / nodes * 1e6:13.1f}{skew:16.2f}")
+    print(f"{'stage':12}{'seconds':>9}{'CPU us/node':>13}{'slowest/median':>16}{'peak MiB':>10}")
+    for name, seconds, cpu_seconds, skew, memory in executor.stages:
+        print(f"{name:12}{seconds:9.1f}{cpu_seconds / nodes * 1e6:13.1f}{skew:16.2f}{memory:10}")
     serving_bytes = sum(file.size for files in (manifest.common_files, *manifest.shard_files) for file in files)
     totals = {
-        "seconds": round(sum(stage[1] for stage in executor.stages), 1),
-        "cpu_microseconds_per_node": round(sum(stage[2] for stage in executor.stages) / nodes * 1e6, 1),
-        "peak_memory_mib_with_mapped_files": peak_memory_mib,
+        "seconds": round(sum(stage.seconds for stage in executor.stages), 1),
+        "cpu_microseconds_per_node": round(sum(stage.cpu_seconds for stage in executor.stages) / nodes * 1e6, 1),
+        "peak_memory_mib": max(stage.peak_memory_mib for stage in executor.stages),
         "serving_bytes_per_node": serving_bytes // nodes,
     }
     print(json.dumps(totals | list_checks))

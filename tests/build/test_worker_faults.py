@@ -2,6 +2,7 @@ import asyncio
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -12,7 +13,7 @@ from coengage.build.local_build import build_locally
 from coengage.cluster.etcd import EtcdClient
 from coengage.controller.commands import read_status
 from coengage.controller.store import read_manifest
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 
 USERS, ITEMS = np.random.default_rng(0).integers(20_000, size=(2, 400_000))
@@ -42,6 +43,20 @@ def cluster(tmp_path_factory):
 @pytest.fixture(scope="module")
 def expected_checksums(cluster, tmp_path_factory):
     return get_checksums(build_locally(read_event_table(EVENTS), cluster.config, tmp_path_factory.mktemp("local")))
+
+
+def test_segments_are_broadcast_to_few_workers(cluster):
+    stages = {stage["name"]: stage for stage in cluster.run_command("status")["build"]["stages"]}
+    assert stages["broadcast"]["network_bytes"] > 0
+
+
+def test_export_command_reads_the_workers_files_and_overwrites_nothing(cluster, tmp_path):
+    arguments = "export", "--output-directory", tmp_path, "--table", "codes"
+    directory = cluster.run_command(*arguments)["tables"]["codes"]
+    users = duckdb.read_parquet(f"{directory}/*.parquet").filter("type = 'user'").project("id::INT").fetchall()
+    assert sorted(user for (user,) in users) == np.unique(USERS).tolist()
+    assert [path.name for path in tmp_path.iterdir()] == ["codes"]
+    assert "already exists" in run_cli(*arguments, "--url", cluster.url).stderr
 
 
 def test_cluster_and_local_builds_are_identical(cluster, expected_checksums):

@@ -1,10 +1,10 @@
 """Builds a graph in this process, with the stages that a cluster runs."""
 
-import os
 import time
 from pathlib import Path
 
 import pyarrow as pa
+from dask.system import CPU_COUNT
 
 from coengage.build.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
@@ -26,7 +26,7 @@ def build_locally(
 ) -> Manifest:
     """Build the graph of validated `events` (EVENT_SCHEMA). Each file is at `directory / file.name`."""
     cut_time_ms = time.time_ns() // 1_000_000 if cut_time_ms is None else cut_time_ms
-    executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or os.cpu_count() or 1)
+    executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or CPU_COUNT)
     source = MemoryEventSource(events, cut_time_ms)
     return build_graph(
         executor, source, config, build_id=_BUILD_ID, log_offset=0, cut_time_ms=cut_time_ms, shard_count=shard_count

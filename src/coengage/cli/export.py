@@ -1,6 +1,5 @@
 """The `export` command."""
 
-import os
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -8,6 +7,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 import click
+from dask.system import CPU_COUNT
 
 from coengage.api.client import Client
 from coengage.build.export import GraphExport
@@ -36,7 +36,7 @@ def _write_tables(
     client: Client, manifest: Manifest, tables: list[str], record_neighbor_count: int, directory: Path
 ) -> None:
     files, file_directory = manifest.export_files, directory / "files"
-    with create_progress() as progress, ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREADS)) as pool:
+    with create_progress() as progress, ThreadPoolExecutor(min(CPU_COUNT, _MAX_THREADS)) as pool:
         downloads = pool.map(partial(_download_file, client, file_directory), files)
         list(progress.track(downloads, len(files), description="download"))
         export = GraphExport(manifest, file_directory, record_neighbor_count)
