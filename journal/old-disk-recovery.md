@@ -31,7 +31,8 @@ elect a leader with a higher term, and later overwrite B's log. etcd can't tell 
 those of a history in which the write never happened and B is gone for good. That history must recover without an
 operator, so no protocol can refuse the first and accept the second. We recover. The bound in 3 also has slack: entries
 that add no revision (lease grants, failed transactions) since the last mark, at most 2.5 s earlier, can hide as many
-lost revisions.
+lost revisions. With only the 5 s wait, a test on a loaded machine lost its write because B was slow to start, and real
+machines boot further apart. If no member is running and a node is absent, the others now wait 30 s.
 
 **Bootstrap.** An emptied node has the same configuration file as a new one, and `init` can't reach the data
 directories. A cluster is therefore created only if all storage nodes answer, all are empty, and

@@ -2,7 +2,13 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.cluster.etcd_admission import REPORT_GRACE_SECONDS, MemberState, get_wait_reason, is_cluster_empty
+from coengage.cluster.etcd_admission import (
+    REPORT_GRACE_SECONDS,
+    RESTART_GRACE_SECONDS,
+    MemberState,
+    get_wait_reason,
+    is_cluster_empty,
+)
 from coengage.cluster.etcd_wal import LogPosition
 from coengage.core.config.cluster import ClusterConfig
 
@@ -24,7 +30,7 @@ def test_members_without_the_committed_data_never_form_a_majority(node_count, en
     while admitted := [
         address
         for address, state in states.items()
-        if not state.is_running and get_wait_reason(cluster, address, states, REPORT_GRACE_SECONDS) is None
+        if not state.is_running and get_wait_reason(cluster, address, states, RESTART_GRACE_SECONDS) is None
     ]:
         for address in generator.sample(admitted, generator.randint(1, len(admitted))):
             states[address] = msgspec.structs.replace(states[address], is_running=True)
@@ -41,3 +47,13 @@ def test_cluster_is_empty_only_if_every_node_says_so():
     assert not is_cluster_empty(cluster, two_empty)
     assert not is_cluster_empty(cluster, two_empty | {"host:3": create_state(5)})
     assert is_cluster_empty(cluster, two_empty | {"host:3": create_state(0)})
+
+
+def test_only_a_full_restart_waits_long_for_an_absent_node():
+    cluster = ClusterConfig(storage_nodes=["host:1", "host:2", "host:3"])
+    states = {"host:1": create_state(6), "host:2": create_state(5)}
+    assert "still be starting" in get_wait_reason(cluster, "host:1", states, REPORT_GRACE_SECONDS)
+    assert get_wait_reason(cluster, "host:1", states, RESTART_GRACE_SECONDS) is None
+    assert get_wait_reason(cluster, "host:1", states | {"host:3": create_state(0)}, REPORT_GRACE_SECONDS) is None
+    states["host:2"] = msgspec.structs.replace(states["host:2"], is_running=True)
+    assert get_wait_reason(cluster, "host:1", states, REPORT_GRACE_SECONDS) is None

@@ -14,6 +14,8 @@ from coengage.core.config.cluster import ClusterConfig
 
 # Every running node reports its highest revision within this time after the quorum is lost.
 REPORT_GRACE_SECONDS = 5.0
+# After a restart of all machines nobody is left to report, and the node with the newest log may still be booting.
+RESTART_GRACE_SECONDS = 30.0
 _BOOTSTRAP_TERM = 1  # The first leader has term 2.
 
 
@@ -54,6 +56,9 @@ def get_wait_reason(
     witnessed_revision = max(state.witnessed_revision for state in states.values())
     if len(cluster.storage_nodes) > 1 and all(state.max_revision < witnessed_revision for state in logs.values()):
         return f"no storage node that answers has the committed revision {witnessed_revision}: a disk is old"
+    is_full_restart = not any(state.is_running for state in states.values())
+    if is_full_restart and len(states) < len(cluster.storage_nodes) and waited_seconds < RESTART_GRACE_SECONDS:
+        return "an absent storage node may still be starting, and have newer data"
     if logs[address].position == max(state.position for state in logs.values()):
         return None
     voter_count = sum(state.is_running and not state.is_joining for state in logs.values())
