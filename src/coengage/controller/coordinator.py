@@ -11,7 +11,7 @@ from coengage.cluster.etcd import Compare, KeyValue, Put
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership, LeadershipLostError
-from coengage.controller.polling import MAX_ACTIVE_POLL_INTERVAL, wait_for_event
+from coengage.controller.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.records import BuildStatus, RollbackRequest
 from coengage.controller.schedule import Schedule
@@ -25,6 +25,7 @@ from coengage.controller.store import (
 )
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.log.cut import read_newest_offset
 
 MAX_TERM_FAILURES = 3  # The cause may be this controller, for example if it is cut off from the workers.
@@ -118,9 +119,7 @@ class Coordinator:
         return request if current and request == RollbackRequest(current.version) else None
 
     async def _roll_back(self) -> None:
-        if self._job:
-            self._job.cancel()  # A cancelled build is still due, so it restarts afterward.
-            await asyncio.wait([self._job])
+        await cancel_tasks(self._job)  # A cancelled build is still due, so it restarts afterward.
         await self._publication_loop.wait_until(lambda publication: not publication.switching)
         request, previous = self._get_rollback_request(), self._publication_loop.publication.previous
         if request is None or previous is None:

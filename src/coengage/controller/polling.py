@@ -1,8 +1,5 @@
 """How often controllers and servers read the publication."""
 
-import asyncio
-import contextlib
-
 IDLE_POLL_INTERVAL = 1.0
 MAX_ACTIVE_POLL_INTERVAL = 0.5
 MIN_POLL_INTERVAL = 0.05
@@ -13,10 +10,3 @@ def get_active_poll_interval(server_count: int, unchanged_seconds: float) -> flo
     """Return a server's poll interval during a publication. It grows while the snapshot stays unchanged."""
     interval = max(server_count / MAX_ACTIVE_READ_RATE, unchanged_seconds / 4, MIN_POLL_INTERVAL)
     return min(interval, MAX_ACTIVE_POLL_INTERVAL)
-
-
-async def wait_for_event(event: asyncio.Event, timeout: float) -> None:
-    """Return when `event` is set, or after `timeout` seconds."""
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(timeout):
-            await event.wait()

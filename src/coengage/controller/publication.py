@@ -14,11 +14,12 @@ from coengage.cluster.etcd import Compare, Delete, Put
 from coengage.cluster.membership import list_nodes
 from coengage.controller.ages import estimate_cut_times, read_clock
 from coengage.controller.leadership import Leadership
-from coengage.controller.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, wait_for_event
+from coengage.controller.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL
 from coengage.controller.publisher import Change, Proposal, Publisher
 from coengage.controller.records import GraphSummary, Publication
 from coengage.controller.store import MARK_CHANGED, PUBLICATION_KEY, REPORTS_PREFIX, SnapshotReader, encode_record
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import wait_for_event
 
 PUBLICATION_STAGE = "publish"
 MEMBERSHIP_POLL_INTERVAL = 2.0

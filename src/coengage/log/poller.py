@@ -11,6 +11,7 @@ import structlog
 from coengage.cluster.etcd import EtcdClient
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks
 from coengage.log.catalog import COMMIT_COUNTER_KEY, RECENT_PREFIX, Catalog, decode_catalog, read_catalog
 
 _MAX_POLL_INTERVAL = 0.2
@@ -64,9 +65,7 @@ class SharedPolls:
         return await asyncio.shield(self._task)
 
     async def close(self) -> None:
-        if self._task:
-            self._task.cancel()
-            await asyncio.wait([self._task])
+        await cancel_tasks(self._task)
 
     async def _read_with_retries(self) -> Poll:
         while True:

@@ -8,6 +8,7 @@ from coengage.cluster.file_client import FileClient
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.rows import Buffer
+from coengage.core.tasks import cancel_tasks
 
 _BASE_TIMEOUT = 3.0
 _MIN_BYTES_PER_SECOND = 5e6
@@ -45,9 +46,7 @@ class QuorumUploader:
         raise UnavailableError(f"no majority of the {len(uploads)} storage nodes saved the data: {'; '.join(failures)}")
 
     async def close(self) -> None:
-        for upload in self._uploads:
-            upload.cancel()
-        await asyncio.gather(*self._uploads, return_exceptions=True)
+        await cancel_tasks(*self._uploads)
 
     async def _upload_copy(self, address: str, file: FileReference, chunks: Sequence[Buffer]) -> str | None:
         """Return the cause of a failure, or None."""

@@ -12,6 +12,7 @@ import structlog
 
 from coengage.cluster.peer_session import create_peer_session
 from coengage.core.config import Config
+from coengage.core.tasks import cancel_tasks
 from coengage.log.epoch import Epoch
 from coengage.log.poller import Poll
 from coengage.log.segment import Segment
@@ -79,9 +80,7 @@ class RelayChannel(Generic[Response]):
             return None
 
     async def close(self) -> None:
-        if self._connect_task:
-            self._connect_task.cancel()
-            await asyncio.wait([self._connect_task])
+        await cancel_tasks(self._connect_task)
         await self._session.close()
 
     def _reconnect(self, failed_address: str | None) -> None:

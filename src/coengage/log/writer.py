@@ -1,7 +1,6 @@
 """Group commit of events and directives."""
 
 import asyncio
-import contextlib
 import math
 import time
 from collections.abc import Sequence
@@ -19,6 +18,7 @@ from coengage.core.events import Action
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
+from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.log.backpressure import Backpressure
 from coengage.log.commit_pacing import CommitPacer
 from coengage.log.committer import Committer, SegmentKind, encode_segment
@@ -57,9 +57,7 @@ class LogWriter:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.wait(self._tasks)
+        await cancel_tasks(*self._tasks)
         await self._relay.close()
         await self._uploader.close()
 
@@ -153,9 +151,7 @@ class _CommitQueue:
         await group.is_nonempty.wait()
         wait_start = time.monotonic()
         if delay := self._pacer.get_delay(wait_start):
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(delay):
-                    await group.is_full.wait()
+            await wait_for_event(group.is_full, delay)
         self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
         return delay > 0 and not group.is_full.is_set()
 

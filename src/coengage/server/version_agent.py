@@ -13,12 +13,13 @@ import structlog
 from coengage.cluster.etcd import EtcdClient, Put
 from coengage.cluster.file_client import FileClient
 from coengage.controller.ages import estimate_cut_times, read_clock
-from coengage.controller.polling import IDLE_POLL_INTERVAL, get_active_poll_interval, wait_for_event
+from coengage.controller.polling import IDLE_POLL_INTERVAL, get_active_poll_interval
 from coengage.controller.records import GraphSummary, Holding, ServerReport, Snapshot
 from coengage.controller.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record, read_manifest
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, UnavailableError
 from coengage.core.manifest import Manifest
+from coengage.core.tasks import wait_for_event
 from coengage.retrieval.validation import validate_shard
 from coengage.server.version_files import VersionFiles
 from coengage.server.version_lease import VersionLease
