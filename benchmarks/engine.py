@@ -64,7 +64,8 @@ def convert_to_logged(events, offset, now_ms):
 
 def serve_batch(engines, front, records, now_ms):
     """Return the bytes that the batch sends between shards."""
-    exchange, replies, byte_count = front.recommend_packed(records, {}, lambda: Envelope(1), now_ms), None, 0
+    exchange = front.recommend_packed(records, {}, lambda: Envelope(1), now_ms, lambda responses: None)
+    replies, byte_count = None, 0
     try:
         while True:
             messages = exchange.send(replies)

@@ -1,6 +1,8 @@
 """The engine as a server uses it: interleaved batches, messages from peers, and live state shared by processes."""
 
 import contextlib
+import ctypes
+import itertools
 import json
 import multiprocessing
 import random
@@ -12,7 +14,7 @@ from hypothesis import strategies as st
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.retrieval import warmup
-from coengage.retrieval.engine import Engine
+from coengage.retrieval.engine import Engine, pack_requests
 from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Envelope, Request
@@ -57,6 +59,26 @@ def test_interleaved_and_abandoned_batches_are_independent(sharded):
             pending.append((user_id, exchange, {shard: memoryview(reply)[1:] for shard, reply in replies.items()}))
     assert len(bodies) > 30
     assert list(bodies.values()) == sharded.recommend(list(bodies), NOW_MS)
+
+
+def test_interleaved_slices_equal_whole_batches(sharded):
+    def answer_in_slices(user_ids, now_ms):
+        def collect_bodies(responses):
+            bounds = responses.bounds.tolist()
+            bodies.extend(ctypes.string_at(responses.output_address + start, end - start) for start, end in bounds)
+
+        bodies, replies = [], None
+        exchange = sharded.engines[2].recommend_packed(
+            *pack_requests(user_ids), get_envelope, now_ms, collect_bodies, 7
+        )
+        with contextlib.suppress(StopIteration):
+            while True:
+                replies = {shard: sharded.engines[shard].answer(data) for shard, data in exchange.send(replies).items()}
+                yield
+        assert bodies == sharded.recommend(user_ids, NOW_MS)
+
+    steps = list(itertools.zip_longest(answer_in_slices(USER_IDS, 0), answer_in_slices(USER_IDS[::-1], 1000)))
+    assert len(steps) > len(USER_IDS) // 7
 
 
 def test_largest_batch(sharded):

@@ -46,17 +46,9 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     for _ in range(10):
         interval.observe_interval(50, 25, late_share=0.5, is_full=False)
     assert interval.seconds == 0.01
-    for _ in range(3):
+    for _ in range(4):
         interval.observe_interval(16, 0, late_share=0.5, is_full=False)
     assert interval.seconds == 0
-
-
-def test_slow_batches_shorten_the_interval():
-    interval = observe_rate(5000, batch_size=2)
-    for _ in range(30):
-        interval.observe_duration(0.8 * interval.seconds)
-        interval.observe_interval(50, 25, late_share=0.5, is_full=False)
-    assert interval.seconds == 0.005
 
 
 class BlockedResponder:

@@ -21,10 +21,10 @@ RECOMMENDATION_TARGET = "/v1/recommendations?user_id=user-1"
 TARGETS = [RECOMMENDATION_TARGET, "/v1/similar-items?item_id=item-1", "/v1/similar-users?user_id=user-1"]
 
 
-@pytest.fixture(scope="module")
-def graph_files(tmp_path_factory):
+@pytest.fixture(scope="module", params=[False, True], ids=["sharded IDs", "replicated IDs"])
+def graph_files(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("graph")
-    return write_graph(GRAPH, directory, shard_count=2, replicate_ids=False), directory
+    return write_graph(GRAPH, directory, shard_count=2, replicate_ids=request.param), directory
 
 
 @pytest.fixture(scope="module")

@@ -2,7 +2,6 @@
 
 import array
 import math
-import mmap
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +25,7 @@ from coengage.retrieval.messages import MESSAGE, MESSAGE_HEADER_SIZE, OUTBOX_STR
 from coengage.retrieval.planning import (
     PACKED_REQUEST,
     REQUEST,
+    REQUEST_SIZE,
     SEED_LIST_SIZE,
     plan_id_reads,
     plan_list_reads,
@@ -65,9 +65,8 @@ class Candidates(NamedTuple):
 
 
 class PackedResponses(NamedTuple):
-    """Response `i` is `output[bounds[2 * i] : bounds[2 * i + 1]]`, until the next use of the engine."""
+    """`bounds` has each response's start and end offset. Both are valid until the next use of the engine."""
 
-    output: mmap.mmap
     output_address: int
     bounds: NDArray[np.int64]
     degraded_count: int
@@ -94,6 +93,8 @@ class _Batch:
         self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
         self.results_address = self.results_end = self.results.ctypes.data
         self.buffers: list[object] = []
+        self.cursors = array.array("q")
+        self.with_trending, self.time_ms = False, 0
 
 
 class Engine:
@@ -115,8 +116,8 @@ class Engine:
         self._context = self.shard.context_address
         self._outbox = map_private_memory(OUTBOX_STRIDE * manifest.shard_count)
         self._message_sizes = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)["byte_count"]
-        self._reply_cursors = array.array("q", [0] * manifest.shard_count)
-        self._bounds = np.zeros(2 * MAX_BATCH_SIZE, np.int64)
+        self._cursors = array.array("q", [0] * 2 * manifest.shard_count)  # Into the replies, then into their queues.
+        self._bounds = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
         self._bounds_address = self._bounds.ctypes.data
         self.rank_weights = np.zeros(MAX_SEEDS, np.float32)
         self._trending = bytearray(_TRENDING_SIZE)
@@ -127,8 +128,8 @@ class Engine:
         context, allocator = self.shard.context, self.shard.allocator
         context["accumulator"] = create_accumulator(manifest.item_count, allocator)
         context["outbox"] = allocator.pin(np.frombuffer(self._outbox, np.uint8))
-        context["reply_cursors"] = self._reply_cursors.buffer_info()[0]
-        context["queue_cursors"] = allocator.allocate(8 * manifest.shard_count)
+        context["reply_cursors"] = self._cursors.buffer_info()[0]
+        context["queue_cursors"] = self._cursors.buffer_info()[0] + 8 * manifest.shard_count
         context["rank_weights"] = self.rank_weights.ctypes.data
         context["head_items"] = allocator.pin(
             create_head_bitmap(self.shard.files.common["popular"], manifest.item_count)
@@ -157,10 +158,10 @@ class Engine:
 
         `get_envelope` is called after the last round.
         """
-        output, _, bounds, degraded_count = yield from self.recommend_packed(
-            *pack_requests(requests), get_envelope, now_ms
-        )
-        return Responses([output[start:end] for start, end in bounds.reshape(-1, 2).tolist()], degraded_count)
+        slices: list[PackedResponses] = []
+        yield from self.recommend_packed(*pack_requests(requests), get_envelope, now_ms, slices.append)
+        bodies = [self.shard.output[start:end] for part in slices for start, end in part.bounds.tolist()]
+        return Responses(bodies, sum(part.degraded_count for part in slices))
 
     def recommend_packed(
         self,
@@ -168,35 +169,39 @@ class Engine:
         item_lists: Mapping[int, Request],
         get_envelope: Callable[[], Envelope],
         now_ms: int,
-    ) -> Exchange[PackedResponses]:
+        send_responses: Callable[[PackedResponses], None],
+        slice_size: int | None = None,
+    ) -> Exchange[None]:
         """Recommend without a Python object per request.
 
         Each of `records` starts with the layout of PACKED_REQUEST. `item_lists` has, by row, the validated
-        requests with `seed_items` or `exclude_items`. If it is empty, `records` is not read after the first step.
+        requests with `seed_items` or `exclude_items`. With `slice_size`, that many requests are answered at a
+        time, and a round without messages precedes each slice, in which the caller can do other work.
         """
-        batch = yield from self._rank_batch(records, item_lists, now_ms)
+        batch = yield from self._read_inputs(records, item_lists, now_ms)
+        step = slice_size or MAX_BATCH_SIZE
+        slices = [range(len(records))[start : start + step] for start in range(0, len(records), step)]
+        for rows in slices:
+            if slice_size:
+                yield {}
+            self._rank_rows(batch, rows)
+            if self.shard.has_all_item_ids:
+                send_responses(self._write_rows(batch, rows, get_envelope()))
+                batch.results_end = batch.results_address  # The next slice reuses the cached memory.
         if not self.shard.has_all_item_ids:
             plan_id_reads(self._context, batch.results_address, batch.results_end)
             self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
             attach_remote_ids(self._context, batch.results_address, batch.results_end)
-        if (envelope := get_envelope()) != self._envelope:
-            self._envelope, self._fragments = envelope, encode_fragments(envelope)
-        degraded_count = write_responses(
-            batch.requests_address,
-            len(records),
-            get_address(self._fragments),
-            self.shard.output_address,
-            self._bounds_address,
-        )
+            for rows in slices:
+                if slice_size:
+                    yield {}
+                send_responses(self._write_rows(batch, rows, get_envelope()))
         self._release(batch)
-        degraded_count = len(records) if envelope.pool_degraded else degraded_count
-        return PackedResponses(
-            self.shard.output, self.shard.output_address, self._bounds[: 2 * len(records)], degraded_count
-        )
 
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[Candidates]:
         """Return what `recommend` would, as indexes."""
-        batch = yield from self._rank_batch(*pack_requests(requests), now_ms)
+        batch = yield from self._read_inputs(*pack_requests(requests), now_ms)
+        self._rank_rows(batch, range(len(requests)))
         ends = batch.requests["results_end"][: len(requests)]
         offsets = np.concatenate([[0], (ends - batch.results_address) // RESULT_SIZE])
         results = batch.results[: offsets[-1]]
@@ -224,7 +229,7 @@ class Engine:
         ids = yield from shard.read_ids(id_table, indexes[rows])
         return Neighbors(ids, [float(f"{weight:.4g}") for weight in weights[rows].tolist()])
 
-    def _rank_batch(
+    def _read_inputs(
         self, records: NDArray[np.void], item_lists: Mapping[int, Request], now_ms: int
     ) -> Exchange[_Batch]:
         check_range("batch size", len(records), 0, MAX_BATCH_SIZE)
@@ -238,16 +243,36 @@ class Engine:
             batch.buffers.append(profile)
         self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
 
-        with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)
-        plan_list_reads(*arguments, batch.lists_address, with_trending)
-        self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages(with_trending))))
-        if with_trending:
+        batch.with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)
+        plan_list_reads(*arguments, batch.lists_address, batch.with_trending)
+        self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages(batch.with_trending))))
+        batch.time_ms, batch.results_end, batch.cursors = now_ms, batch.results_address, self._cursors[:]
+        return batch
+
+    def _rank_rows(self, batch: _Batch, rows: range) -> None:
+        """Rank the next `rows` of the batch. Other batches may have used the engine since its previous ones."""
+        is_first = rows.start == 0
+        if with_trending := is_first and batch.with_trending:
             # The results of batches in flight may point into the previous list.
-            self._trending, self._trending_time_ms = bytearray(_TRENDING_SIZE), now_ms
+            self._trending, self._trending_time_ms = bytearray(_TRENDING_SIZE), batch.time_ms
             self.shard.context["trending"] = get_address(memoryview(self._trending))
         batch.buffers.append(self._trending)
-        batch.results_end = rank_requests(*arguments, batch.results_address, with_trending)
-        return batch
+        self._cursors[:] = batch.cursors
+        requests = batch.requests_address + REQUEST_SIZE * rows.start
+        batch.results_end = rank_requests(
+            self._context, requests, len(rows), batch.results_end, is_first, with_trending
+        )
+        batch.cursors[:] = self._cursors
+
+    def _write_rows(self, batch: _Batch, rows: range, envelope: Envelope) -> PackedResponses:
+        if envelope != self._envelope:
+            self._envelope, self._fragments = envelope, encode_fragments(envelope)
+        requests, output = batch.requests_address + REQUEST_SIZE * rows.start, self.shard.output_address
+        degraded_count = write_responses(
+            requests, len(rows), get_address(self._fragments), output, self._bounds_address
+        )
+        degraded_count = len(rows) if envelope.pool_degraded else degraded_count
+        return PackedResponses(output, self._bounds[: len(rows)], degraded_count)
 
     def _collect_messages(self, includes_empty: bool = False) -> dict[int, bytes]:
         return {
@@ -258,8 +283,8 @@ class Engine:
 
     def _accept_replies(self, batch: _Batch, replies: Mapping[int, Buffer]) -> None:
         batch.buffers.append(replies)
-        for shard in range(len(self._reply_cursors)):
-            self._reply_cursors[shard] = get_address(replies[shard]) if shard in replies else 0
+        for shard in range(len(self._message_sizes)):
+            self._cursors[shard] = get_address(replies[shard]) if shard in replies else 0
 
     def _release(self, batch: _Batch) -> None:
         batch.buffers.clear()

@@ -169,12 +169,14 @@ def _locate_texts(context_address: int, results: int, results_end: int) -> None:
 
 
 @compile_entry
-def rank_requests(context_address: int, requests: int, request_count: int, results: int, with_trending: bool) -> int:
+def rank_requests(
+    context_address: int, requests: int, request_count: int, results: int, is_first: bool, with_trending: bool
+) -> int:
     """Score the requests from the replies to `plan_list_reads`. Return the end of their consecutive results."""
     context = view_struct(context_address, CONTEXT)
     cursors = view_array(context.reply_cursors, np.int64)
     for shard in range(context.shard_count):
-        if cursors[shard] != 0:
+        if is_first and cursors[shard] != 0:
             view_array(context.queue_cursors, np.int64)[shard] = cursors[shard] + load_i64(cursors[shard])
             cursors[shard] += 8
     if with_trending:

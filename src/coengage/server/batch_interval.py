@@ -3,7 +3,6 @@
 import math
 
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
-_LATENCY_FACTOR = 1.5  # An interval and its batch together take at most this multiple of the maximum interval.
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
 
@@ -18,7 +17,6 @@ class BatchInterval:
     def __init__(self, max_interval: float) -> None:
         self._target = 0.0
         self._max_interval = max_interval
-        self._batch_seconds = 0.0
         self._period_start = 0.0
         self._request_count = 0
         self._has_concurrency = False
@@ -42,13 +40,8 @@ class BatchInterval:
             factor = 0.8
         else:
             factor = 1.25
-        # A batch's duration is taken to be proportional to its interval.
-        limit = _LATENCY_FACTOR * self._max_interval * self.seconds / (self.seconds + self._batch_seconds)
-        target = min(self._target * factor, max(limit, _MIN_INTERVAL))
+        target = min(self._target * factor, 2 * self._max_interval)  # The margin absorbs random decreases.
         self._target = target if target >= _MIN_INTERVAL else 0.0
-
-    def observe_duration(self, batch_seconds: float) -> None:
-        self._batch_seconds += (batch_seconds - self._batch_seconds) / 4
 
     def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
         """Periodically try an interval, if requests overlap and are frequent enough to gain from it."""

@@ -106,9 +106,7 @@ class Batcher:
             self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
 
     async def _answer_batch(self, batch: Batch) -> None:
-        start_time = time.monotonic()
         try:
             await self._responder.answer_batch(batch)
         finally:
             self._running_count -= 1
-        self._interval.observe_duration(time.monotonic() - start_time)

@@ -17,7 +17,6 @@ from coengage.server.shared_memory import SharedFile, map_shared_file
 from coengage.server.tasks import start_task
 
 _BACKLOG = 65535
-_ACCEPTS_PER_ITERATION = 16  # Bounds the time that a burst of connections takes from the requests in progress.
 _logger = structlog.get_logger(__name__)
 
 
@@ -55,7 +54,10 @@ def _wrap_descriptor(descriptor: int) -> socket.socket:
 
 
 class Acceptor:
-    """Calls `serve` with each connection that is assigned to this process."""
+    """Calls `serve` with each connection that is assigned to this process.
+
+    It takes one connection per event loop iteration, so a burst gets little of the time of a busy process.
+    """
 
     def __init__(
         self, handles: ListenerHandles, process_index: int, serve: Callable[[socket.socket], Awaitable[object]]
@@ -70,25 +72,24 @@ class Acceptor:
 
     def start(self) -> None:
         self._rotation[self._process_index] = True
-        self._loop.add_reader(self._listener, self._accept_connections)
-        self._loop.add_reader(self._inbox, self._receive_connections)
+        self._loop.add_reader(self._listener, self._accept_connection)
+        self._loop.add_reader(self._inbox, self._receive_connection)
 
     def stop(self) -> None:
         self._rotation[self._process_index] = False
         self._loop.remove_reader(self._listener)
 
-    def _accept_connections(self) -> None:
-        for _ in range(_ACCEPTS_PER_ITERATION):
-            try:
-                connection, _ = self._listener.accept()
-            except (BlockingIOError, ConnectionAbortedError):
-                return
-            except OSError as error:  # Such as the limit on open files.
-                _logger.warning("cannot accept connections", error=str(error))
-                self.stop()
-                self._loop.call_later(1.0, self.start)
-                return
-            self._assign_connection(connection)
+    def _accept_connection(self) -> None:
+        try:
+            connection, _ = self._listener.accept()
+        except (BlockingIOError, ConnectionAbortedError):
+            return
+        except OSError as error:  # Such as the limit on open files.
+            _logger.warning("cannot accept connections", error=str(error))
+            self.stop()
+            self._loop.call_later(1.0, self.start)
+            return
+        self._assign_connection(connection)
 
     def _assign_connection(self, connection: socket.socket) -> None:
         process_count, previous = len(self._outboxes), self._rotation[-1]
@@ -101,11 +102,10 @@ class Acceptor:
                 return
         start_task(self._serve_connection(connection))
 
-    def _receive_connections(self) -> None:
+    def _receive_connection(self) -> None:
         with contextlib.suppress(BlockingIOError):
-            for _ in range(_ACCEPTS_PER_ITERATION):
-                for descriptor in socket.recv_fds(self._inbox, 1, 1)[1]:
-                    start_task(self._serve_connection(socket.socket(fileno=descriptor)))
+            for descriptor in socket.recv_fds(self._inbox, 1, 1)[1]:
+                start_task(self._serve_connection(socket.socket(fileno=descriptor)))
 
     async def _serve_connection(self, connection: socket.socket) -> None:
         try:

@@ -6,9 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.intrinsics import get_address
+from coengage.retrieval.engine import PackedResponses
 from coengage.server.http_connection import ConnectionGroup
 from coengage.server.metrics import Counter
-from coengage.server.problems import JSON_RESPONSE_HEAD, HttpError, convert_error, encode_error_response
+from coengage.server.problems import HttpError, convert_error, encode_error_response
 from coengage.server.request_queue import NO_MIN_VERSION, Batch
 from coengage.server.retriever import Retriever, Snapshot
 from coengage.server.tasks import start_task
@@ -55,18 +56,23 @@ class Responder:
             await self._answer_group(batch, snapshot)
 
     async def _answer_group(self, batch: Batch, snapshot: Snapshot) -> None:
-        records = batch.records
+        remaining = batch.records
+
+        def send_slice(responses: PackedResponses) -> None:
+            nonlocal remaining
+            vectors = responses.bounds + responses.output_address
+            vectors[:, 1] -= vectors[:, 0]
+            records, remaining = remaining[: len(vectors)], remaining[len(vectors) :]
+            self._send_responses(records, vectors, 200)
+            self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
+
         try:
-            responses = await snapshot.recommend_packed(records, batch.item_lists, JSON_RESPONSE_HEAD)
+            await snapshot.recommend_packed(batch, send_slice)
         except Exception as error:
-            self._refuse_requests(records, convert_error(error))
-            return
-        vectors = np.add(responses.bounds[: 2 * len(records)], responses.output_address).reshape(-1, 2)
-        vectors[:, 1] -= vectors[:, 0]
-        self._send_responses(records, vectors, 200)
-        self._metrics.increment(Counter.BATCHES)
-        self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
-        self._metrics.increment(Counter.STALE_RESPONSES, len(records) * snapshot.is_stale())
+            self._refuse_requests(remaining, convert_error(error))
+        else:
+            self._metrics.increment(Counter.BATCHES)
+            self._metrics.increment(Counter.STALE_RESPONSES, len(batch.records) * snapshot.is_stale())
 
     def _refuse_requests(self, records: NDArray[np.void], error: HttpError) -> None:
         response = encode_error_response(error)

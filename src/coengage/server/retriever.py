@@ -1,10 +1,8 @@
 """Runs the engine across shards. Every response with a version passes the lease and staleness checks here."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Literal, TypeVar
-
-import numpy as np
-from numpy.typing import NDArray
 
 from coengage.core.config.serving import ServingConfig
 from coengage.core.errors import UnavailableError
@@ -14,11 +12,15 @@ from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import Envelope, Request, Responses
 from coengage.server.loaded_version import LoadedVersion
 from coengage.server.node_state import NodeState
+from coengage.server.problems import JSON_RESPONSE_HEAD
+from coengage.server.request_queue import Batch
 from coengage.server.shard_client import ShardClient
 from coengage.server.shard_service import LIVE_READ
 from coengage.server.version_state import ServingState, SharedServingState
 
 Result = TypeVar("Result")
+
+_SLICE_SIZE = 64  # A peer's read waits for at most this many requests.
 
 
 class Retriever:
@@ -35,6 +37,7 @@ class Retriever:
         self.shards = shards
         self.serving_state = SharedServingState(node_state.serving_state_path)
         self.versions = versions
+        self.slice_lock = asyncio.Lock()  # Batches finish in order, instead of sharing the CPU.
         self._confirm_version = confirm_version
 
     def get_snapshot(self, min_version: int | None) -> "Snapshot | None":
@@ -84,12 +87,11 @@ class Snapshot:
         now_ms = self._retriever.clock.get_time_ms()
         return await self._run_exchange(self.loaded.engine.recommend(requests, self._create_envelope, now_ms))
 
-    async def recommend_packed(
-        self, records: NDArray[np.void], item_lists: Mapping[int, Request], http_head: bytes
-    ) -> PackedResponses:
-        """The result is valid until the caller next yields to the event loop."""
-        now_ms, get_envelope = self._retriever.clock.get_time_ms(), lambda: self._create_envelope(http_head)
-        return await self._run_exchange(self.loaded.engine.recommend_packed(records, item_lists, get_envelope, now_ms))
+    async def recommend_packed(self, batch: Batch, send_responses: Callable[[PackedResponses], None]) -> None:
+        """Call `send_responses` with the HTTP responses of consecutive slices of `batch`."""
+        now_ms, get_envelope = self._retriever.clock.get_time_ms(), lambda: self._create_envelope(JSON_RESPONSE_HEAD)
+        exchange = self.loaded.engine.recommend_packed(*batch, get_envelope, now_ms, send_responses, _SLICE_SIZE)
+        await self._run_exchange(exchange)
 
     async def explain(self, request: Request) -> dict[str, Any]:
         now_ms = self._retriever.clock.get_time_ms()
@@ -108,6 +110,10 @@ class Snapshot:
         try:
             messages = next(exchange)
             while True:
+                if not messages:
+                    async with self._retriever.slice_lock:
+                        while not (messages := exchange.send({})):
+                            await asyncio.sleep(0)
                 replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, LIVE_READ, messages)
                 self._is_lagging |= is_lagging
                 messages = exchange.send(replies)

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from coengage.core.errors import UnavailableError
 from coengage.server.frames import FrameProtocol
 from coengage.server.loaded_version import LoadedVersion
 
@@ -28,5 +29,8 @@ class ShardService(FrameProtocol):
             reply_kind, reply = REFUSED, b""
         else:
             reply_kind = LAGGING if kind == LIVE_READ and loaded.is_lagging() else FRESH
-            reply = loaded.engine.answer(payload)
+            try:
+                reply = loaded.engine.answer(payload)
+            except UnavailableError:
+                reply_kind, reply = REFUSED, b""
         self.send_frame(call_id, version, shard, reply_kind, reply)
