@@ -1,7 +1,9 @@
 """Keep-alive HTTP connections to one server. See journal/client.md for why this is not aiohttp."""
 
 import asyncio
+import socket
 import ssl
+import struct
 import time
 from collections import defaultdict, deque
 from typing import NamedTuple, cast
@@ -78,7 +80,10 @@ class Connection(asyncio.Protocol):
             self.transport.close()
 
     def _abort_if_cancelled(self, response: asyncio.Future[Response]) -> None:
-        if response.cancelled():
+        if response.cancelled() and not self.transport.is_closing():
+            # Without a zero linger time, the kernel would deliver the rest of an abandoned write after a partition.
+            linger = struct.pack("ii", 1, 0)
+            self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
             self.transport.abort()
 
 

@@ -19,6 +19,7 @@ from coengage.core.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, get_time_ms
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.context import ServerContext
 from coengage.server.parameters import NodeId, parse_body, parse_query
+from coengage.server.proxy import RECEIVED_AT_HEADER
 
 MAX_INLINE_BODY_BYTES = 1 << 18  # Below this, the switch to a thread costs more than it saves.
 DECODER_THREADS = 2
@@ -56,6 +57,10 @@ def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
     return {JSON_MEDIA_TYPE: events, NDJSON_MEDIA_TYPE: event, ARROW_MEDIA_TYPE: bytes}
 
 
+def get_arrival_time(request: Request) -> float:
+    return float(request.headers[RECEIVED_AT_HEADER])
+
+
 def add_event_routes(app: FastAPI, context: ServerContext) -> None:
     event_types = tuple(context.config.events.weights)
     # PyArrow's first conversion imports pandas if it is installed. Later, that would block the event loop for 1 s.
@@ -78,28 +83,31 @@ def add_event_routes(app: FastAPI, context: ServerContext) -> None:
         else:
             events = await asyncio.get_running_loop().run_in_executor(decoder_pool, decode)
         with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
-            offset = await context.log_writer.append_events(events, backfill=backfill)
+            offset = await context.log_writer.append_events(
+                events, backfill=backfill, received_at=get_arrival_time(request)
+            )
         SAVED_EVENTS.inc(len(events))
         return create_json_response(Acknowledgement(len(events), offset))
 
-    async def append_directives(action: Action, values: list[NodeId], field: str) -> Response:
+    async def append_directives(request: Request, action: Action, values: list[NodeId], field: str) -> Response:
         ids = [validate_id(value, field, row) for row, value in enumerate(values)]
-        return create_json_response(Acknowledgement(len(ids), await context.log_writer.append_directives(action, ids)))
+        offset = await context.log_writer.append_directives(action, ids, get_arrival_time(request))
+        return create_json_response(Acknowledgement(len(ids), offset))
 
     @app.post("/v1/items/hide", openapi_extra=describe_operation(Acknowledgement, body=ItemIds))
     async def hide_items(request: Request) -> Response:
         """Remove items from all responses, within a second and without a build."""
         body = parse_body(await request.body(), ItemIds)
-        return await append_directives(Action.HIDE_ITEM, body.item_ids, "item_ids")
+        return await append_directives(request, Action.HIDE_ITEM, body.item_ids, "item_ids")
 
     @app.post("/v1/items/unhide", openapi_extra=describe_operation(Acknowledgement, body=ItemIds))
     async def unhide_items(request: Request) -> Response:
         """Serve hidden items again."""
         body = parse_body(await request.body(), ItemIds)
-        return await append_directives(Action.UNHIDE_ITEM, body.item_ids, "item_ids")
+        return await append_directives(request, Action.UNHIDE_ITEM, body.item_ids, "item_ids")
 
     @app.post("/v1/users/delete", openapi_extra=describe_operation(Acknowledgement, body=UserIds))
     async def delete_users(request: Request) -> Response:
         """Remove the users' events so far from responses, from later versions and from the log."""
         body = parse_body(await request.body(), UserIds)
-        return await append_directives(Action.DELETE_USER, body.user_ids, "user_ids")
+        return await append_directives(request, Action.DELETE_USER, body.user_ids, "user_ids")

@@ -1,0 +1,55 @@
+"""A resumed server must not apply an old write, which could follow a later unhide or user deletion."""
+
+import os
+import signal
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from coengage import Client, UnavailableError
+from coengage.log.writer import MAX_BATCH_AGES
+from tests.support.cluster import LocalCluster
+from tests.support.http_socket import HttpSocket, encode_request
+
+EVENT_REQUEST = encode_request("/v1/events", "POST", b'[{"user_id": "user", "item_id": "item"}]')
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), shards=1, replicas=1, storage_nodes=1, workers=1) as cluster:
+        yield cluster
+
+
+def connect_to_server(cluster):
+    return HttpSocket(urlsplit(cluster.endpoints[0]).port)
+
+
+def read_newest_offset(cluster):
+    time.sleep(1)  # Several commit intervals.
+    with connect_to_server(cluster) as connection:
+        return connection.send_request("/v1/events", "POST", b"[]").decode_json()["offset"]
+
+
+def test_write_whose_client_disconnected_during_a_pause_is_dropped(cluster):
+    offset = read_newest_offset(cluster)
+    cluster.signal_node("server-0", signal.SIGSTOP)
+    with connect_to_server(cluster) as connection:
+        connection.send_bytes(EVENT_REQUEST)
+    with Client(cluster.endpoints, timeout=0.3) as client, pytest.raises(UnavailableError):
+        client.send_events({"user_id": "user", "item_id": "other"})
+    cluster.signal_node("server-0", signal.SIGCONT)
+    assert read_newest_offset(cluster) == offset
+
+
+def test_write_that_waited_for_a_paused_main_process_is_refused(cluster):
+    offset, process_id = read_newest_offset(cluster), cluster.get_node("server-0")["pid"]
+    with connect_to_server(cluster) as connection:
+        os.kill(process_id, signal.SIGSTOP)
+        connection.send_bytes(EVENT_REQUEST)
+        time.sleep(MAX_BATCH_AGES["live"] + 1)
+        os.kill(process_id, signal.SIGCONT)
+        assert connection.read_response().status == 503
+        assert read_newest_offset(cluster) == offset
+        connection.send_bytes(EVENT_REQUEST)
+        assert connection.read_response().decode_json()["offset"] > offset
