@@ -15,7 +15,7 @@ from benchmarks.cluster_setup import list_processes
 from benchmarks.redis_peer import LIST_LENGTH, NEIGHBOR_DTYPE, SEED_COUNT
 from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad
 from coengage import AsyncClient
-from coengage.api.concurrency import map_concurrently
+from coengage.core.tasks import map_concurrently
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 

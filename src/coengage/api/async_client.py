@@ -13,7 +13,6 @@ import msgspec
 
 from coengage.api.client_connection import Endpoint, Request
 from coengage.api.client_failover import EndpointPool, get_body
-from coengage.api.concurrency import map_concurrently
 from coengage.api.id_text import Id, format_id, format_ids
 from coengage.api.read_options import EventInput, ReadOptions
 from coengage.core.errors import CoengageError, UnavailableError
@@ -27,6 +26,7 @@ from coengage.core.results import (
     SimilarItems,
     SimilarUsers,
 )
+from coengage.core.tasks import map_concurrently
 
 Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 

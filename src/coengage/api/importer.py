@@ -7,13 +7,13 @@ import msgspec
 import pyarrow as pa
 
 from coengage.api.client_connection import Request
-from coengage.api.concurrency import create_task_group, map_concurrently
 from coengage.api.read_options import EventInput, ReadOptions
 from coengage.api.readers.paths import InputFile
 from coengage.api.tables import Source, list_sources, read_events, read_source
 from coengage.core.event_decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.core.events import UNKNOWN_TIMESTAMP
 from coengage.core.results import Acknowledgement, ImportProgress
+from coengage.core.tasks import create_task_group, map_concurrently
 from coengage.core.timestamps import get_time_ms
 
 BATCH_BYTES = 6 << 20  # An event takes at least 22 bytes, so a batch is within the server's row limit too.

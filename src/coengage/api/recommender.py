@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any, NoReturn, Self
 
 import msgspec
-import pyarrow as pa
 from pydantic import ValidationError
 
 from coengage.api.id_text import Id, format_id, format_ids
@@ -17,26 +16,17 @@ from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
 from coengage.core.config import load_config, parse_config
 from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.core.events import LOGGED_EVENT_SCHEMA
+from coengage.core.events import add_log_columns
 from coengage.core.files import compute_file_checksum, write_atomically
 from coengage.core.manifest import Manifest
 from coengage.core.results import Acknowledgement, Recommendations, SimilarItems, SimilarUsers
 from coengage.core.timestamps import get_time_ms
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, SOURCE_BITS, Request
+from coengage.retrieval.requests import DEFAULT_COUNT, Request, parse_sources
 from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
 _DECODER = msgspec.json.Decoder(Recommendations)
-
-
-def _parse_sources(sources: str | Iterable[str] | None) -> int:
-    if sources is None:
-        return ALL_SOURCES
-    names = set(sources.split(",") if isinstance(sources, str) else sources)
-    if not names or not names <= SOURCE_BITS.keys():
-        raise InvalidInputError(f"sources must be some of {', '.join(SOURCE_BITS)}, got {sorted(names)}")
-    return sum(SOURCE_BITS[name] for name in names)
 
 
 def _encode_ids(ids: Iterable[Id] | None) -> list[bytes]:
@@ -123,7 +113,7 @@ class Recommender:
         if not user and not seeds:
             raise InvalidInputError("user_id is required without seed_items")
         return self._answer(
-            [Request(user, count, _parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))]
+            [Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))]
         )[0]
 
     def recommend_batch(
@@ -135,7 +125,7 @@ class Recommender:
         exclude_seen: bool = True,
     ) -> list[Recommendations]:
         """Return candidates for each user, in order."""
-        source_mask = _parse_sources(sources)
+        source_mask = parse_sources(sources)
         return self._answer([Request(user, count, source_mask, exclude_seen) for user in _encode_ids(user_ids)])
 
     def get_similar_items(self, item_id: Id, count: int = DEFAULT_COUNT) -> SimilarItems:
@@ -154,8 +144,7 @@ class Recommender:
         table = read_event_table(events, options, event_types=self.manifest.event_weights, default_timestamp=now_ms)
         with self._write_lock:
             self._offset += 1
-            constants = [pa.repeat(value, len(table)) for value in (self._offset, now_ms, False)]
-            self._engine.apply_events(pa.table([*table.columns, *constants], LOGGED_EVENT_SCHEMA.names), now_ms)
+            self._engine.apply_events(add_log_columns(table, self._offset, now_ms), now_ms)
             return Acknowledgement(len(table), self._offset)
 
     def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:

@@ -66,3 +66,12 @@ class EventSource(Protocol):
 
     def read_events(self, slots: range) -> Iterator[pa.Table]:
         """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA, without those of deleted users."""
+
+
+def add_log_columns(
+    events: pa.Table, offset: int, acknowledged_at: int | pa.ChunkedArray, *, backfill: bool = False
+) -> pa.Table:
+    """Return `events` (EVENT_SCHEMA) in LOGGED_EVENT_SCHEMA, as if the log had saved them in one commit."""
+    times = acknowledged_at if isinstance(acknowledged_at, pa.ChunkedArray) else pa.repeat(acknowledged_at, len(events))
+    columns = [*events.columns, pa.repeat(offset, len(events)), times, pa.repeat(backfill, len(events))]
+    return pa.table(columns, schema=LOGGED_EVENT_SCHEMA)

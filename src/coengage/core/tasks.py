@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
-from typing import Any
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any, TypeVar
+
+Argument = TypeVar("Argument")
+Result = TypeVar("Result")
 
 
 async def cancel_tasks(*tasks: asyncio.Task[Any] | None) -> None:
@@ -16,3 +20,27 @@ async def wait_for_event(event: asyncio.Event, timeout: float) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout):
             await event.wait()
+
+
+@contextlib.asynccontextmanager
+async def create_task_group() -> AsyncIterator[asyncio.TaskGroup]:
+    """Yield a TaskGroup that raises its first error instead of an ExceptionGroup."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            yield group
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from errors.exceptions[0].__cause__
+
+
+async def map_concurrently(
+    function: Callable[[Argument], Awaitable[Result]], arguments: Sequence[Argument], limit: int
+) -> list[Result]:
+    semaphore = asyncio.Semaphore(limit)
+
+    async def call_function(argument: Argument) -> Result:
+        async with semaphore:
+            return await function(argument)
+
+    async with create_task_group() as group:
+        tasks = [group.create_task(call_function(argument)) for argument in arguments]
+    return [task.result() for task in tasks]

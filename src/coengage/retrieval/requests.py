@@ -1,6 +1,6 @@
 """Requests and results of the engine."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from coengage.core.errors import InvalidInputError
@@ -20,6 +20,16 @@ MAX_BATCH_SIZE = 512
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
     if not minimum <= value <= maximum:
         raise InvalidInputError(f"{name} must be between {minimum} and {maximum}, got {value}")
+
+
+def parse_sources(sources: str | Iterable[str] | None) -> int:
+    """Return the bit mask of a list of names, or of comma-separated names. None selects all sources."""
+    if sources is None:
+        return ALL_SOURCES
+    names = set(sources.split(",") if isinstance(sources, str) else sources)
+    if not names or not names <= SOURCE_BITS.keys():
+        raise InvalidInputError(f"sources must be among {', '.join(SOURCE_BITS)}, got {sorted(names)}")
+    return sum(SOURCE_BITS[name] for name in names)
 
 
 class Request(NamedTuple):

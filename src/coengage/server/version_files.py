@@ -15,6 +15,7 @@ from coengage.cluster.file_client import FileClient
 from coengage.controller.store import decode_record, encode_record
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
+from coengage.core.tasks import map_concurrently
 
 CONCURRENT_DOWNLOADS = 8
 MODIFICATION_CHECK_INTERVAL = 2.0
@@ -33,23 +34,15 @@ class VersionFiles:
 
     async def fetch_files(self, files: Sequence[FileReference], peers: Sequence[str]) -> None:
         """Verify the local copy of each of `files`, and download the missing and corrupt ones."""
+
+        async def fetch_file(file: FileReference) -> None:
+            path = self.directory / file.name
+            if not await asyncio.to_thread(_is_intact, path, file):
+                holders = random.sample(file.addresses, len(file.addresses))
+                await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
+
         # In a random order, so that all servers don't read from the same worker at once.
-        pending = random.sample(files, len(files))
-
-        async def fetch_pending() -> None:
-            while pending:
-                file = pending.pop()
-                path = self.directory / file.name
-                if not await asyncio.to_thread(_is_intact, path, file):
-                    holders = random.sample(file.addresses, len(file.addresses))
-                    await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
-
-        try:
-            async with asyncio.TaskGroup() as group:
-                for _ in range(CONCURRENT_DOWNLOADS):
-                    group.create_task(fetch_pending())
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+        await map_concurrently(fetch_file, random.sample(files, len(files)), CONCURRENT_DOWNLOADS)
 
     async def monitor_files(self, files: Sequence[FileReference]) -> NoReturn:
         """Raise once one of `files` is deleted or modified. A write would show through its memory map."""
