@@ -126,14 +126,14 @@ def measure_neighbor_search(workload, embeddings):
     index = faiss.index_factory(vectors.shape[1], f"IVF{int(2 * len(vectors) ** 0.5)},Flat", faiss.METRIC_INNER_PRODUCT)
     index.train(vectors)
     index.add(vectors)
-    for count, index.nprobe in (100, 1), (100, 2), (200, 2), (200, 4), (400, 8):
+    for count, index.nprobe in (100, 1), (200, 1), (200, 2), (400, 2), (400, 4), (400, 8), (800, 4):
         cpu_us = measure_cpu_us(lambda count=count: index.search(queries, count), len(queries))
         result = measure_neighbors(*index.search(queries, count)) | {"cpu_us": cpu_us}
         yield f"IVF{index.nlist} of {index.ntotal} users, {count} neighbors, {index.nprobe} probes", result
 
 
 def measure_codes(workload, manifest, directory):
-    """`cpu_us` is a whole request without JSON. `added_cpu_us` is what U2U2I adds to the other sources."""
+    """`cpu_us` is a whole request without JSON. `ingest_cpu_us` applies EVENTS_PER_REQUEST events."""
     engine, live_events = LocalEngine(manifest, directory), read_event_table(workload.live_events)
     engine.engines[0].warm()
     event_cpu_us = measure_cpu_us(lambda: EngineRanker(engine).apply_events(live_events, NOW_MS), len(live_events), 1)
@@ -145,10 +145,9 @@ def measure_codes(workload, manifest, directory):
         recall = measure_recall(workload, ItemLists(compute_offsets(list(map(len, rows))), np.concatenate(rows)))
         return recall | {"cpu_us": measure_cpu_us(lambda: engine.rank(requests, NOW_MS), len(requests))}
 
-    fused, other_sources = measure_sources(ALL_SOURCES), measure_sources(ALL_SOURCES & ~U2U2I)
-    yield "fused", fused | {"ingest_cpu_us": round(EVENTS_PER_REQUEST * event_cpu_us, 2)}
-    yield "fused without U2U2I", other_sources
-    yield "codes", measure_sources(U2U2I) | {"added_cpu_us": round(fused["cpu_us"] - other_sources["cpu_us"], 2)}
+    yield "fused", measure_sources(ALL_SOURCES) | {"ingest_cpu_us": round(EVENTS_PER_REQUEST * event_cpu_us, 2)}
+    yield "fused without U2U2I", measure_sources(ALL_SOURCES & ~U2U2I)
+    yield "codes", measure_sources(U2U2I)
     engine.set_ranking(manifest.ranking.model_copy(update={"cluster_weight": 0}))
     yield "codes, live queues only", measure_sources(U2U2I, min_score=1e-6)
 

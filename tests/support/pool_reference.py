@@ -24,7 +24,7 @@ class ReferencePool:
         self.trending_sample = {}  # (slot, position) -> entry
 
     def add_entry(self, cluster, user_hash, item_id, choice, level, time, is_known):
-        queue_level = math.ceil(level * 90 / 256) if is_known else level
+        queue_level = math.ceil(level * 64 / 256) if is_known else level
         stripe, new_entry = user_hash >> 60, Entry(user_hash, item_id, queue_level, time)
         queue = self.queues[cluster, stripe]
         own = [position for position, entry in enumerate(queue) if entry.user_hash == user_hash]

@@ -41,8 +41,8 @@ PROTECTED_SECONDS = 60
 _TRENDING_HALF_LIFE = 2 * 86_400
 _DECAY_RATE = (2**0.5 - 1) / _TRENDING_HALF_LIFE
 _MIN_TRENDING_LEVEL = 64  # Drops old entries, and those of very busy users.
-# In a queue, an item that the version knows weighs an eighth, because the other sources already cover it.
-_KNOWN_LEVEL_FACTOR = 90
+# In a queue, an item that the version knows weighs a sixteenth, because the other sources already cover it.
+_KNOWN_LEVEL_FACTOR = 64
 _TIME_SHIFT = 40
 _TIME_MASK = (1 << 24) - 1
 MAX_WINDOW = _TIME_MASK >> 1
