@@ -85,20 +85,15 @@ async def test_refused_connection_is_a_known_outcome(etcd_config, first_port):
     assert not isinstance(raised.value, UnknownOutcomeError)
 
 
-async def test_registration_follows_status_and_survives_lease_loss(etcd, etcd_config):
-    async def wait_for_status(status):
-        async def has_status():
-            return [node.status for node in await list_nodes(etcd, "worker")] == [status]
+async def test_registration_survives_lease_loss(etcd, etcd_config):
+    async def is_registered():
+        return [node.address for node in await list_nodes(etcd, "worker")] == [etcd_config.node.address]
 
-        await wait_until_async(has_status, f"{status=}")
-
-    registration = Registration(etcd, etcd_config, "worker", {"task_count": 1})
-    task = asyncio.create_task(registration.run())
-    await wait_for_status({"task_count": 1})
+    task = asyncio.create_task(Registration(etcd, etcd_config, "worker").run())
+    await wait_until_async(is_registered, "the registration")
     assert await list_nodes(etcd, "server") == []
     await etcd.revoke_lease((await etcd.get(NODES_PREFIX + etcd_config.node.name)).lease)
-    registration.set_status({"task_count": 2})
-    await wait_for_status({"task_count": 2})
+    await wait_until_async(is_registered, "the registration under a new lease")
     task.cancel()
     await asyncio.wait([task])
     assert await list_nodes(etcd) == []

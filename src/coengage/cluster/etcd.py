@@ -34,6 +34,7 @@ from coengage.cluster.peer_session import create_peer_session
 from coengage.cluster.security import create_tls_context, get_tls_files
 from coengage.core.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.tasks import cancel_tasks
 
 __all__ = [
     "CompactedRevisionError", "Compare", "Delete", "EtcdClient", "KeyValue", "LeaseExpiredError", "Operation", "Put",
@@ -112,9 +113,7 @@ class EtcdClient:
         await self.close()
 
     async def close(self) -> None:
-        if self._report_task:
-            self._report_task.cancel()
-            await asyncio.wait([self._report_task])
+        await cancel_tasks(self._report_task)
         await self._session.close()
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
