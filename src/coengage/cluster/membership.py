@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import msgspec
 import structlog
@@ -24,6 +25,7 @@ class NodeInfo(msgspec.Struct):
     name: str
     role: Role
     address: str  # The "host:port" of the node's file service.
+    started_at: float  # Unix seconds.
     format_version: int = FORMAT_VERSION
 
 
@@ -38,7 +40,7 @@ class Registration:
     def __init__(self, etcd: EtcdClient, config: Config, role: Role) -> None:
         self._etcd = etcd
         self._key = NODES_PREFIX + config.node.name
-        self._value = msgspec.json.encode(NodeInfo(config.node.name, role, config.node.address))
+        self._value = msgspec.json.encode(NodeInfo(config.node.name, role, config.node.address, time.time()))
         self._lease = 0
         self._revision = 0
         self._is_stored = False
