@@ -1,6 +1,7 @@
 """Finds the etcd executable, and installs it from conda-forge on first use."""
 
 import asyncio
+import os
 import re
 import shutil
 import subprocess
@@ -68,7 +69,10 @@ async def _extract_program(package_spec: str, path: Path) -> None:
             virtual_packages=rattler.VirtualPackage.detect(),
         )
         await rattler.install(records, directory / "prefix", cache_dir=directory / "packages", show_progress=False)
-        (directory / "prefix/bin" / path.name).replace(path)
+        executable = directory / "prefix/bin" / path.name
+        with executable.open("rb") as file:
+            os.fsync(file)  # A power loss must not leave a truncated file at `path`.
+        executable.replace(path)
 
 
 if __name__ == "__main__":

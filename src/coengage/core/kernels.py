@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import pickle
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -34,7 +35,12 @@ def _compile_exclusively(compile_signature: Callable[[Any], Any], lock_path: Pat
     with global_compiler_lock, contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):  # A timeout, or a read-only cache.
             stack.enter_context(filelock.FileLock(lock_path, _COMPILE_LOCK_TIMEOUT))
-        return compile_signature(signature)
+        try:
+            return compile_signature(signature)
+        except (EOFError, pickle.UnpicklingError):  # numba doesn't sync its cache, so a power loss can truncate it.
+            for path in lock_path.parent.rglob(f"*.{lock_path.stem}-*.nb[ci]"):
+                path.unlink(missing_ok=True)
+            return compile_signature(signature)
 
 
 def compile_kernel(**options: Any) -> Callable[[Function], Function]:
