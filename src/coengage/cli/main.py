@@ -28,6 +28,7 @@ COMMANDS = {
     "restore": ("restore", "Load a backup into a new cluster."),
     "evaluate": ("evaluate", "Measure recall and NDCG without a cluster."),
     "generate": ("generate", "Write a synthetic event log."),
+    "plan": ("plan", "Estimate the machines and disk that a workload needs."),
 }
 
 
