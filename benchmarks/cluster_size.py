@@ -30,7 +30,7 @@ from coengage.core.timestamps import get_time_ms
 from tests.support.cluster import COMMAND, run_cli
 from tests.support.waiting import wait_until
 
-POPULATION = Population(300_000)
+POPULATION = Population(100_000)
 REQUEST_RATE = 200
 PHASE_TIMEOUT = 600
 STATUS_INTERVAL = 1.0
@@ -90,6 +90,7 @@ class Scenario:
             time.sleep(STATUS_INTERVAL)
             with contextlib.suppress(UnavailableError):
                 names = {node["name"] for node in self.client.get_status()["nodes"] if node["state"] == "up"}
+                click.echo(f"not up: {len(self.names - names)}, such as {sorted(self.names - names)[:3]}", err=True)
                 return predicate(names) and names
 
         return wait_until(read_members, "the expected members", PHASE_TIMEOUT)
@@ -119,7 +120,7 @@ class Scenario:
             event_count = self.build_version()["event_count"]
             self.wait_for_members(self.names.issubset)
         with self.measure_phase("idle"):
-            time.sleep(15)
+            time.sleep(10)
         with self.measure_phase("build and switch", load_seconds):
             result = self.build_version()
         self.check_servers(self.names, result["version"])
@@ -152,15 +153,15 @@ def main():
 @click.option("--servers", default=100)
 @click.option("--workers", default=200)
 @click.option("--shards", default=16)
-@click.option("--port", default=2000, help="The first of 5 ports per node.")
+@click.option("--port", default=4000, help="The first of 5 ports per node.")
 @click.option("--log-file", type=click.File("a"), default=os.devnull)
 @load_seconds_option
 def run_local(servers, workers, shards, port, log_file, load_seconds):
-    """Run all nodes on this machine. 300 nodes need about 70 GB of memory."""
+    """Run all nodes on this machine. 300 nodes need about 45 GB of memory."""
     with tempfile.TemporaryDirectory() as directory_name, contextlib.ExitStack() as stack:
         directory, processes = Path(directory_name), {}
         config_path = directory / "base.toml"
-        config_path.write_text(f"serving.shards = {shards}\nnode.threads = 2\n")
+        config_path.write_text(f"serving.shards = {shards}\nnode.threads = 2\nranking.tune = false\n")
         counts = {"storage": 3, "controllers": 1, "servers": servers, "workers": workers}
         options = {role: ",".join(["127.0.0.1"] * count) for role, count in counts.items()}
         options |= {"output-directory": directory, "data-directory": directory, "config": config_path}
