@@ -82,10 +82,11 @@ def measure_build(cluster, node_count, fault):
 @click.option("--workers", default=4)
 @click.option("--threads", default=4, help="Per worker.")
 @click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
+@click.option("--tune/--no-tune", default=True, help="Let the build tune the ranking.")
 @click.option("--runs", default=3)
 @click.option("--fault", "faults", type=click.Choice(FAULTS), multiple=True, help="Alternate with these worker faults.")
-def main(nodes, workers, threads, outliers, runs, faults):
-    config = {"node": {"threads": threads}}
+def main(nodes, workers, threads, outliers, tune, runs, faults):
+    config = {"node": {"threads": threads}, "ranking": {"tune": tune}}
     with start_loaded_cluster(Population(nodes, outliers=outliers), config, workers=workers) as (cluster, _):
         for fault in [None, *faults] * runs:
             print(json.dumps({"fault": fault} | measure_build(cluster, nodes, fault)), flush=True)

@@ -1,4 +1,4 @@
-from coengage.build.speculation import Attempt, plan_attempts
+from coengage.build.speculation import Attempt, Quarantine, plan_attempts
 
 
 def plan(unfinished, running, free_threads, durations=(), penalties=None, now=0, home_workers=("lost",)):
@@ -32,3 +32,21 @@ def test_slow_task_gets_one_duplicate_on_another_worker():
 
 def test_unstarted_tasks_precede_duplicates():
     assert plan([0, 1], [Attempt(0, "a", 0)], {"a": 0, "b": 1}, [1], now=100) == [(1, "b")]
+
+
+def test_worker_of_a_straggler_is_quarantined_for_a_limited_time():
+    quarantine, running = Quarantine(), [Attempt(0, "a", 0), Attempt(1, "b", 5)]
+    quarantine.observe_attempts(running, [], now=9)
+    assert quarantine.select_healthy("abc", now=9) == ["a", "b", "c"]
+    quarantine.observe_attempts(running, [2], now=9)
+    assert quarantine.select_healthy("abc", now=9) == ["b", "c"]
+    assert quarantine.select_healthy("abc", now=70) == ["a", "b", "c"]
+
+
+def test_quarantine_takes_only_the_slowest_worker_and_leaves_two():
+    quarantine = Quarantine()
+    for index, worker in enumerate("abbc"):
+        quarantine.add_straggler(Attempt(index, worker, 0), now=0)
+    assert quarantine.select_healthy("abcd", now=0) == ["a", "c", "d"]
+    assert quarantine.select_healthy("ab", now=0) == ["a", "b"]
+    assert quarantine.select_healthy("b", now=0) == ["b"]

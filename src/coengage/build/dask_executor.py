@@ -20,7 +20,7 @@ from coengage.build.dask_settings import SCHEDULER_KEY, configure_dask
 from coengage.build.executor import Executor, Inputs, Result, Store
 from coengage.build.progress import BuildError, StageProgress
 from coengage.build.remote_store import COPY_COUNT, FileExchange, RemoteStore
-from coengage.build.speculation import Attempt, plan_attempts
+from coengage.build.speculation import Attempt, Quarantine, plan_attempts
 from coengage.build.worker_node import TaskOutcome, execute_task
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
@@ -126,6 +126,7 @@ class DaskExecutor:
     store: RemoteStore
     on_progress: Callable[[StageProgress], None]
     is_closed: bool = False
+    _quarantine: Quarantine = field(default_factory=Quarantine)
     _home_workers: list[str] = field(default_factory=list)  # Fixed for the whole build.
     _penalties: Counter[str] = field(default_factory=Counter)  # Consecutive failed or overtaken attempts.
 
@@ -152,11 +153,13 @@ class DaskExecutor:
             free_threads = await self._wait_for_workers(progress.name, failures, min_threads)
             durations = [outcome.seconds for outcome in outcomes.values()]
             now = time.monotonic()
+            self._quarantine.observe_attempts(running.values(), durations, now)
+            task_store = replace(self.store, peers=list(free_threads))
             self._home_workers = self._home_workers or sorted(free_threads)
             for attempt in plan_attempts(
                 unfinished, running.values(), free_threads, durations, self._penalties, now, self._home_workers
             ):
-                running[self.scheduler.start_attempt(attempt, pickled_stage, self.store)] = attempt
+                running[self.scheduler.start_attempt(attempt, pickled_stage, task_store)] = attempt
             tasks = {*running, *self.scheduler.attempts}
             finished, _ = await asyncio.wait(tasks, timeout=_POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
             for task in finished & running.keys():
@@ -166,28 +169,28 @@ class DaskExecutor:
                         self._record_failure(progress.name, attempt, outcome, failures)
                 elif outcomes.setdefault(attempt.index, outcome) is outcome:
                     del self._penalties[attempt.worker]
-                    self._penalties.update(
-                        other.worker
-                        for other in running.values()
-                        if other.index == attempt.index and other.started_at < attempt.started_at
-                    )
+                    for other in running.values():
+                        if other.index == attempt.index and other.started_at < attempt.started_at:
+                            self._penalties[other.worker] += 1
+                            self._quarantine.add_straggler(other, now)
                     self.on_progress(_summarize_stage(progress, outcomes.values(), time.monotonic() - start_time))
         return outcomes
 
     async def _wait_for_workers(self, stage: str, failures: Collection[Attempt], min_threads: int) -> dict[str, int]:
-        """Return the free threads by worker. Only the workers with the fewest `failures` have any."""
+        """Return the free threads by healthy worker. Only the workers with the fewest `failures` have any."""
         for _ in range(int(_NO_WORKER_TIMEOUT / _POLL_INTERVAL)):
             if self.is_closed:
                 raise BuildError(stage, "the build was cancelled")
             if free_threads := self.scheduler.get_free_threads():
                 self.store.peers = list(free_threads)
+                healthy_workers = self._quarantine.select_healthy(free_threads, time.monotonic())
+                free_threads = {worker: free_threads[worker] for worker in healthy_workers}
+                if max(free_threads.values()) < min_threads:
+                    free_threads = dict.fromkeys(free_threads, min_threads)
                 counts = Counter(attempt.worker for attempt in failures)
                 min_count = min(counts[worker] for worker in free_threads)
                 # One extra failure is tolerated, since a peer may have caused it.
-                return {
-                    worker: max(count, min_threads) * (counts[worker] <= min_count + 1)
-                    for worker, count in free_threads.items()
-                }
+                return {worker: count * (counts[worker] <= min_count + 1) for worker, count in free_threads.items()}
             await asyncio.sleep(_POLL_INTERVAL)
         raise BuildError(stage, f"no worker connected within timeout={_NO_WORKER_TIMEOUT:g} s")
 

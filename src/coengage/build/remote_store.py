@@ -20,7 +20,7 @@ from coengage.core.rows import Buffer, Rows
 COPY_COUNT = 2
 _HEDGE_DELAY = 1.0
 _MIN_BYTES_PER_SECOND = 30e6  # A slower upload is hedged to another worker.
-_DELETE_TIMEOUT = 1.0
+_DELETE_TIMEOUT = 10.0
 _CONCURRENT_DOWNLOADS = 8
 _ROW_OVERHEAD = 8  # Bytes of a row's index and length in a multi-get.
 
@@ -116,12 +116,12 @@ class RemoteStore:
         try:
             return self.exchange.disk.open_arrays(file.name, file.checksum)
         except (FileNotFoundError, CorruptFileError):
-            self._run(self.exchange.download_file(file))
+            self._run(self.exchange.download_file(self._prefer_peers(file)))
         self.network_bytes += file.size
         return self.exchange.disk.open_arrays(file.name, file.checksum)
 
     def cache_files(self, files: Sequence[FileReference]) -> None:
-        remote_files = [file for file in files if not self._is_local(file)]
+        remote_files = [self._prefer_peers(file) for file in files if not self._is_local(file)]
         if remote_files and sum(file.size for file in files) <= self.exchange.cache_limit:
             self._run(self.exchange.cache_files(remote_files))
             self.network_bytes += sum(file.size for file in remote_files)
@@ -129,7 +129,11 @@ class RemoteStore:
     def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
         is_local = [self._is_local(file) for file, _ in requests]
         local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
-        remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
+        remote_requests = [
+            (self._prefer_peers(file), indexes)
+            for (file, indexes), local in zip(requests, is_local, strict=True)
+            if not local
+        ]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.client.read_rows(remote_requests), self.exchange.loop)
         local_rows = locate_rows([(Rows(**self.read_arrays(file)), indexes) for file, indexes in local_requests])
         local_parts = iter(local_rows.split([len(indexes) for _, indexes in local_requests]))
@@ -139,7 +143,11 @@ class RemoteStore:
         return rows
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
-        self._run(self.exchange.delete_files(self.peers, [file.name for file in files]))
+        deletion = self.exchange.delete_files(self.peers, [file.name for file in files])
+        asyncio.run_coroutine_threadsafe(deletion, self.exchange.loop)  # No stage waits for it.
+
+    def _prefer_peers(self, file: FileReference) -> FileReference:
+        return replace(file, addresses=tuple(sorted(file.addresses, key=lambda address: address not in self.peers)))
 
     def _is_local(self, file: FileReference) -> bool:
         return self.exchange.address in file.addresses or file.name in self.exchange.cached_names

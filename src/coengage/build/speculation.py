@@ -1,14 +1,19 @@
 """Decides which task attempts start on which workers. No I/O or clocks."""
 
+import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 _SLOW_FACTOR = 1.5  # An attempt is slow after this multiple of the stage's median duration, plus the grace period.
 _GRACE_SECONDS = 0.5
 _SLOW_SECONDS_WITHOUT_MEDIAN = 20.0
 _MAX_CONCURRENT_ATTEMPTS = 2
+_STRAGGLER_FACTOR = 4  # Like _SLOW_FACTOR, for quarantining the attempt's worker.
+_QUARANTINE_SECONDS = 60.0  # For each straggling attempt of the worker in this build.
+_WORKERS_PER_QUARANTINED = 16
+_MIN_HEALTHY_WORKERS = 2
 
 
 @dataclass(frozen=True)
@@ -16,6 +21,34 @@ class Attempt:
     index: int
     worker: str
     started_at: float
+
+
+@dataclass
+class Quarantine:
+    """Tracks slow workers. They get no tasks or copies and are read last, because every task would wait for them."""
+
+    _stragglers: dict[str, dict[Attempt, float]] = field(default_factory=lambda: defaultdict(dict))
+
+    def add_straggler(self, attempt: Attempt, now: float) -> None:
+        self._stragglers[attempt.worker].setdefault(attempt, now)
+
+    def observe_attempts(self, running: Collection[Attempt], durations: Sequence[float], now: float) -> None:
+        max_seconds = _STRAGGLER_FACTOR * statistics.median(durations or [math.inf]) + _GRACE_SECONDS
+        for attempt in running:
+            if now - attempt.started_at > max_seconds:
+                self.add_straggler(attempt, now)
+
+    def select_healthy(self, workers: Collection[str], now: float) -> list[str]:
+        """Return `workers` without the slowest few, so that a wrong suspicion costs little."""
+        counts = Counter(
+            {
+                worker: len(times)
+                for worker, times in self._stragglers.items()
+                if worker in workers and now < max(times.values()) + _QUARANTINE_SECONDS * len(times)
+            }
+        )
+        limit = math.ceil((len(workers) - _MIN_HEALTHY_WORKERS) / _WORKERS_PER_QUARANTINED)
+        return [worker for worker in workers if worker not in dict(counts.most_common(limit))]
 
 
 def plan_attempts(
