@@ -14,6 +14,7 @@ from dataclasses import dataclass, field, replace
 
 import structlog
 from distributed import Client, Scheduler
+from distributed.core import Server
 from distributed.scheduler import heartbeat_interval
 
 from coengage.build.dask_settings import SCHEDULER_KEY, configure_dask
@@ -220,13 +221,25 @@ def _summarize_stage(progress: StageProgress, outcomes: Collection[TaskOutcome],
 
 
 @contextlib.asynccontextmanager
+async def _run_dask_scheduler(scheduler: Scheduler) -> AsyncIterator[Scheduler]:
+    await scheduler.start()
+    try:
+        yield scheduler
+    finally:
+        try:
+            await scheduler.close()
+        except RuntimeError:  # Dask cancelled a pending connection twice, and still holds its port.
+            await Server.close(scheduler)
+
+
+@contextlib.asynccontextmanager
 async def start_scheduler(config: Config, etcd: EtcdClient, files: FileClient) -> AsyncIterator[BuildScheduler]:
     options = configure_dask(config)
     directory = config.node.data_directory / "downloads"
     shutil.rmtree(directory, ignore_errors=True)
     disk = FileStore(directory, config.node.reserved_disk_mib << 20, {})
     async with (
-        Scheduler(**options) as scheduler,
+        _run_dask_scheduler(Scheduler(**options)) as scheduler,
         Client(scheduler.address, security=options["security"], asynchronous=True, set_as_default=False) as client,
     ):
         build_scheduler = BuildScheduler(scheduler, client, etcd, FileExchange(files, disk, None))
