@@ -48,8 +48,6 @@ async def test_round_trip(client, stores, tmp_path, size):
     assert await client.get(file) == content
     await client.download(file, tmp_path / "copy", sync=False)
     assert (tmp_path / "copy").read_bytes() == content
-    await client.put(file.addresses[0], dataclasses.replace(file, name="from-path"), tmp_path / "copy", sync=False)
-    assert stores[file.addresses[0]].get_path("from-path").read_bytes() == content
     assert await client.read_ranges([(file, size // 2, size), (file, 0, 0)]) == [content[size // 2 :], b""]
 
 

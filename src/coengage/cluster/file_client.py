@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import io
-import mmap
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
@@ -58,9 +57,8 @@ class FileClient:
     async def close(self) -> None:
         await self._session.close()
 
-    async def put(self, address: str, file: FileReference, content: Sequence[Buffer] | Path, *, sync: bool) -> None:
-        """Store `content`, which the receiver verifies against `file`. With `sync`, return after its fsync."""
-        chunks = _map_file(content) if isinstance(content, Path) else content
+    async def put(self, address: str, file: FileReference, chunks: Sequence[Buffer], *, sync: bool) -> None:
+        """Store `chunks`, which the receiver verifies against `file`. With `sync`, return after its fsync."""
         loop = asyncio.get_running_loop()
         file_timeout = self._get_file_timeout(file)
 
@@ -252,8 +250,3 @@ def _combine_errors(errors: list[PeerError]) -> PeerError:
         (candidate for candidate in (MissingFileError, _CopyError) if candidate in error_types), PeerError
     )
     return error_type("; ".join(map(str, errors)))
-
-
-def _map_file(path: Path) -> list[Buffer]:
-    with path.open("rb") as file:
-        return [memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))] if path.stat().st_size else []
