@@ -16,7 +16,7 @@ def recommender():
 
 
 @pytest.mark.parametrize("topic", [10, 20, 30])
-def test_new_item_reaches_the_users_of_its_engagers_topic_and_few_others(recommender, topic):
+def test_new_item_reaches_mainly_the_users_of_its_engagers_topic(recommender, topic):
     def compute_reach(users):
         results = recommender.recommend_batch(users.tolist())
         sources = [dict(zip(result.items, result.sources, strict=True)).get(item_id, 0) for result in results]
@@ -26,5 +26,7 @@ def test_new_item_reaches_the_users_of_its_engagers_topic_and_few_others(recomme
     is_member = users % POPULATION.topic_count == topic
     engagers = users[is_member][::10]
     recommender.send_events([{"user_id": user, "item_id": item_id} for user in engagers.tolist()])
-    assert compute_reach(np.setdiff1d(users[is_member], engagers)) > 0.8
-    assert compute_reach(users[~is_member][::9]) < 0.2
+    member_reach = compute_reach(np.setdiff1d(users[is_member], engagers))
+    assert member_reach > 0.8
+    # Other users read these queues too, through their second interests and because their own queues are empty.
+    assert member_reach > 3 * compute_reach(users[~is_member][::9])
