@@ -1,0 +1,59 @@
+# Design review
+
+A model that wrote none of the code read `src/` (23,000 lines; the status page's files only in part), and compared its
+assumptions with the documentation and sources of etcd, Dask, numba and httptools.
+
+## Faults found
+
+| Fault | How it was confirmed | Fix |
+| --- | --- | --- |
+| A resumed server saved writes that their clients had abandoned, after later deletions | Two real-process tests failed | See below |
+| numba doesn't sync its cache. A file truncated by a power loss made every later start fail | Truncated `.nbi` and `.nbc` files | The kernel's files are deleted and it is compiled again |
+| The installed etcd executable was not synced either | Reading | `fsync` before the rename |
+| Any `etcd` on PATH was used. Version 3.3 lacks our flags, and its exit counted as a corrupt disk | Reading | The version is checked. 3.5.0 to 3.5.2 are refused too, for their inconsistency after a crash |
+| etcd 3.4 exits on arm64 without `ETCD_UNSUPPORTED_ARCH`, and we pass it no environment | etcd's source; not run on Arm | The variable is set |
+| After a restart of all storage nodes, an old and a lagging disk formed a quorum if the third node was 5 s late | A recovery test failed on a loaded machine | They wait 30 s ([old-disk-recovery.md](old-disk-recovery.md)) |
+| A partitioned controller exited, because Dask's `Scheduler.close` can cancel a pending connection twice | Seen in the promise check; the test injects the error | The close is completed without it |
+
+No wrong answer was found in the log, the version switch or the kernels. A cluster also handled a graph without events
+(all users deleted), a rollback from it, and IDs that end in a NUL byte.
+
+## Late writes
+
+| Option | Verdict |
+| --- | --- |
+| A deadline from the client's clock | A wrong clock would refuse valid events |
+| Each write carries the newest directive offset that its client knows, as a condition of the commit | Closes the gap, but every directive fails all writes in flight, and plain clients have no offset |
+| Drop a write whose connection is closed (`POLLRDHUP` before it is forwarded) | Chosen. It needs no clock, and covers what was sent to a paused server. A client that half-closes after a write now gets 400 |
+| Start no commit more than 10 s (backfill: 60 s) after the request was read | Chosen. These are the client's default timeouts. It bounds writes in progress, and a pause of the main process alone |
+
+The client also resets an abandoned connection, so that the kernel doesn't deliver it after a partition (not tested).
+The gap is bounded, not closed: docs/guarantees.md states what remains.
+
+## Assumptions that held
+
+- etcd 3.7's documentation lists the flags that we pass. The newer gateway keeps the Protocol Buffers field names and
+  omits defaults, as 3.4 does. Unix peer URLs must have the form `unix://host:port`, as ours do.
+- 68 tests of etcd, the log, publication and `up` pass with Debian's 3.4.23. With 3.5.1 (an unofficial PyPI copy, the
+  only newer one available) 66 passed. Its logs attribute the two failures to the 5 s race above; it was not run again.
+  **No supported version from 3.5 on has been run.** Installation is limited to versions below 3.8.
+- numba's cache is keyed by CPU features, and may call libc. The engine's tests pass with `NUMBA_CPU_NAME=generic`, so
+  the vector intrinsics need no AVX.
+- httptools raises on data after `Connection: close`, and on an upgrade reports the offset of the rest. Both are handled.
+
+## Design
+
+Imports already followed the layer order; `tests/test_layers.py` now checks it. Few lines were repeated, but the same
+logic existed under different names. `core/tasks.py` now holds task cancellation (six copies), the timed wait (three) and
+bounded concurrency (two). The parser of `sources` and the construction of logged tables exist once. The status of a
+registration and the upload from a path had no caller.
+
+Four hedging loops stay separate. File and etcd reads hedge on lack of progress, build uploads need several successes,
+shard reads use callbacks because they are on the request path, and the client also balances load and backs off.
+
+## Left
+
+- Kernel cache directories of earlier releases are never removed, and `up` doesn't rotate logs.
+- Without `log.retention`, segment descriptors grow by 20 MB per day at production rate, against etcd's 2 GiB quota.
+- `/v1/explain` names a hidden item if it is one of the user's seeds.
+- A manifest's `ranking` refuses unknown keys, so servers must be upgraded before controllers when a key is added.
