@@ -4,6 +4,7 @@ import math
 import tempfile
 from bisect import bisect
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -46,6 +47,7 @@ from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import DEFAULT_COUNT
 
 _MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
+_THREADS_PER_GROUP = 4  # One group of a round has about ten rankings, and the others one.
 _CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
 _COST_PER_BUDGET_DOUBLING = 0.003  # In units of log recall.
 _MAX_HEAD_LIMIT_COST = 0.022
@@ -115,8 +117,8 @@ def _encode_serving_files(sample: ValidationSample, codes: NDArray[np.uint32], r
     ]
 
 
-def _evaluate_ranking(engine: LocalEngine, sample: ValidationSample, ranking: RankingConfig) -> _Trial:
-    engine.set_ranking(ranking)
+def _evaluate_ranking(manifest: Manifest, directory: Path, sample: ValidationSample, ranking: RankingConfig) -> _Trial:
+    engine = LocalEngine(manifest.model_copy(update={"ranking": ranking}), directory)
     candidates = ItemLists(*engine.rank(sample.user_ids.to_arrow().to_pylist(), 0)[:2])
     hits, degrees = find_hits(candidates, sample.held_out), np.bincount(sample.histories.items)
     recall = sum(weight * math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff, weight in _CUTOFF_WEIGHTS.items())
@@ -148,12 +150,12 @@ def _serve_sample(store: Store, inputs: TrialInputs, task: int) -> Iterator[Call
             shard_files=[[trial_store.write_arrays("serving", arrays) for arrays in serving_files]],
             export_files=[],
         )
-        yield partial(_evaluate_ranking, LocalEngine(manifest, trial_store.directory), sample)
+        yield partial(_evaluate_ranking, manifest, trial_store.directory, sample)
 
 
 def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
-    with _serve_sample(store, inputs, task) as evaluate:
-        return [evaluate(ranking).score for ranking in inputs.groups[task]]
+    with _serve_sample(store, inputs, task) as evaluate, ThreadPoolExecutor(_THREADS_PER_GROUP) as pool:
+        return [trial.score for trial in pool.map(evaluate, inputs.groups[task])]
 
 
 def limit_head_items(store: Store, inputs: TrialInputs, task: int) -> RankingConfig:
