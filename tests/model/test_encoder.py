@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -9,7 +11,13 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.records import EdgeRecords, NodeFeatures
 from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors, select_anchors
-from coengage.model.encoder import TEMPERATURE, NeighborEncoder, compute_contrastive_gradient, load_encoder_class
+from coengage.model.encoder import (
+    TEMPERATURE,
+    NeighborEncoder,
+    compute_contrastive_gradient,
+    encode_nodes,
+    load_encoder_class,
+)
 
 seeds = st.integers(0, 2**32)
 
@@ -102,3 +110,12 @@ def test_training_is_reproducible_and_survives_a_round_trip(node_count, edge_cou
 def test_invalid_encoder_name_is_refused(name):
     with pytest.raises(InvalidInputError, match=r"build\.encoder"):
         load_encoder_class(name)
+
+
+@pytest.mark.parametrize(
+    ("vectors", "message"),
+    [([[1, 0]], "2 rows"), ([1, 0], "2 rows"), ([[0, 0], [3, 4]], "got 5.0"), ([[1, 0], [np.nan, 0]], "got nan")],
+)
+def test_invalid_embeddings_are_refused(vectors, message):
+    with pytest.raises(InvalidInputError, match=message):
+        encode_nodes(SimpleNamespace(encode=lambda _: vectors), generate_records(0, 2, 1).nodes)

@@ -28,7 +28,7 @@ from coengage.graph.packing import unpack_lists
 from coengage.graph.pagerank import NodeType
 from coengage.graph.records import EdgeRecords, Edges, NodeFeatures, concatenate_records, join_records
 from coengage.graph.sorting import sort_lexically
-from coengage.model.encoder import Encoder, load_encoder_class
+from coengage.model.encoder import Encoder, encode_nodes, load_encoder_class
 from coengage.model.quantizer import (
     SAMPLES_PER_CENTROID,
     Quantizer,
@@ -120,7 +120,9 @@ def read_quantizer(store: Store, models: Models) -> Quantizer:
 
 def _embed_users(store: Store, graph: RecordInputs, encoder: Encoder, start: int, end: int) -> NDArray[np.float32]:
     """Return the nonzero embeddings of a range of users. Indexes are in hash order, so a range is a random sample."""
-    vectors = encoder.encode(_fetch_features(store, graph, NodeType.USER, np.arange(start, end, dtype=np.uint32)))
+    vectors = encode_nodes(
+        encoder, _fetch_features(store, graph, NodeType.USER, np.arange(start, end, dtype=np.uint32))
+    )
     return vectors[vectors.any(axis=1)]
 
 

@@ -38,6 +38,7 @@ from coengage.graph.pagerank import NodeType
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import find_distinct, sort_lexically
 from coengage.graph.weights import compute_decay, compute_popularity_terms
+from coengage.model.encoder import encode_nodes
 from coengage.model.quantizer import assign_item_codes, assign_user_codes
 from coengage.retrieval.encoders import (
     encode_cluster_lists,
@@ -109,7 +110,7 @@ def _embed_partition(
     features = create_encoder_features(
         node_type, graph.plan.get_indexes(node_type, partition), nodes.degrees, neighbors
     )
-    return nodes, read_encoder(store, graph.plan, inputs.models.encoder).encode(features)
+    return nodes, encode_nodes(read_encoder(store, graph.plan, inputs.models.encoder), features)
 
 
 def _write_id_files(

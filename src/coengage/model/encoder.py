@@ -52,6 +52,18 @@ def load_encoder_class(name: str) -> type[Encoder]:
     return encoder_class
 
 
+def encode_nodes(encoder: Encoder, nodes: NodeFeatures) -> NDArray[np.float32]:
+    """Call `encoder.encode`, and check its result, because a configured class is the user's code."""
+    vectors = np.ascontiguousarray(encoder.encode(nodes), np.float32)
+    method_name, node_count = f"{type(encoder).__name__}.encode", len(nodes.indexes)
+    if vectors.ndim != 2 or len(vectors) != node_count:
+        raise InvalidInputError(f"{method_name} must return a matrix of {node_count} rows, got shape {vectors.shape}")
+    norms = np.sqrt(np.vecdot(vectors, vectors))
+    if len(invalid_norms := norms[(norms != 0) & ~(np.abs(norms - 1) < 0.01)]):
+        raise InvalidInputError(f"{method_name} must return rows of length 1 or 0, got {invalid_norms[0]}")
+    return vectors
+
+
 def normalize_rows(vectors: NDArray[np.float32]) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
     """Return the unit vectors and the inverse norms. Both are zero for a zero vector."""
     norms = np.sqrt(np.vecdot(vectors, vectors))[:, None]
