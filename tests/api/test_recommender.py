@@ -2,6 +2,7 @@ import os
 import pickle
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pandas as pd
 import polars as pl
@@ -40,6 +41,12 @@ def test_withheld_item_ranks_first(recommender):
 @pytest.mark.parametrize("convert", [pd.DataFrame, pl.DataFrame, pa.Table.from_pylist, lambda events: events[::-1]])
 def test_input_type_and_row_order_change_nothing(recommender, convert):
     assert Recommender.fit(convert(EVENTS)).recommend("a-1") == recommender.recommend("a-1")
+
+
+def test_threads_get_the_results_of_a_batch(recommender):
+    user_ids = [event["user_id"] for event in EVENTS] * 10
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(recommender.recommend, user_ids)) == recommender.recommend_batch(user_ids)
 
 
 def test_explanation_names_the_seeds(recommender):

@@ -1,12 +1,13 @@
 import asyncio
 import json
 
+import pyarrow as pa
 import pytest
 
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.events import Action
 from coengage.log import backup
-from coengage.log.backup import back_up_log, restore_log
+from coengage.log.backup import _combine_small_tables, back_up_log, restore_log
 from coengage.log.catalog import read_catalog
 from coengage.log.directives import decode_directives
 from coengage.log.reader import SegmentReader
@@ -81,3 +82,9 @@ async def test_restore_refuses_a_missing_or_corrupt_backup_and_a_used_log(log, t
     path.write_bytes(path.read_bytes().replace(b"user", b"USER"))
     with pytest.raises(CorruptFileError, match="checksum"):
         await restore_log(log.config, str(tmp_path), ignore_progress, force=True)
+
+
+@pytest.mark.parametrize(("row_counts", "expected"), [([0], []), ([2] * 600, [1200]), ([1, 60_000, 0, 3], [60_001, 3])])
+def test_small_segments_share_a_commit(row_counts, expected):
+    tables = (pa.table({"user_id": pa.nulls(row_count)}) for row_count in row_counts)
+    assert list(map(len, _combine_small_tables(tables))) == expected

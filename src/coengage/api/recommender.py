@@ -47,6 +47,7 @@ class Recommender:
         self._temporary_directory: tempfile.TemporaryDirectory[str] | None = None
         self._offset = manifest.log_offset
         self._write_lock = threading.Lock()
+        self._request_lock = threading.Lock()
 
     def __reduce__(self) -> NoReturn:
         # Without this, pickle copies gigabytes of untouched live state before it fails.
@@ -112,9 +113,9 @@ class Recommender:
         user, seeds = b"" if user_id is None else format_id(user_id).encode(), _encode_ids(seed_items)
         if not user and not seeds:
             raise InvalidInputError("user_id is required without seed_items")
-        return self._answer(
-            [Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))]
-        )[0]
+        request = Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))
+        with self._request_lock:  # Otherwise other threads take the GIL at each kernel call, which triples the time.
+            return self._answer([request])[0]
 
     def recommend_batch(
         self,

@@ -18,5 +18,6 @@ def configure_logging(node_name: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(formatter(processor=structlog.processors.JSONRenderer(), foreign_pre_chain=processors))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
+    logging.captureWarnings(True)
     logging.getLogger("coengage").setLevel(logging.INFO)
     structlog.configure([*processors, formatter.wrap_for_formatter], logger_factory=structlog.stdlib.LoggerFactory())
