@@ -6,6 +6,7 @@ import json
 import math
 import random
 import re
+import sys
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -101,7 +102,7 @@ def report_history(history_path):
 async def record_remote_cluster(urls, api_key, history_path, seed):
     async with record_workload(urls.split(","), api_key, history_path, seed):
         click.echo("Inject faults now. Close stdin once the cluster is healthy again.", err=True)
-        await asyncio.to_thread(click.get_text_stream("stdin").read)
+        await asyncio.to_thread(sys.stdin.read)
 
 
 @click.command()
