@@ -35,7 +35,8 @@ The gap is bounded, not closed: docs/guarantees.md states what remains.
 - etcd 3.7's documentation lists the flags that we pass. The newer gateway keeps the Protocol Buffers field names and
   omits defaults, as 3.4 does. Unix peer URLs must have the form `unix://host:port`, as ours do.
 - 68 tests of etcd, the log, publication and `up` pass with Debian's 3.4.23. With 3.5.1 (an unofficial PyPI copy, the
-  only newer one available) 66 passed. Its logs attribute the two failures to the 5 s race above; it was not run again.
+  only newer one available) 66 passed. The two failures were the 5 s race above.
+  After that fix, the 14 tests of storage recovery and of `init` (mutual TLS) pass with it.
   **No supported version from 3.5 on has been run.** Installation is limited to versions below 3.8.
 - numba's cache is keyed by CPU features, and may call libc. The engine's tests pass with `NUMBA_CPU_NAME=generic`, so
   the vector intrinsics need no AVX.

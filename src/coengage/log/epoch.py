@@ -11,11 +11,12 @@ from dataclasses import dataclass
 
 import msgspec
 
-from coengage.cluster.etcd import DEFAULT_TIMEOUT, Compare, Delete, EtcdClient, Operation, Put, Range
+from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
 from coengage.log.segment import Segment
 
+_COMMIT_TIMEOUT = 4.0  # Outlasts an etcd election, and leaves a client time to fail over within 5 s.
 _RESTART_TIMEOUT = 1.0  # After a failed commit, so that an outage of etcd gives quick refusals.
 
 
@@ -54,7 +55,11 @@ class Epoch:
         name = segment.name.encode()
         puts = [Put(self.key, name), Put(SEGMENTS_PREFIX + segment.name, msgspec.msgpack.encode(segment))]
         result = await etcd.txn(
-            [self.unchanged_condition, *conditions], [*puts, *operations], [Range(self.key)], idempotent=True
+            [self.unchanged_condition, *conditions],
+            [*puts, *operations],
+            [Range(self.key)],
+            idempotent=True,
+            timeout=_COMMIT_TIMEOUT,
         )
         if result.succeeded:
             self.revision = result.revision
@@ -69,7 +74,7 @@ async def start_epoch(etcd: EtcdClient, previous: Epoch | None = None) -> Epoch:
     """Start an epoch and end `previous`, so that none of its delayed commits can follow a commit of the new one."""
     epoch = Epoch(secrets.token_hex(8), revision=0)
     operations = [Put(epoch.key, b""), *(previous.end_operations if previous else ())]
-    timeout = _RESTART_TIMEOUT if previous else DEFAULT_TIMEOUT
+    timeout = _RESTART_TIMEOUT if previous else _COMMIT_TIMEOUT
     result = await etcd.txn(
         [epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True, timeout=timeout
     )
