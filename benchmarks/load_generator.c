@@ -259,8 +259,9 @@ static void print_window(int second) {
 }
 
 int main(int argument_count, char **arguments) {
-    if (argument_count < 8 || argument_count > 7 + MAX_ENDPOINTS) {
-        fputs("arguments: TARGETS_FILE RATE SECONDS CONNECTIONS_PER_ENDPOINT FAILOVER_MS SEED HOST:PORT...\n", stderr);
+    if (argument_count < 9 || argument_count > 8 + MAX_ENDPOINTS) {
+        fputs("arguments: TARGETS_FILE RATE SECONDS CONNECTIONS_PER_ENDPOINT FAILOVER_MS SEED RAMP_SECONDS HOST:PORT...\n",
+              stderr);
         return 2;
     }
     setvbuf(stdout, malloc(1 << 28), _IOFBF, 1 << 28);  // A write to a busy disk would stall the schedule.
@@ -269,8 +270,9 @@ int main(int argument_count, char **arguments) {
     int duration = atoi(arguments[3]);
     connections_per_endpoint = atoi(arguments[4]);
     srand48(atol(arguments[6]));
+    double ramp_seconds = atof(arguments[7]);
     api_key = getenv("COENGAGE_API_KEY");
-    for (int index = 7; index < argument_count; index++) add_endpoint(arguments[index]);
+    for (int index = 8; index < argument_count; index++) add_endpoint(arguments[index]);
     queued_requests = calloc(endpoint_count * connections_per_endpoint + 1, sizeof(Request));
     windows = calloc(duration, sizeof(Window));
     epoll_descriptor = epoll_create1(0);
@@ -286,7 +288,8 @@ int main(int argument_count, char **arguments) {
             if (!queued_count && next_request.scheduled_at < fmin(now, duration)) {
                 queued_requests[queued_count++] = next_request;
                 unfinished_count++;
-                next_request.scheduled_at -= log(1 - drand48()) / rate;
+                double rate_share = ramp_seconds > 0 ? fmin(1, 0.01 + next_request.scheduled_at / ramp_seconds) : 1;
+                next_request.scheduled_at -= log(1 - drand48()) / (rate * rate_share);
                 next_request.target_index = (next_request.target_index + 1) % target_count;
             }
             if (!queued_count) break;

@@ -80,7 +80,7 @@ class LoadResult:
 class RequestLoad:
     """Requests recommendations for `user_ids`, in order and repeatedly, at `rate` requests/s."""
 
-    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0):
+    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0, ramp_seconds=0):
         compile_generator()
         self._directory = tempfile.TemporaryDirectory()
         process_count = math.ceil(rate / MAX_RATE_PER_PROCESS)
@@ -93,7 +93,7 @@ class RequestLoad:
         for index, path in enumerate(paths):
             options = rate / process_count, seconds, connection_count, failover_ms, seed * process_count + index
             with path.with_suffix(".jsonl").open("w") as output:
-                command = [EXECUTABLE_PATH, path, *map(str, options), *addresses]
+                command = [EXECUTABLE_PATH, path, *map(str, options), str(ramp_seconds), *addresses]
                 self._processes.append(subprocess.Popen(command, stdout=output))
 
     def wait_for_result(self):

@@ -60,7 +60,7 @@ def measure_serving(cluster, workload):
     user_ids = sample_user_ids(workload.population, rate * duration, seed, workload.hot_user_share)
     bodies, send_times = generate_event_bodies(workload, duration)
     with ThreadPoolExecutor() as pool:
-        load = RequestLoad(cluster.endpoints, user_ids, rate, duration, workload.failover_ms, seed)
+        load = RequestLoad(cluster.endpoints, user_ids, rate, duration, workload.failover_ms, seed, WARMUP_SECONDS - 1)
         endpoints = cluster.endpoints[workload.first_ingest_endpoint :]
         ingest = pool.submit(uvloop.run, send_batches(endpoints, bodies, ARROW_MEDIA_TYPE, send_times))
         time.sleep(WARMUP_SECONDS)

@@ -17,6 +17,7 @@ from coengage.server.shared_memory import SharedFile, map_shared_file
 from coengage.server.tasks import start_task
 
 _BACKLOG = 65535
+_ACCEPTS_PER_ITERATION = 4  # Limits a burst of connections to about a sixth of a busy process's time.
 _logger = structlog.get_logger(__name__)
 
 
@@ -53,11 +54,14 @@ def _wrap_descriptor(descriptor: int) -> socket.socket:
     return sock
 
 
-class Acceptor:
-    """Calls `serve` with each connection that is assigned to this process.
+def _repeat_while_ready(read_socket: Callable[[], None]) -> None:
+    with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
+        for _ in range(_ACCEPTS_PER_ITERATION):
+            read_socket()
 
-    It takes one connection per event loop iteration, so a burst gets little of the time of a busy process.
-    """
+
+class Acceptor:
+    """Calls `serve` with each connection that is assigned to this process."""
 
     def __init__(
         self, handles: ListenerHandles, process_index: int, serve: Callable[[socket.socket], Awaitable[object]]
@@ -72,8 +76,8 @@ class Acceptor:
 
     def start(self) -> None:
         self._rotation[self._process_index] = True
-        self._loop.add_reader(self._listener, self._accept_connection)
-        self._loop.add_reader(self._inbox, self._receive_connection)
+        self._loop.add_reader(self._listener, _repeat_while_ready, self._accept_connection)
+        self._loop.add_reader(self._inbox, _repeat_while_ready, self._receive_connection)
 
     def stop(self) -> None:
         self._rotation[self._process_index] = False
@@ -83,12 +87,12 @@ class Acceptor:
         try:
             connection, _ = self._listener.accept()
         except (BlockingIOError, ConnectionAbortedError):
-            return
+            raise
         except OSError as error:  # Such as the limit on open files.
             _logger.warning("cannot accept connections", error=str(error))
             self.stop()
             self._loop.call_later(1.0, self.start)
-            return
+            raise BlockingIOError from error
         self._assign_connection(connection)
 
     def _assign_connection(self, connection: socket.socket) -> None:

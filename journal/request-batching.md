@@ -1,0 +1,60 @@
+# Batching, shard reads and overload
+
+**Problem.** With S shards, a batch sends 2(S - 1) messages, and its server answers as many. On a virtual machine, a
+message that wakes a process runs with cold caches. At 8 shards and 40 requests per batch, a request cost 133 µs
+(shared machine). Large batches are needed, but an unloaded request must take at most 2 ms, and p99 at most 50 ms.
+
+Unless noted, figures are single 4 s runs on an idle 32-vCPU machine with a graph of 1M nodes.
+
+## When to wait
+
+A threshold on the arrival rate fails: one sequential client reaches thousands of requests per second, and waiting
+only slows it. The batcher tries an interval when requests overlap. It reads the sockets at the interval's middle and
+end, and keeps the interval while arrivals continue in the second part. Between those reads, no client wakes the process.
+
+**Failure.** The first version compared the two counts. A busy process makes its first read late, so the second count was
+small, and batching turned off under load: 8 requests per batch at 10,000 requests/s. It now compares rates.
+
+## Interval and alignment
+
+8 shards, 80,000 requests/s:
+
+| | Request processes, µs | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 10 ms | 64.7 | 19 | 28 |
+| 20 ms | 56.1 | 35 | 54 |
+| 20 ms, ending at multiples of the system time on all servers (chosen) | 56.9 | 25 | 43 |
+| The same with a precise sleep instead of a 1 ms timer | 56.9 | 24 | 44 |
+
+**Wrong guess:** that alignment saves CPU by merging wakeups. It only saves latency, because no read arrives while its
+receiver is ranking. Clock skew removes that gain and nothing else.
+
+## Slices
+
+A batch was ranked in one call, so latency was the interval plus the whole batch, and under load each of the two rounds
+also waited for the busiest peer's batch.
+
+- **Shorten the interval when batches are slow** (commit d0fe948). It held p99 at 20 to 29 ms with one shard. With
+  several it is unstable: a server with a short interval waits for peers with long ones, and shortens it further.
+  16 shards at 120,000 requests/s cost 109 µs with a p99 of 78 ms, and 8 shards at 80,000 cost 75 µs with 98 ms. Removed.
+- **Rank and send 64 requests at a time** (chosen, commit 1f4a364), answering peers in between. The oldest requests go
+  first, so latency stays near one interval. Batches take turns by a lock, so that they finish in order.
+  SLICE_RESULTS
+
+## Hedging
+
+A read goes to a random healthy replica, and to another after 30 ms or a refusal. A peer is unhealthy while a read has been
+outstanding that long without any reply, so a paused server is avoided exactly until it answers again, with no probes.
+A new connection is unhealthy until its first reply, because a paused server still accepts connections. Replies say
+whether the replica's live state lags; such a replica is avoided, and marks the response as degraded if it is used.
+
+## Overload
+
+A backlog may last 100 ms. After that, the oldest requests beyond one batch get 503, until none has for a second.
+Without that second, the queue would refill after every drain.
+
+A refusal still needs its `recv` and `send`: 18 to 22 µs over 4,000 connections (shared machine), against 35 to 55 for a
+response. If a response costs s and a refusal r, twice the saturation rate leaves a goodput of (s - 2r) / (s - r). For 90%,
+r must be under 9% of s. So the cheaper a response became, the further that target moved. Refusing more slowly doesn't
+help an open-loop client, whose accepted requests then wait in the same sockets. The excess must be refused before it
+reaches the server, by a load balancer's limit on outstanding requests.
