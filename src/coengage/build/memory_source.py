@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 import pyarrow as pa
 
-from coengage.core.events import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.core.events import EVENT_SCHEMA, add_log_columns
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
@@ -28,5 +28,4 @@ class MemoryEventSource:
     def read_events(self, slots: range) -> Iterator[pa.Table]:
         for batch, offsets in self._batches:
             events = batch[offsets[slots.start] : offsets[slots.stop]]
-            constants = [pa.repeat(value, events.num_rows) for value in (0, self._acknowledged_at, True)]
-            yield pa.table([*events.columns, *constants], schema=LOGGED_EVENT_SCHEMA)
+            yield add_log_columns(events, 0, self._acknowledged_at, backfill=True)
