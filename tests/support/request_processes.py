@@ -10,7 +10,7 @@ from aiohttp import web
 
 from coengage.controller.ages import read_clock
 from coengage.core.config import parse_config
-from coengage.server.loaded_version import VersionFiles
+from coengage.server.loaded_version import VersionLocation
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node import create_process_settings
 from coengage.server.process_pool import ProcessPool
@@ -66,7 +66,7 @@ class ControlledServer:
 
     def load_version(self, version, manifest, directory, shard=0):
         live_file = self._stack.enter_context(contextlib.closing(SharedFile("live")))
-        files = VersionFiles(version, manifest, shard, directory, live_file.path, self._freshness.path)
+        files = VersionLocation(version, manifest, shard, directory, live_file.path, self._freshness.path)
         self.run_coroutine(self._pool.load_version(files))
 
     def set_routes(self, routes):

@@ -32,7 +32,6 @@ _ROLE_MODULES = {
     "controller": "coengage.controller.node",
     "worker": "coengage.build.worker_node",
 }
-_OPEN_FILE_LIMIT = 65536
 
 
 @click.command()
@@ -59,8 +58,8 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
 def _configure_process() -> None:
     threadpoolctl.threadpool_limits(1)
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)  # For libraries and child processes that are loaded later.
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, min(_OPEN_FILE_LIMIT, hard_limit)), hard_limit))
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def _exit_with_supervisor() -> None:

@@ -2,11 +2,19 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
+
+_running_tasks: set[asyncio.Task[None]] = set()  # The event loop keeps only weak references.
+
+
+def start_task(coroutine: Coroutine[Any, Any, None]) -> None:
+    task = asyncio.create_task(coroutine)
+    _running_tasks.add(task)
+    task.add_done_callback(_running_tasks.discard)
 
 
 async def cancel_tasks(*tasks: asyncio.Task[Any] | None) -> None:

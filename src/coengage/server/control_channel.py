@@ -7,8 +7,8 @@ import socket
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any
 
+from coengage.core.tasks import start_task
 from coengage.server.frames import FrameProtocol
-from coengage.server.tasks import start_task
 
 _CALL, _RESULT, _ERROR = range(3)
 

@@ -10,7 +10,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
 from coengage.log.tailer import LogTailer
 from coengage.server.live_feed import LiveFeed
-from coengage.server.loaded_version import LoadedVersion, VersionFiles, open_version, release_version
+from coengage.server.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.server.node_state import SteadyClock
 from coengage.server.process_pool import ProcessPool
 from coengage.server.shard_client import ShardClient
@@ -50,7 +50,7 @@ class GraphHost:
         cleanup.push_async_callback(release_version, self._feeds, version)
         cleanup.push_async_callback(release_version, self.versions, version)
         cleanup.push_async_callback(self._pool.unload_version, version)
-        files = VersionFiles(version, manifest, shard, directory, live_file.path, freshness_file.path)
+        files = VersionLocation(version, manifest, shard, directory, live_file.path, freshness_file.path)
         # This process goes first, so that the request processes find the kernels in the disk cache.
         writable = await open_version(files, self._config)
         self._feeds[version] = await asyncio.to_thread(LiveFeed, writable, self._shards, self._clock)

@@ -8,6 +8,7 @@ from contextlib import aclosing
 from types import AsyncGeneratorType
 from typing import Protocol, cast
 
+from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
 from coengage.server.direct_sockets import DirectSockets, RequestTemplate
 from coengage.server.http_parser import HttpRequest, RequestParser
@@ -16,7 +17,6 @@ from coengage.server.problems import HttpError, convert_error, encode_error_resp
 from coengage.server.request_pattern import create_pattern
 from coengage.server.request_queue import ReplyAddress, create_record
 from coengage.server.socket_kernels import DESCRIPTOR_LIMIT
-from coengage.server.tasks import start_task
 
 MAX_PIPELINED_REQUESTS = 256
 MAX_BUFFERED_BODY_BYTES = 512 << 20  # Over all connections of a process.

@@ -13,8 +13,8 @@ from typing import NamedTuple
 import structlog
 
 from coengage.core.errors import CoengageError
+from coengage.core.tasks import start_task
 from coengage.server.shared_memory import SharedFile, map_shared_file
-from coengage.server.tasks import start_task
 
 _BACKLOG = 65535
 _ACCEPTS_PER_ITERATION = 4  # Limits a burst of connections to about a sixth of a busy process's time.

@@ -16,7 +16,7 @@ from coengage.server.shared_memory import map_shared_file
 _COLLECTION_DELAY = 10.0  # Longer than any request.
 
 
-class VersionFiles(NamedTuple):
+class VersionLocation(NamedTuple):
     """What a process needs to open a version."""
 
     version: int
@@ -28,7 +28,7 @@ class VersionFiles(NamedTuple):
 
 
 class LoadedVersion:
-    def __init__(self, files: VersionFiles, config: ServingConfig) -> None:
+    def __init__(self, files: VersionLocation, config: ServingConfig) -> None:
         self.version = files.version
         self.manifest = files.manifest
         self.shard = files.shard
@@ -57,7 +57,7 @@ class LoadedVersion:
         return self.get_pool_lag() > self._max_lag
 
 
-async def open_version(files: VersionFiles, config: ServingConfig) -> LoadedVersion:
+async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedVersion:
     """Map a version's pages and compile its kernels, off the event loop."""
     loaded = await asyncio.to_thread(LoadedVersion, files, config)
     await asyncio.to_thread(loaded.engine.warm)

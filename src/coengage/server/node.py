@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import os
-import resource
 import sys
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, closing, contextmanager
@@ -110,8 +109,6 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
 
 async def run_node(config: Config) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
-    _, open_file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (open_file_limit, open_file_limit))
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     gc.freeze()
     stop_requested = asyncio.Event()

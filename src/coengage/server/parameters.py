@@ -16,6 +16,7 @@ from coengage.retrieval.requests import (
     SOURCE_BITS,
     Request,
     check_range,
+    parse_sources,
 )
 
 Parameters = TypeVar("Parameters", bound=msgspec.Struct)
@@ -59,11 +60,8 @@ class RecommendationOptions(ListOptions, kw_only=True):
     exclude_seen: Annotated[bool, Meta(description="Whether to omit the items that the user engaged with.")] = True
 
     def create_request(self, user_id: str | int | None) -> Request:
-        names = set(self.sources.split(",") if isinstance(self.sources, str) else self.sources)
-        if not names <= SOURCE_BITS.keys():  # The pattern's "$" also matches before a final newline.
-            raise InvalidInputError(f"sources must be among {_ALL_SOURCE_NAMES}, got {self.sources!r}")
         encoded_id = b"" if user_id is None else encode_id(user_id, "user_id")
-        return Request(encoded_id, self.count, sum(SOURCE_BITS[name] for name in names), self.exclude_seen)
+        return Request(encoded_id, self.count, parse_sources(self.sources), self.exclude_seen)
 
 
 class RecommendationQuery(RecommendationOptions, kw_only=True):

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 import structlog
 
 from coengage.server.control_channel import ControlChannel
-from coengage.server.loaded_version import VersionFiles
+from coengage.server.loaded_version import VersionLocation
 from coengage.server.request_process import ProcessSettings
 from coengage.server.version_routes import ShardRoute
 
@@ -23,7 +23,7 @@ class ProcessPool:
         self._listeners = (settings.http_listener, settings.shard_listener)
         self._descriptors = [descriptor for listener in self._listeners for descriptor in listener.list_descriptors()]
         self._channels: set[ControlChannel] = set()
-        self._versions: dict[int, VersionFiles] = {}
+        self._versions: dict[int, VersionLocation] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
 
     async def run(self, confirm: Callable[[], Awaitable[bool]]) -> None:
@@ -32,7 +32,7 @@ class ProcessPool:
             for process_index in range(self._settings.config.serving.processes):
                 tasks.create_task(self._supervise_process(process_index, confirm))
 
-    async def load_version(self, files: VersionFiles) -> None:
+    async def load_version(self, files: VersionLocation) -> None:
         """Return when every process that accepts connections has loaded the version."""
         self._versions[files.version] = files
         await self._broadcast("load_version", files)

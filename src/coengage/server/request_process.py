@@ -17,13 +17,14 @@ from coengage.core.config import Config
 from coengage.core.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.logging import configure_logging
+from coengage.core.tasks import start_task
 from coengage.retrieval.warmup import compile_kernels
 from coengage.server.access import AccessPolicy
 from coengage.server.batcher import Batcher
 from coengage.server.control_channel import ControlChannel
 from coengage.server.http_connection import ConnectionGroup, HttpConnection
 from coengage.server.listener import Acceptor, ListenerHandles
-from coengage.server.loaded_version import LoadedVersion, VersionFiles, open_version, release_version
+from coengage.server.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node_state import NodeState
 from coengage.server.proxy import ApplicationProxy
@@ -32,7 +33,6 @@ from coengage.server.retriever import Retriever
 from coengage.server.router import Router
 from coengage.server.shard_client import ShardClient
 from coengage.server.shard_service import ShardService
-from coengage.server.tasks import start_task
 from coengage.server.version_routes import ShardRoute
 
 _DRAIN_TIMEOUT = 3.0
@@ -97,7 +97,7 @@ class RequestProcess:
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
 
-    async def load_version(self, files: VersionFiles) -> None:
+    async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:
             self._versions[files.version] = await open_version(files, self._config.serving)
 

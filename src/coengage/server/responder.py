@@ -6,13 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.intrinsics import get_address
+from coengage.core.tasks import start_task
 from coengage.retrieval.engine import PackedResponses
 from coengage.server.http_connection import ConnectionGroup
 from coengage.server.metrics import Counter
 from coengage.server.problems import HttpError, convert_error, encode_error_response
 from coengage.server.request_queue import NO_MIN_VERSION, Batch
-from coengage.server.retriever import Retriever, Snapshot
-from coengage.server.tasks import start_task
+from coengage.server.retriever import Retriever, ServingSnapshot
 
 OVERLOAD_DETAIL = "the server is overloaded"
 
@@ -55,7 +55,7 @@ class Responder:
         else:
             await self._answer_group(batch, snapshot)
 
-    async def _answer_group(self, batch: Batch, snapshot: Snapshot) -> None:
+    async def _answer_group(self, batch: Batch, snapshot: ServingSnapshot) -> None:
         remaining = batch.records
 
         def send_slice(responses: PackedResponses) -> None:

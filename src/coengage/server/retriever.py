@@ -40,13 +40,13 @@ class Retriever:
         self.slice_lock = asyncio.Lock()  # Batches finish in order, instead of sharing the CPU.
         self._confirm_version = confirm_version
 
-    def get_snapshot(self, min_version: int | None) -> "Snapshot | None":
+    def get_snapshot(self, min_version: int | None) -> "ServingSnapshot | None":
         """Return the version for requests that have already arrived, or None if it must be confirmed first."""
         state = self.serving_state.read()
         is_permitted = state.has_lease() if min_version is None else state.version >= min_version
-        return Snapshot(self, state) if is_permitted and state.version in self.versions else None
+        return ServingSnapshot(self, state) if is_permitted and state.version in self.versions else None
 
-    async def confirm_snapshot(self, min_version: int | None) -> "Snapshot":
+    async def confirm_snapshot(self, min_version: int | None) -> "ServingSnapshot":
         """Return the version for requests that have already arrived, asking etcd if necessary."""
         if snapshot := self.get_snapshot(min_version):
             return snapshot
@@ -58,10 +58,10 @@ class Retriever:
             raise UnavailableError(f"this server has version {state.version}, below min_version={min_version}")
         if min_version is None and not is_confirmed:
             raise UnavailableError(f"this server cannot confirm that version {state.version} is current")
-        return Snapshot(self, state)
+        return ServingSnapshot(self, state)
 
 
-class Snapshot:
+class ServingSnapshot:
     """The version from which a group of requests is answered."""
 
     def __init__(self, retriever: Retriever, state: ServingState) -> None:

@@ -9,9 +9,9 @@ from typing import TypeAlias
 
 from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.rows import Buffer
+from coengage.core.tasks import start_task
 from coengage.server.frames import FrameProtocol
 from coengage.server.shard_service import FRESH, PING, REFUSED, SHARD_PORT_OFFSET
-from coengage.server.tasks import start_task
 
 # Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
 ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
