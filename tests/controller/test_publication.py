@@ -15,7 +15,9 @@ from coengage.controller.leadership import LeadershipLostError, acquire_leadersh
 from coengage.controller.store import encode_manifest, read_manifest
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
-from coengage.server import version_agent, version_files, version_lease
+from coengage.server.versions import agent as version_agent
+from coengage.server.versions import files as version_files
+from coengage.server.versions import lease as version_lease
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from coengage.controller import publisher
-from coengage.server import version_lease
+from coengage.server.versions import lease as version_lease
 from tests.support.publication_simulation import run_schedules
 
 SCHEDULE_COUNT = 10_000

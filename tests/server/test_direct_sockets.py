@@ -11,10 +11,10 @@ from hypothesis import strategies as st
 
 from coengage.core.intrinsics import get_address
 from coengage.retrieval.requests import Request
-from coengage.server.direct_sockets import DirectSockets, RequestTemplate
-from coengage.server.parameters import RecommendationQuery, parse_query
-from coengage.server.request_pattern import create_pattern
-from coengage.server.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue, create_record
+from coengage.server.http.direct_sockets import DirectSockets, RequestTemplate
+from coengage.server.http.parameters import RecommendationQuery, parse_query
+from coengage.server.http.request_pattern import create_pattern
+from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue, create_record
 from tests.support.http_socket import encode_request, parse_stream
 
 CONNECTION_ID = 5

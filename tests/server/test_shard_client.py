@@ -7,10 +7,10 @@ import pytest
 
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.server import shard_client
-from coengage.server.shard_client import ShardClient
-from coengage.server.shard_service import GRAPH_READ, LIVE_READ, SHARD_PORT_OFFSET, ShardService
-from coengage.server.version_routes import ShardRoute
+from coengage.server.shards import client as shard_client
+from coengage.server.shards.client import ShardClient
+from coengage.server.shards.service import GRAPH_READ, LIVE_READ, SHARD_PORT_OFFSET, ShardService
+from coengage.server.versions.routes import ShardRoute
 from tests.support.waiting import wait_until_async
 
 VERSION = 7

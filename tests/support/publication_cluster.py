@@ -13,8 +13,8 @@ from coengage.controller.leadership import acquire_leadership
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.store import encode_manifest
 from coengage.core.config.cluster import NodeConfig
-from coengage.server.version_agent import VersionAgent
-from coengage.server.version_state import SharedServingState
+from coengage.server.versions.agent import VersionAgent
+from coengage.server.versions.state import SharedServingState
 from tests.support.publication_simulation import create_graph
 from tests.support.serving_files import generate_graph, write_graph
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from coengage.controller.publisher import Proposal, Publisher
 from coengage.controller.records import GraphSummary, Holding, ServerReport, Snapshot
-from coengage.server.version_lease import VersionLease
+from coengage.server.versions.lease import VersionLease
 
 FAULT_SECONDS = 25
 MAX_FAULT_DURATION = 12

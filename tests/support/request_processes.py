@@ -10,12 +10,12 @@ from aiohttp import web
 
 from coengage.controller.ages import read_clock
 from coengage.core.config import parse_config
-from coengage.server.loaded_version import VersionLocation
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node import create_process_settings
 from coengage.server.process_pool import ProcessPool
 from coengage.server.shared_memory import SharedFile, map_shared_file
-from coengage.server.version_state import ServingState, SharedServingState
+from coengage.server.versions.loaded_version import VersionLocation
+from coengage.server.versions.state import ServingState, SharedServingState
 from tests.support.http_socket import HttpSocket
 from tests.support.ports import reserve_ports
 

@@ -1,7 +1,7 @@
 """The controller's side of the version switch: a state machine without I/O or clocks.
 
 A version is proposed, loaded by the servers, announced and committed. The commit is safe once no
-server holds a lease on the old version (server/version_lease.py). Every decision follows from an
+server holds a lease on the old version (server/versions/lease.py). Every decision follows from an
 observed snapshot, never from a write's reply, so a write that is lost or applied late is harmless.
 See journal/version-switch.md.
 """

@@ -18,7 +18,6 @@ from coengage.core.config import Config
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
 from coengage.server.app.application import create_app
-from coengage.server.graph_host import GraphHost
 from coengage.server.listener import open_listener
 from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.server.node_context import NodeContext
@@ -26,11 +25,12 @@ from coengage.server.node_state import NodeState, SteadyClock
 from coengage.server.process_pool import ProcessPool
 from coengage.server.request_process import ProcessSettings, create_public_tls_context
 from coengage.server.retriever import Retriever
-from coengage.server.shard_client import ShardClient
-from coengage.server.shard_service import SHARD_PORT_OFFSET
+from coengage.server.shards.client import ShardClient
+from coengage.server.shards.service import SHARD_PORT_OFFSET
 from coengage.server.shared_memory import SharedFile, get_descriptor_path
-from coengage.server.version_agent import VersionAgent
-from coengage.server.version_state import SharedServingState
+from coengage.server.versions.agent import VersionAgent
+from coengage.server.versions.graph_host import GraphHost
+from coengage.server.versions.state import SharedServingState
 
 
 class _ApplicationServer(uvicorn.Server):

@@ -9,9 +9,9 @@ from collections.abc import Awaitable, Callable
 import structlog
 
 from coengage.server.control_channel import ControlChannel
-from coengage.server.loaded_version import VersionLocation
 from coengage.server.request_process import ProcessSettings
-from coengage.server.version_routes import ShardRoute
+from coengage.server.versions.loaded_version import VersionLocation
+from coengage.server.versions.routes import ShardRoute
 
 _RESTART_DELAY = 0.2
 _logger = structlog.get_logger(__name__)

@@ -19,21 +19,21 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
 from coengage.retrieval.warmup import compile_kernels
-from coengage.server.access import AccessPolicy
-from coengage.server.batcher import Batcher
+from coengage.server.batching.batcher import Batcher
+from coengage.server.batching.responder import Responder
 from coengage.server.control_channel import ControlChannel
-from coengage.server.http_connection import ConnectionGroup, HttpConnection
+from coengage.server.http.access import AccessPolicy
+from coengage.server.http.connection import ConnectionGroup, HttpConnection
+from coengage.server.http.proxy import ApplicationProxy
 from coengage.server.listener import Acceptor, ListenerHandles
-from coengage.server.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node_state import NodeState
-from coengage.server.proxy import ApplicationProxy
-from coengage.server.responder import Responder
 from coengage.server.retriever import Retriever
 from coengage.server.router import Router
-from coengage.server.shard_client import ShardClient
-from coengage.server.shard_service import ShardService
-from coengage.server.version_routes import ShardRoute
+from coengage.server.shards.client import ShardClient
+from coengage.server.shards.service import ShardService
+from coengage.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
+from coengage.server.versions.routes import ShardRoute
 
 _DRAIN_TIMEOUT = 3.0
 

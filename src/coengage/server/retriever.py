@@ -10,13 +10,13 @@ from coengage.retrieval.engine import PackedResponses
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import Envelope, Request, Responses
-from coengage.server.loaded_version import LoadedVersion
+from coengage.server.http.problems import JSON_RESPONSE_HEAD
+from coengage.server.http.request_queue import Batch
 from coengage.server.node_state import NodeState
-from coengage.server.problems import JSON_RESPONSE_HEAD
-from coengage.server.request_queue import Batch
-from coengage.server.shard_client import ShardClient
-from coengage.server.shard_service import LIVE_READ
-from coengage.server.version_state import ServingState, SharedServingState
+from coengage.server.shards.client import ShardClient
+from coengage.server.shards.service import LIVE_READ
+from coengage.server.versions.loaded_version import LoadedVersion
+from coengage.server.versions.state import ServingState, SharedServingState
 
 Result = TypeVar("Result")
 

@@ -5,12 +5,10 @@ from collections.abc import AsyncGenerator
 from typing import Literal
 
 from coengage.core.events import MAX_BODY_BYTES
-from coengage.server.access import AccessPolicy
-from coengage.server.batcher import Batcher
-from coengage.server.http_connection import HttpConnection
-from coengage.server.http_parser import HttpRequest
-from coengage.server.metrics import Counter, SharedMetrics
-from coengage.server.parameters import (
+from coengage.server.batching.batcher import Batcher
+from coengage.server.http.access import AccessPolicy
+from coengage.server.http.connection import HttpConnection
+from coengage.server.http.parameters import (
     ListOptions,
     RecommendationBody,
     RecommendationQuery,
@@ -20,8 +18,10 @@ from coengage.server.parameters import (
     parse_body,
     parse_query,
 )
-from coengage.server.problems import HttpError, convert_error, encode_error_response, encode_json_response
-from coengage.server.proxy import ApplicationProxy
+from coengage.server.http.parser import HttpRequest
+from coengage.server.http.problems import HttpError, convert_error, encode_error_response, encode_json_response
+from coengage.server.http.proxy import ApplicationProxy
+from coengage.server.metrics import Counter, SharedMetrics
 from coengage.server.retriever import Retriever
 
 MAX_RETRIEVAL_BODY_BYTES = 2 << 20

@@ -14,7 +14,7 @@ from coengage.server.app.openapi import add_openapi_route
 from coengage.server.app.retrieval_routes import add_retrieval_routes, describe_hot_routes
 from coengage.server.app.version_routes import add_version_routes
 from coengage.server.context import ServerContext
-from coengage.server.problems import PROBLEM_MEDIA_TYPE, encode_problem
+from coengage.server.http.problems import PROBLEM_MEDIA_TYPE, encode_problem
 
 ERROR_STATUSES: dict[type, int] = {
     BatchTooLargeError: 413,

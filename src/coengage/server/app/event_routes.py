@@ -18,8 +18,8 @@ from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
 from coengage.core.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, get_time_ms
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.context import ServerContext
-from coengage.server.parameters import NodeId, parse_body, parse_query
-from coengage.server.proxy import RECEIVED_AT_HEADER
+from coengage.server.http.parameters import NodeId, parse_body, parse_query
+from coengage.server.http.proxy import RECEIVED_AT_HEADER
 
 MAX_INLINE_BODY_BYTES = 1 << 18  # Below this, the switch to a thread costs more than it saves.
 DECODER_THREADS = 2

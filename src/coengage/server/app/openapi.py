@@ -9,8 +9,8 @@ import msgspec
 from fastapi import FastAPI, Response
 
 from coengage.core.event_decoding import JSON_MEDIA_TYPE
-from coengage.server.access import get_required_scopes
-from coengage.server.problems import PROBLEM_MEDIA_TYPE
+from coengage.server.http.access import get_required_scopes
+from coengage.server.http.problems import PROBLEM_MEDIA_TYPE
 
 # In OpenAPI 3.1, 7.0 is an integer. The server refuses it, because a float may be a rounded ID.
 OPENAPI_VERSION = "3.0.3"

@@ -9,7 +9,7 @@ from msgspec import Meta
 from coengage.core.results import MAX_BATCH_USERS, RecommendationBatch, Recommendations, SimilarItems, SimilarUsers
 from coengage.server.app.openapi import Schema, create_json_response, describe_operation
 from coengage.server.context import ServerContext
-from coengage.server.parameters import (
+from coengage.server.http.parameters import (
     NodeId,
     RecommendationBody,
     RecommendationOptions,

@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from coengage.core.intrinsics import get_address
 from coengage.retrieval.memory import fill_struct
-from coengage.server.request_queue import MAX_QUEUE_LENGTH, QUEUED_REQUEST, RequestQueue
-from coengage.server.socket_kernels import (
+from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, QUEUED_REQUEST, RequestQueue
+from coengage.server.http.socket_kernels import (
     DESCRIPTOR_LIMIT,
     EVENT_CAPACITY,
     EVENT_SIZE,

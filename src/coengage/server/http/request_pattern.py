@@ -2,7 +2,7 @@
 
 import re
 
-from coengage.server.http_parser import MAX_URL_BYTES, HttpRequest
+from coengage.server.http.parser import MAX_URL_BYTES, HttpRequest
 
 # The parser refuses these bytes, so a request can't contain them.
 USER_ID_MARKER, HEADER_VALUE_MARKER = 0, 1

@@ -20,8 +20,8 @@ from coengage.core.intrinsics import (
     view_struct,
 )
 from coengage.retrieval.memory import define_struct
-from coengage.server.request_pattern import HEADER_VALUE_MARKER, MAX_MATCH_BYTES, USER_ID_MARKER
-from coengage.server.request_queue import QUEUED_REQUEST, RECORD_SIZE, USER_ID_END, USER_ID_OFFSET
+from coengage.server.http.request_pattern import HEADER_VALUE_MARKER, MAX_MATCH_BYTES, USER_ID_MARKER
+from coengage.server.http.request_queue import QUEUED_REQUEST, RECORD_SIZE, USER_ID_END, USER_ID_OFFSET
 
 DESCRIPTOR_LIMIT = 1 << 16
 RECEIVE_BYTES = 128 << 10

@@ -10,13 +10,13 @@ from typing import Protocol, cast
 
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
-from coengage.server.direct_sockets import DirectSockets, RequestTemplate
-from coengage.server.http_parser import HttpRequest, RequestParser
+from coengage.server.http.direct_sockets import DirectSockets, RequestTemplate
+from coengage.server.http.parser import HttpRequest, RequestParser
+from coengage.server.http.problems import HttpError, convert_error, encode_error_response
+from coengage.server.http.request_pattern import create_pattern
+from coengage.server.http.request_queue import ReplyAddress, create_record
+from coengage.server.http.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.server.metrics import Counter, SharedMetrics
-from coengage.server.problems import HttpError, convert_error, encode_error_response
-from coengage.server.request_pattern import create_pattern
-from coengage.server.request_queue import ReplyAddress, create_record
-from coengage.server.socket_kernels import DESCRIPTOR_LIMIT
 
 MAX_PIPELINED_REQUESTS = 256
 MAX_BUFFERED_BODY_BYTES = 512 << 20  # Over all connections of a process.

@@ -5,7 +5,7 @@ import re
 from collections.abc import Mapping
 
 from coengage.core.config.cluster import Scope
-from coengage.server.problems import HttpError
+from coengage.server.http.problems import HttpError
 
 _PUBLIC_PATHS = ("/", "/healthz", "/readyz", "/openapi.json")
 _READ_PATHS = (

@@ -10,9 +10,9 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.server.metrics import Counter, SharedMetrics
-from coengage.server.shard_peer import HEDGE_DELAY, ShardPeer
-from coengage.server.shard_service import LAGGING, REFUSED
-from coengage.server.version_routes import ShardRoute
+from coengage.server.shards.peer import HEDGE_DELAY, ShardPeer
+from coengage.server.shards.service import LAGGING, REFUSED
+from coengage.server.versions.routes import ShardRoute
 
 READ_TIMEOUT = 2.0
 

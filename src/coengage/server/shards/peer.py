@@ -11,7 +11,7 @@ from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
 from coengage.server.frames import FrameProtocol
-from coengage.server.shard_service import FRESH, PING, REFUSED, SHARD_PORT_OFFSET
+from coengage.server.shards.service import FRESH, PING, REFUSED, SHARD_PORT_OFFSET
 
 # Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
 ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]

@@ -8,10 +8,10 @@ from numpy.typing import NDArray
 from coengage.core.intrinsics import get_address
 from coengage.core.tasks import start_task
 from coengage.retrieval.engine import PackedResponses
-from coengage.server.http_connection import ConnectionGroup
+from coengage.server.http.connection import ConnectionGroup
+from coengage.server.http.problems import HttpError, convert_error, encode_error_response
+from coengage.server.http.request_queue import NO_MIN_VERSION, Batch
 from coengage.server.metrics import Counter
-from coengage.server.problems import HttpError, convert_error, encode_error_response
-from coengage.server.request_queue import NO_MIN_VERSION, Batch
 from coengage.server.retriever import Retriever, ServingSnapshot
 
 OVERLOAD_DETAIL = "the server is overloaded"

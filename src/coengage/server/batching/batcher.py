@@ -7,10 +7,10 @@ import time
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
-from coengage.server.batch_interval import BatchInterval
-from coengage.server.direct_sockets import DirectSockets
-from coengage.server.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress, RequestQueue
-from coengage.server.responder import OVERLOAD_DETAIL, Responder
+from coengage.server.batching.interval import BatchInterval
+from coengage.server.batching.responder import OVERLOAD_DETAIL, Responder
+from coengage.server.http.direct_sockets import DirectSockets
+from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress, RequestQueue
 
 _MAX_RUNNING_BATCHES = 2
 # A burst may queue for this long. After that, requests beyond one batch are shed, until none was for _OVERLOAD_SECONDS.

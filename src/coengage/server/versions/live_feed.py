@@ -12,10 +12,10 @@ from coengage.core.rows import Buffer
 from coengage.log.tailer import LogChunk
 from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.messages import Exchange
-from coengage.server.loaded_version import LoadedVersion
 from coengage.server.node_state import SteadyClock
-from coengage.server.shard_client import ShardClient
-from coengage.server.shard_service import GRAPH_READ
+from coengage.server.shards.client import ShardClient
+from coengage.server.shards.service import GRAPH_READ
+from coengage.server.versions.loaded_version import LoadedVersion
 
 _RETRY_DELAY = 0.25
 _MAX_INLINE_EVENTS = 10_000  # About 5 ms of work. For less, the switch to a thread is a large part of the cost.

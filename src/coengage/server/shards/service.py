@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from coengage.core.errors import UnavailableError
 from coengage.server.frames import FrameProtocol
-from coengage.server.loaded_version import LoadedVersion
+from coengage.server.versions.loaded_version import LoadedVersion
 
 SHARD_PORT_OFFSET = 1
 

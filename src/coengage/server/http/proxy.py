@@ -6,9 +6,9 @@ from collections.abc import AsyncGenerator, Callable
 import aiohttp
 from yarl import URL
 
-from coengage.server.access import is_write_request
-from coengage.server.http_parser import HttpRequest
-from coengage.server.problems import HttpError, encode_error_response
+from coengage.server.http.access import is_write_request
+from coengage.server.http.parser import HttpRequest
+from coengage.server.http.problems import HttpError, encode_error_response
 
 RECEIVED_AT_HEADER = "x-received-at"  # A value of `time.monotonic`.
 _FORWARDED_HEADERS = (b"host", b"accept", b"content-type", b"content-encoding")

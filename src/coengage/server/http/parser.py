@@ -5,7 +5,7 @@ from typing import Protocol
 
 import httptools
 
-from coengage.server.problems import HttpError
+from coengage.server.http.problems import HttpError
 
 MAX_URL_BYTES = 8 << 10
 MAX_HEADER_BYTES = 32 << 10

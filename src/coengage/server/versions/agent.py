@@ -21,10 +21,10 @@ from coengage.core.errors import CoengageError, CorruptFileError, UnavailableErr
 from coengage.core.manifest import Manifest
 from coengage.core.tasks import wait_for_event
 from coengage.retrieval.validation import validate_shard
-from coengage.server.version_files import VersionFiles
-from coengage.server.version_lease import VersionLease
-from coengage.server.version_routes import ShardRoute, update_routes
-from coengage.server.version_state import ServingState, SharedServingState
+from coengage.server.versions.files import VersionFiles
+from coengage.server.versions.lease import VersionLease
+from coengage.server.versions.routes import ShardRoute, update_routes
+from coengage.server.versions.state import ServingState, SharedServingState
 
 CONFIRM_TIMEOUT = 1.5  # Allows for one unresponsive etcd member.
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.

@@ -9,13 +9,13 @@ from coengage.core.config.serving import ServingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
 from coengage.log.tailer import LogTailer
-from coengage.server.live_feed import LiveFeed
-from coengage.server.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.server.node_state import SteadyClock
 from coengage.server.process_pool import ProcessPool
-from coengage.server.shard_client import ShardClient
+from coengage.server.shards.client import ShardClient
 from coengage.server.shared_memory import SharedFile
-from coengage.server.version_routes import ShardRoute
+from coengage.server.versions.live_feed import LiveFeed
+from coengage.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
+from coengage.server.versions.routes import ShardRoute
 
 _CATCH_UP_TIMEOUT = 30.0
 

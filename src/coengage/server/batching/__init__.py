@@ -1,0 +1,1 @@
+"""The grouping of recommendation requests into batches, and their responses."""

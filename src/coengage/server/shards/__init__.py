@@ -1,0 +1,1 @@
+"""Reads between the servers of different shards."""

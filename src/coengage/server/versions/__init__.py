@@ -1,0 +1,1 @@
+"""A server's graph versions: files, loading, live state, routes and the lease."""
