@@ -126,11 +126,13 @@ class Scenario:
         self.check_servers(self.names, result["version"])
         lost_count = sum(name.startswith(("server", "worker")) for name in self.names) // 10
         with self.measure_phase(f"build with {lost_count} nodes lost", load_seconds), ThreadPoolExecutor() as pool:
-            build = pool.submit(self.client.build)
+            build = pool.submit(self.build_version)
             wait_until(lambda: self.client.get_status()["build"]["state"] == "building", "the build")
             kill_nodes()
             survivors = self.wait_for_members(lambda names: len(names) == len(self.names) - lost_count)
-            result = build.result()
+            if error := build.exception():  # Both copies of a build file can be lost. The controller then starts again.
+                print(f"repeating the build: {error}", flush=True)
+            result = self.build_version() if error else build.result()
         self.check_servers(survivors, result["version"])
         assert result["event_count"] == event_count, result
 
