@@ -42,11 +42,11 @@ class Workload:
 
     @property
     def build_cpu_seconds(self) -> float:
-        return self.sum_costs(per_user=65e-6, per_item=65e-6, per_event=4e-6)
+        return self.sum_costs(per_user=38e-6, per_item=38e-6, per_event=3.1e-6)
 
     @property
     def build_network_bytes(self) -> float:
-        return self.sum_costs(per_user=3500, per_item=3500, per_event=180)
+        return self.sum_costs(per_user=4000, per_item=4000, per_event=300)
 
     @property
     def build_disk_bytes(self) -> float:
