@@ -28,6 +28,14 @@ FAULTS = PROCESS_FAULTS + HOST_FAULTS
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
 
 
+def create_isolated_deployment(directory):
+    hosts = map(get_host, itertools.count())
+    hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in NODE_COUNTS.items()}
+    deployment = Deployment(directory.resolve(), hosts_by_option, 8400)
+    isolate_nodes(deployment.nodes)
+    return deployment
+
+
 def generate_steps(deployment, generator):
     """Repeatedly shuffle every fault of every role, pairs of faults, and outages of a majority or a whole role."""
 
@@ -109,7 +117,7 @@ async def record_remote_cluster(urls, api_key, history_path, seed):
 @click.option(
     "--output-directory", type=click.Path(path_type=Path), default=tempfile.mkdtemp, help="An empty directory."
 )
-@click.option("--fault-count", default=208, show_default=True)
+@click.option("--fault-count", default=256, show_default=True)
 @click.option("--seed", default=0)
 @click.option(
     "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
@@ -123,13 +131,10 @@ def main(output_directory, fault_count, seed, urls, api_key):
     if urls:
         uvloop.run(record_remote_cluster(urls, api_key, history_path, seed))
     else:
-        hosts = map(get_host, itertools.count())
-        hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in NODE_COUNTS.items()}
-        deployment = Deployment(output_directory.resolve(), hosts_by_option, 8400)
-        isolate_nodes(deployment.nodes)
+        deployment = create_isolated_deployment(output_directory)
         steps = itertools.islice(generate_steps(deployment, random.Random(seed)), fault_count)
         uvloop.run(run_scenario(deployment, steps, history_path, seed))
-        click.echo(json.dumps({"unexpected_exits": Counter(deployment.unexpected_exits)}))
+        click.echo(json.dumps({"restarts": Counter(deployment.restarted_names)}))
     report_history(history_path)
 
 

@@ -56,13 +56,13 @@ def isolate_nodes(nodes):
 
 
 @contextlib.asynccontextmanager
-async def _drop_packets(node, hooks, condition=""):
-    """Drop packets between `node` and the other nodes. Clients still reach it."""
+async def _drop_packets(node, hooks, condition="", peers=_NODE_SUBNET):
+    """Drop packets between `node` and `peers`. Clients still reach it."""
     command, fields = f"nsenter --net=/run/netns/{node.name} nft -f -", {"input": "saddr", "output": "daddr"}
     rules = ["add table ip fault"]
     for hook in hooks:
         rules.append(f"add chain ip fault {hook} {{ type filter hook {hook} priority 0; }}")
-        rules.append(f"add rule ip fault {hook} ip {fields[hook]} {_NODE_SUBNET} ip {fields[hook]} != {node.host}")
+        rules.append(f"add rule ip fault {hook} ip {fields[hook]} {peers} ip {fields[hook]} != {node.host}")
         rules[-1] += f" {condition} drop"
     await asyncio.to_thread(_run_command, command, stdin="\n".join(rules))
     yield
@@ -71,6 +71,11 @@ async def _drop_packets(node, hooks, condition=""):
 
 def partition_node(node, _generator):
     return _drop_packets(node, ["input", "output"])
+
+
+def partition_from_storage(node, _generator):
+    hosts = ", ".join(address.partition(":")[0] for address in node.config.cluster.storage_nodes)
+    return _drop_packets(node, ["input", "output"], peers=f"{{ {hosts} }}")
 
 
 def drop_one_way_packets(node, generator):
@@ -109,4 +114,11 @@ async def shift_clock(node, generator):
     _set_clock_offset(node, 0)
 
 
-HOST_FAULTS = (partition_node, drop_one_way_packets, drop_one_way_connections, fill_disk, shift_clock)
+HOST_FAULTS = (
+    partition_node,
+    partition_from_storage,
+    drop_one_way_packets,
+    drop_one_way_connections,
+    fill_disk,
+    shift_clock,
+)

@@ -55,7 +55,7 @@ class Deployment:
         self.nodes = [Node(path, directory) for path in paths]
         self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]
         self.api_key = self.get_nodes("server")[0].config.security.api_keys["admin"][0]
-        self.unexpected_exits = []
+        self.restarted_names = []
 
     def get_nodes(self, role):
         return [node for node in self.nodes if node.role == role]
@@ -77,6 +77,6 @@ class Deployment:
             await asyncio.sleep(_RESTART_DELAY)
             for node in self.nodes:
                 if node.process and node.process.poll() is not None:
-                    self.unexpected_exits.append(node.name)
+                    self.restarted_names.append(node.name)
                     node.kill_process()
                     node.start_process()

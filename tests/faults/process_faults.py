@@ -6,6 +6,8 @@ import shutil
 import signal
 import subprocess
 
+import psutil
+
 _MIN_SNAPSHOT_AGE = 5
 
 
@@ -21,6 +23,26 @@ async def pause_node(node, _generator):
     node.send_signal(signal.SIGSTOP)
     yield
     node.send_signal(signal.SIGCONT)
+
+
+def _choose_process(node, generator):
+    leader = psutil.Process(node.process.pid)
+    return generator.choice([leader, *leader.children(recursive=True)])
+
+
+@contextlib.asynccontextmanager
+async def kill_one_process(node, generator):
+    _choose_process(node, generator).kill()
+    yield
+
+
+@contextlib.asynccontextmanager
+async def pause_one_process(node, generator):
+    process = _choose_process(node, generator)
+    process.suspend()
+    yield
+    with contextlib.suppress(psutil.NoSuchProcess):  # Its node may have replaced it.
+        process.resume()
 
 
 async def _remove_contents(directory):
@@ -70,4 +92,12 @@ async def corrupt_disk(node, generator):
         await asyncio.to_thread(_overwrite_random_bytes, node.data_directory, generator)
 
 
-PROCESS_FAULTS = (kill_node, pause_node, erase_disk, restore_old_disk, corrupt_disk)
+PROCESS_FAULTS = (
+    kill_node,
+    pause_node,
+    kill_one_process,
+    pause_one_process,
+    erase_disk,
+    restore_old_disk,
+    corrupt_disk,
+)
