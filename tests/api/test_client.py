@@ -181,6 +181,13 @@ async def test_rollback_is_not_retried(client, servers, fault):
     assert count_requests(servers) == 1
 
 
+async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.async_client.BULK_HEDGE_SECONDS", 1000)
+    share_faults(servers, ["hang"])
+    assert (await client.send_events([EVENT], backfill=True)).accepted == 1
+    assert count_requests(servers) >= 2
+
+
 async def test_directive_is_not_hedged(servers):
     share_faults(servers, ["hang"])
     async with AsyncClient([server.url for server in servers], timeout=1) as client:

@@ -32,8 +32,9 @@ Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 READ_HEDGE_SECONDS = 0.015
-WRITE_HEDGE_SECONDS = 0.5
+WRITE_HEDGE_SECONDS = 0.4  # With BUSY_HEDGE_FACTOR, a server that answers only reads delays a write by 4 s.
 BULK_HEDGE_SECONDS = 3.0
+MIN_BULK_BYTES = 64 << 10
 MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
 BUILD_POLL_SECONDS = 0.2
@@ -169,12 +170,15 @@ class AsyncClient:
         from coengage.api.importer import Importer
 
         timeout = self._bulk_timeout if backfill else self._timeout
-        hedge_delay = BULK_HEDGE_SECONDS if backfill else WRITE_HEDGE_SECONDS
+
+        async def send_batch(request: Request) -> bytes:
+            is_bulk = backfill and len(request.body) >= MIN_BULK_BYTES
+            return await self._send(request, BULK_HEDGE_SECONDS if is_bulk else WRITE_HEDGE_SECONDS, timeout)
 
         async def get_event_types() -> list[str]:
             return (await self.get_status())["event_types"]
 
-        importer = Importer(lambda request: self._send(request, hedge_delay, timeout), backfill, on_progress)
+        importer = Importer(send_batch, backfill, on_progress)
         return await importer.send_events(events, ReadOptions(**read_options), get_event_types)
 
     async def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
