@@ -67,3 +67,16 @@ A limit demotes only the lowest-ranked popular items, so recall@20 stays. On tik
 validation score, and is not applied. On movielens it cost 1% of recall@200, which 610 users can't measure, so the
 allowed cost shrinks with the sample. Also ignoring small gains of the search on small samples was a mistake: the
 search stopped early, and movielens fell to 14.6 / 46.4. Its recall@200 moved between 46.4 and 49.6 over these variants.
+
+## Cost
+
+Tuning takes 55 to 100 CPU-s for 1M events, several times the rest of that build, and 2 CPU-s for a log whose sample is
+too sparse (5M nodes). So the controller reuses a result for a day while the log's size stays within a tenth. The first
+build of a log still pays in full.
+
+## The replay target
+
+With steady synthetic traffic (60,000 nodes, seed 11), cosine item-kNN has a recall@200 of 0.454. An oracle that ranks
+30,000 draws from the generator's own distribution for the user has 0.522, which is 1.15 times as much. So 1.2 times
+item-kNN is about the ceiling unless the traffic has new items. Our fused 0.457 is also below U2I2I alone on whole lists
+(0.475): the entry budget and the trending list cost recall when nothing is new.

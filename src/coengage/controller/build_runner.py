@@ -18,6 +18,7 @@ from coengage.controller.leadership import Leadership
 from coengage.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.controller.records import BuildFailure, BuildStatus, GraphSummary
 from coengage.controller.store import BUILD_REQUEST_KEY, MANIFESTS_PREFIX, encode_manifest
+from coengage.controller.tuning_cache import CachedTuning
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
@@ -52,6 +53,7 @@ class BuildRunner:
     ) -> None:
         self.status = BuildStatus()
         self._progress_time = 0.0
+        self._tuning: CachedTuning | None = None
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -118,10 +120,11 @@ class BuildRunner:
         self.status = replace(self.status, budget_scale=budget.scale)
         # The suffix keeps the files of an abandoned attempt apart, so that they are removed.
         attempt_id = build_id if budget.scale == 1 else f"{build_id}-{budget.scale}"
+        ranking = self._tuning.get_ranking(cut.row_count, cut.cut_time_ms) if self._tuning else None
         build = partial(
             build_graph,
             source=cut,
-            config=self._config,
+            config=self._config.model_copy(update={"ranking": ranking or self._config.ranking}),
             build_id=attempt_id,
             log_offset=cut.log_offset,
             cut_time_ms=cut.cut_time_ms,
@@ -142,9 +145,12 @@ class BuildRunner:
                 self.status = replace(self.status, projected_seconds=budget.projected_seconds)
                 if must_restart:
                     return None
-            return task.result()
         finally:
             task.cancel()
+        manifest = task.result()
+        if ranking is None:
+            self._tuning = CachedTuning(manifest.ranking, cut.row_count, cut.cut_time_ms)
+        return manifest
 
     def _reset_progress(self) -> None:
         self._progress_time = read_clock()
