@@ -26,7 +26,7 @@ PERIOD_COUNT = 5
 MAX_GROWTH = 1.05
 # A build must take less than refresh_interval. Otherwise the window grows to the last published cut.
 CONFIG = {
-    "build": {"refresh_interval": "12s", "history_window": "30s"},
+    "build": {"refresh_interval": "6s", "history_window": "30s"},
     "log": {"retention": "60s"},
     "serving": {"pool_window": "60s"},
 }
@@ -53,10 +53,9 @@ def measure_resources(cluster):
     return usage
 
 
-def collect_samples(cluster, version_count):
-    """Return the resource samples of each period."""
-    periods = defaultdict(list)
-    with Client(cluster.endpoints) as client:
+def collect_samples(cluster, version_count, periods):
+    """Append resource samples to the list of each period."""
+    with Client(cluster.endpoints, timeout=300) as client:  # The load must outlast a stall of the machine.
 
         def send_events(index):
             client.send_events(generate_group_events(index)[::10] if index % 25 else generate_group_events(0))
@@ -69,21 +68,29 @@ def collect_samples(cluster, version_count):
                     periods[index * PERIOD_COUNT // version_count].append(measure_resources(cluster))
                     time.sleep(1)
     print(f"HTTP statuses: {dict(statuses)}")
-    return list(periods.values())
+
+
+def print_means(periods):
+    """Return the names of the resources that still grow in the last period."""
+    growing = []
+    for name in sorted(periods[0][0]) if periods else ():
+        means = [statistics.mean(sample[name] for sample in samples) for samples in periods]
+        print(f"{name:26}" + "".join(f"{mean:10.1f}" for mean in means))
+        if means[-1] > MAX_GROWTH * max(means[:-1], default=means[-1]):
+            growing.append(name)
+    return growing
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--versions", default=50)
 def main(versions):
-    with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory), CONFIG) as cluster:
-        periods = collect_samples(cluster, versions)
-    print(f"Means over each {versions // PERIOD_COUNT} versions:")
-    growing = []
-    for name in sorted(periods[-1][-1]):
-        means = [statistics.mean(sample[name] for sample in samples) for samples in periods]
-        print(f"{name:26}" + "".join(f"{mean:10.1f}" for mean in means))
-        if means[-1] > MAX_GROWTH * max(means[:-1]):
-            growing.append(name)
+    periods = defaultdict(list)
+    try:
+        with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory), CONFIG) as cluster:
+            collect_samples(cluster, versions, periods)
+    finally:  # A failed request must not discard the measurements.
+        print(f"Means over each {versions // PERIOD_COUNT} versions:")
+        growing = print_means(list(periods.values()))
     if growing:
         raise click.ClickException(f"still growing: {', '.join(growing)}")
 
