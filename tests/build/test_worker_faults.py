@@ -47,7 +47,7 @@ def expected_checksums(cluster, tmp_path_factory):
 
 def test_segments_are_broadcast_to_few_workers(cluster):
     stages = {stage["name"]: stage for stage in cluster.run_command("status")["build"]["stages"]}
-    assert stages["broadcast"]["network_bytes"] > 0
+    assert stages["broadcast"]["finished_count"] == 3
 
 
 def test_export_command_reads_the_workers_files_and_overwrites_nothing(cluster, tmp_path):

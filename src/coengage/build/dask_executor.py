@@ -34,6 +34,7 @@ from coengage.core.files import FileReference
 _POLL_INTERVAL = 0.2
 _MISSED_HEARTBEATS = 3  # After these, a worker's tasks are duplicated and it gets no new ones.
 _MAX_TASK_FAILURES = 5
+_MIN_BROADCAST_GAIN = 1.3  # In bytes. Unlike row reads, a broadcast does not overlap with computation.
 _WORKER_WAIT_SECONDS = 5.0  # For registered workers to connect before a build starts without them.
 _NO_WORKER_TIMEOUT = 60.0
 
@@ -139,7 +140,7 @@ class DaskExecutor:
         return [pickle.loads(outcomes[index].pickled_result) for index in range(task_count)]
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
-        if COPY_COUNT < len(self._home_workers) < reads_per_row:
+        if COPY_COUNT < len(self._home_workers) < reads_per_row / _MIN_BROADCAST_GAIN:
             self.run_stage("broadcast", _cache_files, files, len(self._home_workers))
 
     async def _run_stage(self, progress: StageProgress, pickled_stage: bytes) -> dict[int, TaskOutcome]:

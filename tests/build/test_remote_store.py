@@ -1,0 +1,36 @@
+import asyncio
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from coengage.build.executor import encode_output
+from coengage.build.remote_store import FileExchange, RemoteStore
+from coengage.cluster.file_client import FileClient
+from coengage.cluster.file_service import FileService
+from coengage.cluster.file_store import FileStore
+from coengage.core.config import Config, parse_config
+from coengage.core.errors import UnavailableError
+from coengage.core.row_gather import copy_rows
+from coengage.core.rows import Rows
+
+
+@pytest.mark.parametrize("missing_bytes", [0, 1])
+async def test_row_files_are_cached_only_within_the_limit(tmp_path, first_port, missing_bytes):
+    config = parse_config({"node": {"port": first_port}})
+    file, chunks = encode_output("build", "rows", Rows.from_buffers([b"first", b"second"])._asdict())
+    file = replace(file, addresses=(config.node.address,))
+    async with FileClient(Config()) as client:
+        exchange = FileExchange(client, FileStore(tmp_path / "reader", 0, {}), None, file.size - missing_bytes)
+        store = RemoteStore(exchange, "build", file.addresses)
+        async with FileService(config, tmp_path / "holder"):
+            await client.put(config.node.address, file, chunks, sync=False)
+            await asyncio.to_thread(store.cache_files, [file])
+
+        read = asyncio.to_thread(store.read_rows, [(file, np.array([1]))])
+        if missing_bytes:
+            with pytest.raises(UnavailableError):
+                await read
+        else:
+            assert copy_rows(await read).get_row(0) == b"second"
+            assert store.network_bytes == file.size
