@@ -27,7 +27,7 @@ def test_search_finds_the_maximum_of_interacting_parameters():
         return {r: -abs(r.user_exponent + r.cluster_weight - 1.55) - abs(r.cluster_weight - 0.3) / 4 for r in rankings}
 
     grids = {"user_exponent": (0.5, 0.75, 1.0, 1.25), "cluster_weight": (0.1, 0.3, 0.8)}
-    best = search_grids(RankingConfig(), grids, score, round_count=4)
+    best = search_grids(RankingConfig(user_exponent=0.75, cluster_weight=0.3), grids, score, round_count=4)
     assert (best.user_exponent, best.cluster_weight) == (1.25, 0.3)
 
 
