@@ -38,6 +38,7 @@ MIN_BULK_BYTES = 64 << 10
 MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
 BUILD_POLL_SECONDS = 0.2
+BUILD_POLL_TIMEOUT_SECONDS = 60.0  # A build outlives a brief outage of the servers.
 CONCURRENT_BATCHES = 4
 
 
@@ -199,7 +200,10 @@ class AsyncClient:
         """Return once a version that holds all events saved so far is served. `on_progress` receives each status."""
         request_id = msgspec.json.decode(await self._send(Request("POST", "/v1/builds")))["request_id"]
         while True:
-            status = await self.get_status()
+            request = Request("GET", "/v1/status")
+            status = self._decode_versioned(
+                await self._send(request, timeout=max(self._timeout, BUILD_POLL_TIMEOUT_SECONDS))
+            )
             if on_progress:
                 on_progress(status)
             if status["version"] and status["build"]["completed_request_id"] >= request_id:

@@ -62,10 +62,16 @@ def _write_tables(
     show_default=True,
     help="PageRank neighbors of each type per endpoint of a record. The neighbors table has the whole lists.",
 )
+@click.option("--include-deleted", is_flag=True, help="Export even if users were deleted since the build.")
 @json_option
 @pass_client
 def command(
-    client: Client, output_directory: Path, tables: tuple[str, ...], record_neighbors: int, as_json: bool
+    client: Client,
+    output_directory: Path,
+    tables: tuple[str, ...],
+    record_neighbors: int,
+    include_deleted: bool,
+    as_json: bool,
 ) -> None:
     """Write the current version's edges, edge-centric records, neighbors, embeddings and codes as Parquet."""
     paths = {table: output_directory / table for table in tables or TABLES}
@@ -73,7 +79,8 @@ def command(
         if path.exists():
             raise InvalidInputError(f"{path} already exists: remove it or choose another --output-directory")
     require_version(client)
-    manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
+    target = "/v1/export?include_deleted=true" if include_deleted else "/v1/export"
+    manifest = Manifest.model_validate_json(client.send_request("GET", target))
     output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory) as directory:
         _write_tables(client, manifest, list(paths), record_neighbors, Path(directory))

@@ -12,6 +12,7 @@ from coengage.cluster.etcd import Compare, Delete, EtcdClient, Put, Range
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.slots import SLOT_COUNT
 from coengage.core.timestamps import get_time_ms
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.directives import remove_deleted
@@ -61,6 +62,12 @@ async def read_newest_offset(etcd: EtcdClient) -> int:
     """Return the offset of the newest commit of events or user deletions, or 0."""
     item = await etcd.get(NEWEST_KEY)
     return item.mod_revision if item else 0
+
+
+async def count_deletions(config: Config, etcd: EtcdClient, files: FileClient, after_offset: int) -> int:
+    reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
+    deletions = await reader.read_deletions((await read_catalog(etcd)).directive_segments)
+    return int((deletions["offset"].to_numpy() > after_offset).sum())
 
 
 @contextlib.asynccontextmanager

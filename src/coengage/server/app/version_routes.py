@@ -7,8 +7,10 @@ from coengage.controller.commands import read_status, request_build, roll_back
 from coengage.controller.store import read_manifest
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import FileReference
+from coengage.log.cut import count_deletions
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.context import ServerContext
+from coengage.server.http.parameters import parse_query
 
 FILE_MEDIA_TYPE = "application/octet-stream"
 
@@ -17,6 +19,10 @@ class BuildRequest(Struct):
     """The build is being served once `build.completed_request_id` in the status reaches `request_id`."""
 
     request_id: int
+
+
+class ExportQuery(Struct):
+    include_deleted: bool = False
 
 
 class PublishedVersion(Struct):
@@ -44,12 +50,19 @@ def add_version_routes(app: FastAPI, context: ServerContext) -> None:
             raise HTTPException(409, str(error)) from error
         return create_json_response(PublishedVersion(record.version, record.graph.log_offset, record.graph.event_count))
 
-    @app.get("/v1/export", openapi_extra=describe_operation(dict))
-    async def get_manifest() -> Response:
-        """Return the current version's manifest, which lists its files."""
+    @app.get("/v1/export", openapi_extra=describe_operation(dict, query=ExportQuery, error_statuses=[400, 409]))
+    async def get_manifest(request: Request) -> Response:
+        """Return the current version's manifest, which lists its files, unless users were deleted since its log cut."""
+        include_deleted = parse_query(request.scope["query_string"], ExportQuery).include_deleted
         current = (await read_status(context.etcd)).current
         if current is None:
             raise UnavailableError("no version is published yet")
+        if not include_deleted and await count_deletions(
+            context.config, context.etcd, context.files, current.graph.log_offset
+        ):
+            raise HTTPException(
+                409, f"version {current.version} may hold users deleted since: run `coengage build` first"
+            )
         manifest = await read_manifest(context.etcd, current.graph.build_id)
         return create_json_response(manifest.model_dump(mode="json"))
 
