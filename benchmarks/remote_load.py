@@ -72,12 +72,12 @@ async def record_statuses(client, seconds):
     return statuses
 
 
-def print_version_counts(statuses, batches, initial_event_count):
+def print_version_counts(statuses, batches, imported_count):
     """Compare each version's event_count with the batches up to its log_offset. Unacknowledged ones may be saved."""
     uncertain_count = sum(batch["distinct_count"] for batch in batches if "offset" not in batch)
     for version, status in sorted({status["version"]: status for status in reversed(statuses)}.items()):
         counts = [batch["distinct_count"] for batch in batches if batch.get("offset", np.inf) <= status["log_offset"]]
-        surplus_count = status["event_count"] - initial_event_count - sum(counts)
+        surplus_count = status["event_count"] - imported_count - sum(counts)
         print(
             f"version {version} from second {status['second']}: event_count={status['event_count']},",
             f"{surplus_count=}, expected 0 to {uncertain_count}",
@@ -147,10 +147,10 @@ def print_report(paths, window_seconds):
 
 @main.command("check")
 @click.argument("paths", nargs=-1, type=click.Path(exists=True, path_type=Path))
-def check_event_counts(paths):
-    """Check the versions' event counts against the records of all runs since the oldest version in them."""
-    statuses, batches = read_records(paths, "statuses", "batches")
-    print_version_counts(statuses, batches, min(status["event_count"] for status in statuses))
+@click.option("--imported-count", type=int, required=True, help="The distinct events in the log before the first run.")
+def check_event_counts(paths, imported_count):
+    """Check the versions' event counts against the records of all runs."""
+    print_version_counts(*read_records(paths, "statuses", "batches"), imported_count)
 
 
 if __name__ == "__main__":
