@@ -15,7 +15,11 @@ def delay_every_commit(monkeypatch):
     monkeypatch.setattr(CommitPacer, "get_delay", lambda *_: 0.001)
 
 
-async def test_servers_share_a_commit(log):
+@pytest.mark.parametrize("is_paced", [True, False])
+async def test_servers_share_a_paced_or_slow_commit(log, monkeypatch, is_paced):
+    if not is_paced:
+        monkeypatch.setattr(CommitPacer, "get_delay", lambda *_: 0.0)
+        monkeypatch.setattr("coengage.log.writer._SLOW_COMMIT_SECONDS", 0.0)
     async with LogWriter(log.config, log.etcd, log.files) as second_writer:
 
         async def is_commit_shared():

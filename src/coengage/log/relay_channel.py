@@ -19,6 +19,7 @@ from coengage.log.segment import Segment
 
 APPEND_PATH, TAIL_PATH = "/v1/log/appends", "/v1/log/tail"
 _CONNECT_TIMEOUT = 1.0
+_RECONNECT_DELAY = 0.2
 _RETRY_INTERVAL = 2.0
 _FALLBACK_LIFETIME = 10.0  # A connection to any but the first storage node is renewed, so that servers regroup.
 
@@ -91,7 +92,7 @@ class RelayChannel(Generic[Response]):
         if socket is not None:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(socket.close(), _CONNECT_TIMEOUT)
-        delay = _RETRY_INTERVAL if failed_address else 0.0
+        delay = _RECONNECT_DELAY if failed_address else 0.0
         while True:
             await asyncio.sleep(delay)
             for address in sorted(self._addresses, key=lambda address: address == failed_address):

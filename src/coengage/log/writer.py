@@ -32,7 +32,10 @@ MAX_QUEUED_BYTES = 64 << 20
 # No commit starts later than this after a batch arrived: its client has timed out, and may have sent a directive since.
 MAX_BATCH_AGES: dict[SegmentKind, float] = {"live": 10.0, "directives": 10.0, "backfill": 60.0}
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
-_RELAY_TIMEOUT = 0.5
+# Direct commits by many servers overload the storage nodes, and then keep them overloaded. So the relay's timeout grows
+# with the last commit's duration, and after a slow commit unpaced groups use the relay too. See journal/full-load.md.
+_MIN_RELAY_TIMEOUT, _MAX_RELAY_TIMEOUT, _RELAY_TIMEOUT_FACTOR = 0.5, 3.0, 6
+_SLOW_COMMIT_SECONDS = 0.03
 _MAX_EPOCH_AGE = 60.0  # A commit without the relay then keeps garbage collection from ending the epoch.
 
 logger = structlog.get_logger(__name__)
@@ -115,6 +118,7 @@ class _CommitQueue:
         self._event_types = config.events.weights
         self._pacer = CommitPacer(config.log.commit_interval)
         self._group = _Group()
+        self._commit_seconds = 0.0  # The duration of the last commit.
 
     def append(self, rows: pa.Table, deadline: float) -> asyncio.Future[int]:
         self._check_deadline(deadline)
@@ -137,7 +141,9 @@ class _CommitQueue:
             try:
                 is_paced = await self._collect_batches(group)
                 self._group = _Group()
+                start_time = time.monotonic()
                 group.set_outcome(await self._save_group(group, is_paced))
+                self._commit_seconds = time.monotonic() - start_time
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
                     unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))
@@ -161,10 +167,12 @@ class _CommitQueue:
 
         self._check_deadline(group.deadline)
         epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
-        if is_paced and epoch and self._kind == "live" and self._relay.ensure_connection():
+        prefers_relay = is_paced or self._commit_seconds > _SLOW_COMMIT_SECONDS
+        if prefers_relay and epoch and self._kind == "live" and self._relay.ensure_connection():
             segment, (block,) = encode_group(SLOT_COUNT)
             request = AppendRequest(epoch, segment, memoryview(block))
-            if response := await self._relay.send_request(request, _RELAY_TIMEOUT):
+            timeout = min(_MIN_RELAY_TIMEOUT + _RELAY_TIMEOUT_FACTOR * self._commit_seconds, _MAX_RELAY_TIMEOUT)
+            if response := await self._relay.send_request(request, timeout):
                 self._pacer.advance_schedule(response.lateness)
                 return response.offset
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
