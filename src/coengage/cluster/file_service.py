@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, pairwise
 from pathlib import Path
 from typing import Any, Self
@@ -23,6 +24,8 @@ from coengage.core.files import FileReference, compute_file_checksum
 from coengage.core.rows import Buffer, compute_offsets
 
 _MAX_QUERY_BYTES = 1 << 30
+# Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
+_RANGE_THREAD_COUNT = 2
 
 
 class FileService:
@@ -48,6 +51,8 @@ class FileService:
     async def __aenter__(self) -> Self:
         async with contextlib.AsyncExitStack() as stack:
             self._client = await stack.enter_async_context(FileClient(self._config))
+            self._range_executor = ThreadPoolExecutor(_RANGE_THREAD_COUNT)
+            stack.callback(self._range_executor.shutdown, wait=False, cancel_futures=True)
             runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.5, read_bufsize=1 << 20)
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
@@ -89,8 +94,12 @@ class FileService:
 
     async def _read_ranges(self, request: web.Request) -> web.Response:
         queries = await _decode_request(request, list[RangeQuery])
-        body = await asyncio.to_thread(lambda: b"".join(self.store.read_range(*query) for query in queries))
-        return web.Response(body=body)
+
+        def read_body() -> bytes:
+            # A request that its client has cancelled has no transport.
+            return b"".join(self.store.read_range(*query) for query in queries if request.transport)
+
+        return web.Response(body=await asyncio.get_running_loop().run_in_executor(self._range_executor, read_body))
 
     async def _read_rows(self, request: web.Request) -> web.StreamResponse:
         queries = await _decode_request(request, list[RowQuery])

@@ -18,6 +18,7 @@ _COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
 _NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
 _MAPPED_FILE_LIMIT = 4096
 _MAP_LOCK_COUNT = 256
+_MAX_UNCHECKED_END = 64 << 20  # Bounds the buffer that a range beyond the end of a file allocates.
 
 
 def _map_verified_arrays(path: Path, checksum: str, _file_identity: object) -> Arrays:
@@ -58,11 +59,15 @@ class FileStore:
             raise UnavailableError(f"cannot write {name}: {error}") from error
 
     def read_range(self, name: str, start: int, end: int) -> bytes:
-        with self.get_path(name).open("rb") as file:
-            if not 0 <= start <= end <= (size := os.fstat(file.fileno()).st_size):
-                raise CorruptFileError(f"range {start}:{end} is outside {name} of {size=}")
-            file.seek(start)
-            return file.read(end - start)
+        """Every system call releases the GIL, and a file object would make seven of them."""
+        descriptor = os.open(self.get_path(name), os.O_RDONLY)
+        try:
+            is_valid = 0 <= start <= end and (end <= _MAX_UNCHECKED_END or end <= os.fstat(descriptor).st_size)
+            if is_valid and len(data := os.pread(descriptor, end - start, start)) == end - start:
+                return data
+            raise CorruptFileError(f"range {start}:{end} is outside {name} of size={os.fstat(descriptor).st_size}")
+        finally:
+            os.close(descriptor)
 
     def open_arrays(self, name: str, checksum: str) -> Arrays:
         """Map an array file. Its checksum is verified on first use, once for all concurrent callers."""

@@ -45,7 +45,8 @@ class SegmentReader:
         self, files: FileClient, storage_nodes: Sequence[str], slots: range, prefetched: RangeContents | None = None
     ) -> None:
         self._files, self._slots, self._prefetched = files, slots, prefetched
-        self._addresses = tuple(random.sample(storage_nodes, len(storage_nodes)))  # Spreads the readers.
+        # Readers are spread over all nodes but the first, which runs the relay.
+        self._addresses = (*random.sample(storage_nodes[1:], len(storage_nodes) - 1), storage_nodes[0])
 
     def group_segments(self, segments: Iterable[Segment]) -> Iterator[list[Segment]]:
         """Split `segments`, in order, into groups of one format. A group has a bounded size or a single segment."""
