@@ -100,6 +100,12 @@ async def test_ids_arrive_unchanged(client):
             await client.recommend(user_id)
 
 
+async def test_tables_share_one_status_request(client, servers):
+    for _ in range(3):
+        await client.send_events(pa.Table.from_pylist([EVENT]))
+    assert count_requests(servers) == 3 + 1
+
+
 async def test_count_cannot_add_parameters(client, servers):
     with pytest.raises(TypeError):
         await client.recommend("a", count="5&user_id=b")

@@ -31,6 +31,7 @@ from coengage.core.tasks import map_concurrently
 Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
+EVENT_TYPE_CACHE_SECONDS = 60.0  # A status costs etcd more than a batch of events does.
 READ_HEDGE_SECONDS = 0.015
 WRITE_HEDGE_SECONDS = 0.4  # With BUSY_HEDGE_FACTOR, a server that answers only reads delays a write by 4 s.
 BULK_HEDGE_SECONDS = 3.0
@@ -84,6 +85,8 @@ class AsyncClient:
         self._timeout = timeout
         self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
         self._min_version = 0
+        self._event_types: list[str] = []
+        self._event_types_expiry = 0.0
         self._is_importer_loaded = False
         self._median_read_seconds = READ_HEDGE_SECONDS / 2
 
@@ -176,11 +179,8 @@ class AsyncClient:
             is_bulk = backfill and len(request.body) >= MIN_BULK_BYTES
             return await self._send(request, BULK_HEDGE_SECONDS if is_bulk else WRITE_HEDGE_SECONDS, timeout)
 
-        async def get_event_types() -> list[str]:
-            return (await self.get_status())["event_types"]
-
         importer = Importer(send_batch, backfill, on_progress)
-        return await importer.send_events(events, ReadOptions(**read_options), get_event_types)
+        return await importer.send_events(events, ReadOptions(**read_options), self._get_event_types)
 
     async def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove items from all responses, within a second and without a build."""
@@ -225,6 +225,12 @@ class AsyncClient:
     async def send_request(self, method: str, target: str, body: bytes = b"") -> bytes:
         """Call any idempotent route, and return the response body. `target` must be percent-encoded."""
         return await self._send(Request(method, target, body), BULK_HEDGE_SECONDS, self._bulk_timeout)
+
+    async def _get_event_types(self) -> list[str]:
+        if not self._event_types or time.monotonic() > self._event_types_expiry:
+            self._event_types_expiry = time.monotonic() + EVENT_TYPE_CACHE_SECONDS
+            self._event_types = (await self.get_status())["event_types"]
+        return self._event_types
 
     def _create_parameters(
         self, count: int, sources: str | Iterable[str] | None = None, exclude_seen: bool = True

@@ -14,7 +14,7 @@ from prometheus_client import generate_latest
 from coengage.core.errors import UnavailableError
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.app.prometheus import ServerCollector
-from coengage.server.app.status import Status, read_cluster_status
+from coengage.server.app.status import Status, StatusReader
 from coengage.server.context import ServerContext
 
 METRICS_ETCD_TIMEOUT_SECONDS = 2.5
@@ -38,11 +38,12 @@ def render_status_page() -> tuple[str, dict[str, str]]:
 
 def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
     page, page_headers = render_status_page()
+    reader = StatusReader(context)
 
     @app.get("/v1/status", openapi_extra=describe_operation(Status))
     async def get_status() -> Response:
         """Return the current version, the running or last build, and the nodes."""
-        return create_json_response(await read_cluster_status(context))
+        return create_json_response(await reader.read_status())
 
     @app.head("/healthz", include_in_schema=False)
     @app.get("/healthz", openapi_extra=describe_operation(Health))
@@ -62,7 +63,7 @@ def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
         """Return this server's Prometheus metrics."""
         status, is_ready = None, False
         with contextlib.suppress(UnavailableError, TimeoutError):
-            status = await asyncio.wait_for(read_cluster_status(context), METRICS_ETCD_TIMEOUT_SECONDS)
+            status = await asyncio.wait_for(reader.read_status(), METRICS_ETCD_TIMEOUT_SECONDS)
         with contextlib.suppress(UnavailableError):
             await context.check_ready()
             is_ready = True

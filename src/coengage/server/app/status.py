@@ -128,3 +128,22 @@ async def read_cluster_status(context: ServerContext) -> Status:
         set_version_fields(status, controller.current, context)
     status.problems = list_problems(status, controller)
     return status
+
+
+class StatusReader:
+    """Runs one read at a time. Without a bound, the TLS handshakes of waiting reads keep etcd from recovering."""
+
+    def __init__(self, context: ServerContext) -> None:
+        self._context = context
+        self._lock = asyncio.Lock()
+        self._next_read: asyncio.Task[Status] | None = None
+
+    async def read_status(self) -> Status:
+        """Return the result of a read that starts after this call. Concurrent callers share it."""
+        self._next_read = self._next_read or asyncio.create_task(self._read_exclusively())
+        return await asyncio.shield(self._next_read)
+
+    async def _read_exclusively(self) -> Status:
+        async with self._lock:
+            self._next_read = None
+            return await read_cluster_status(self._context)
