@@ -1,0 +1,54 @@
+# A cluster of 304 nodes
+
+## Problem
+
+Every server polls etcd, every node renews a lease, and one Dask scheduler tracks all workers. The tests use about ten
+nodes. `python -m benchmarks.cluster_size` checks membership, a build, a version switch, and the loss of a tenth of the
+servers and workers during a build. After each switch, every live server must give the same response from the new
+version, and the event count must be unchanged. The graph has only 100,000 nodes in 16 shards, and the load is 200
+requests/s: this measures coordination, not capacity.
+
+## Results
+
+Both clusters have 3 storage nodes and 1 controller. etcd's figures are the sum of its 3 members.
+
+**Local processes:** 100 servers and 200 workers, without tuning, in 42 GB. The 32 cores were shared with other work
+(load average 57 before the start). All nodes were up after 45 s.
+
+| Phase | Seconds | etcd cores | etcd requests/s | etcd MB/s | Controller cores | Requests |
+| --- | --: | --: | --: | --: | --: | --- |
+| Import and two builds | 58 | 1.19 | 521 | 0.74 | 0.18 | |
+| Idle | 10 | 1.20 | 538 | 0.81 | 0.09 | |
+| Build and switch | 14 | 1.11 | 586 | 1.37 | 0.24 | 5,054 of 5,054 correct |
+| Build, 30 nodes killed | 26 | 1.04 | 505 | 1.02 | 0.22 | 5,107 of 5,107 correct |
+
+**Machines:** 60 virtual machines of 2 cores with 2 servers and 3 workers each, and 4 of 4 cores for the rest. Tuning
+was on, and is most of each build. Six machines were cut off by a partition, so their connections hung without a reset.
+
+| Phase | Seconds | etcd cores | etcd requests/s | etcd MB/s | Controller cores | Requests in the first 60 s |
+| --- | --: | --: | --: | --: | --: | --- |
+| Import and build | 85 | 1.29 | 464 | 0.36 | 0.15 | |
+| Idle | 10 | 1.23 | 456 | 0.08 | 0.12 | |
+| Build and switch | 66 | 1.31 | 482 | 0.47 | 0.16 | 11,926 of 11,926 correct |
+| Build, 30 nodes cut off | 123 | 1.22 | 431 | 0.45 | 0.15 | 11,855 correct; 13 timed out after 2 s |
+
+On the machines, the requests ended before each switch, so only the local run has a switch under load. The controller
+held 247 to 271 MiB. Each table is one run.
+
+## What failed
+
+- **Losing a tenth of the workers fails the running build.** It did so in all three runs that got that far, and the next
+  build succeeded in the two that were not stopped. Locally, both copies of a build file were lost. With two random
+  copies that happens to 1% of the files, so at this size it is certain. On the machines, one task failed five times,
+  last with "worker disconnected"; we did not isolate why. Recomputing lost files would avoid the restart, and is not
+  built.
+- In an earlier local run, etcd reads timed out for several seconds on the overloaded machine. Of 5,054 requests, 853
+  got 503 and 908 were flagged as degraded. None was wrong. That run reached its time limit during the last phase.
+- The first local run never reached full membership. Its port range included a port that another program held. The
+  benchmark now prints the absent nodes.
+
+## What limits the size
+
+etcd's load hardly depends on the phase: it is polling, 1.5 requests/s per node at about 2.5 ms of CPU each on these
+machines. If that stays linear, three members of 4 threads saturate near 3,000 nodes (an extrapolation). Ingest through
+many servers is the earlier limit: see [full-load.md](full-load.md).
