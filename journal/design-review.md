@@ -47,10 +47,38 @@ The gap is bounded, not closed: docs/guarantees.md states what remains.
 Imports already followed the layer order; `tests/test_layers.py` now checks it. Few lines were repeated, but the same
 logic existed under different names. `core/tasks.py` now holds task cancellation (six copies), the timed wait (three) and
 bounded concurrency (two). The parser of `sources` and the construction of logged tables exist once. The status of a
-registration and the upload from a path had no caller.
+registration and the upload from a path had no caller. `server/` had 40 files in one directory, and is now grouped into
+`http`, `batching`, `shards` and `versions`.
 
 Four hedging loops stay separate. File and etcd reads hedge on lack of progress, build uploads need several successes,
 shard reads use callbacks because they are on the request path, and the client also balances load and backs off.
+
+## Soak test
+
+`python -m benchmarks.soak --versions 150` at e34d926, with a version every 6 s: one run of 16 minutes on a shared
+machine. All 67,099 plain requests got 200. The figures are means over 30 versions, summed over a role's nodes.
+
+| | 1-30 | 31-60 | 61-90 | 91-120 | 121-150 |
+| --- | --- | --- | --- | --- | --- |
+| 4 servers, resident MB | 3,180 | 3,477 | 3,578 | 3,603 | 3,605 |
+| 4 servers, open files | 405 | 413 | 417 | 418 | 421 |
+| etcd database MB | 1.2 | 1.9 | 2.1 | 2.1 | 2.1 |
+| 3 etcd members, resident MB | 166 | 188 | 202 | 212 | 224 |
+| 3 storage nodes, resident MB | 496 | 512 | 523 | 527 | 532 |
+| Controller, resident MB | 223 | 230 | 232 | 234 | 237 |
+| 2 workers, resident MB | 659 | 666 | 670 | 670 | 670 |
+| 2 workers, threads | 38.5 | 40.8 | 41.0 | 42.1 | 45.5 |
+
+Server memory, disks, and etcd's keys and database level off. Open files grow by one per server in the last 60 versions,
+so none leaks per version. **The command still exits with 1**, for etcd's memory and the workers' threads.
+
+- The run made only about 10,000 revisions, which just fills etcd's Raft log in memory. Under 300-byte transactions and
+  reads alone, three members held 176 MB after 5,000 writes, 194 after 10,000, 199 after 20,000, and 201 from 30,000 to
+  40,000. That supports a bound, but the soak's own plateau was not observed.
+- The threads probably belong to bounded pools, which grow to their peak concurrency. This was not verified.
+- Storage nodes and the controller still gain about 1% per 30 versions. The cause is unknown.
+
+A first run gave no figures: a stall of the whole machine ended its event sender, whose exception discarded the samples.
 
 ## Left
 

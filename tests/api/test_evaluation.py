@@ -22,7 +22,9 @@ def create_lists(rows):
 
 
 def create_log(rows):
-    return read_event_table([{"user_id": u, "item_id": i, "timestamp": 1_700_000_000_000 + t} for u, i, t in rows])
+    return read_event_table(
+        [{"user_id": user, "item_id": item, "timestamp": 1_700_000_000_000 + time} for user, item, time in rows]
+    )
 
 
 @given(st.lists(st.tuples(item_lists, item_lists.filter(bool)), min_size=1), st.integers(1, 10))

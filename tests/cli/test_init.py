@@ -31,7 +31,9 @@ def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
 
     configs = {path.stem: load_config(path) for path in tmp_path.glob("hosts/*/*.toml")}
     assert len({config.node.address for config in configs.values()}) == 9
-    assert configs["server-3"].cluster.storage_nodes == tuple(configs[f"storage-{i}"].node.address for i in range(3))
+    assert configs["server-3"].cluster.storage_nodes == tuple(
+        configs[f"storage-{index}"].node.address for index in range(3)
+    )
     assert [configs[f"server-{index}"].node.http_port for index in range(4)] == [8400, 8401, 8402, 8400]
     assert configs["server-3"].security.secrets_directory == tmp_path / "hosts/new.example/secrets"
     assert configs["server-3"].security.api_keys == configs["server-0"].security.api_keys != {}

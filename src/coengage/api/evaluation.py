@@ -90,7 +90,8 @@ def _measure_method(candidates: ItemLists, relevant: ItemLists, degrees: NDArray
 
 def evaluate_rankers(split: Split, rankers: Sequence[Ranker], max_query_count: int) -> Report:
     """Evaluate rankers that were fitted on `split.train`, on a random sample if there are more queries."""
-    user_ids, item_ids, (seen_pairs, *test_pairs) = _encode_pairs([split.train, *(s.test_events for s in split.steps)])
+    test_tables = [step.test_events for step in split.steps]
+    user_ids, item_ids, (seen_pairs, *test_pairs) = _encode_pairs([split.train, *test_tables])
     degrees = np.bincount(seen_pairs.astype(np.uint32))
     head_engagement_share = compute_head_share(seen_pairs.astype(np.uint32), degrees)
     generator = np.random.default_rng(0)

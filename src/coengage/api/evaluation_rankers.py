@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from coengage.api.evaluation import CANDIDATE_COUNT
-from coengage.core.events import LOGGED_EVENT_SCHEMA
+from coengage.core.events import add_log_columns
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import ALL_SOURCES, SOURCE_BITS, Request
 
@@ -29,9 +29,7 @@ class EngineRanker:
         self._offsets = itertools.count(1)
 
     def apply_events(self, events: pa.Table, now_ms: int) -> None:
-        offsets, backfill = (pa.repeat(value, len(events)) for value in (next(self._offsets), False))
-        columns = [*events.columns, offsets, events["timestamp"], backfill]
-        self._engine.apply_events(pa.table(columns, LOGGED_EVENT_SCHEMA.names), now_ms)
+        self._engine.apply_events(add_log_columns(events, next(self._offsets), events["timestamp"]), now_ms)
 
     def rank_items(self, user_ids: pa.Array, now_ms: int) -> dict[str, pa.ListArray]:
         users, decoder, results = user_ids.cast(pa.binary()).to_pylist(), msgspec.json.Decoder(_Response), {}

@@ -66,14 +66,14 @@ def _create_relay_route(
 ) -> web.RouteDef:
     decoder = msgspec.msgpack.Decoder(request_type)
 
-    async def handle_connection(http_request: web.Request) -> web.WebSocketResponse:
+    async def handle_connection(http_request: web.Request) -> web.StreamResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=0)
         # A failure closes the connection, and the server continues without the relay.
         with contextlib.suppress(CoengageError, OSError):
             await socket.prepare(http_request)
             async for message in socket:
                 await socket.send_bytes(msgspec.msgpack.encode(await handle_request(decoder.decode(message.data))))
-        return socket
+        return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
 
     return web.get(path, handle_connection)
 
