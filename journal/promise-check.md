@@ -27,8 +27,62 @@ defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_w
 | Ingest resumes within 5 s; the library hides one server's failure | Targets | Measured |
 
 Not checked here: the 4 h deadline at scale, `stale_policy = "refuse"`, history windows and retention, queue overflow,
-backup and API key scopes. They have component tests. `tests/faults/test_faults.py` breaks each promise in a recorded
-history, mostly in a single response, and requires the checker to notice.
+backup and API key scopes. A pool probe reads the active user's own cluster as that user.
+
+## The checker fails when it should
+
+`tests/faults/test_faults.py` alters a recorded history, mostly in one response. `python -m benchmarks.fault_mutations`
+breaks the product itself and runs two partitions:
+
+| Mutation | Violations of the expected check |
+| --- | --- |
+| The writer drops one event from 2% of the batches | `saved_events`: 1 |
+| Shard reads use the newest loaded version | `single_version`: 123 |
+| A lease never expires | `monotonic_versions`: 168 |
+| Lag is never reported | `pool`: 30 |
+| `stale` is set 1 s late | `staleness`: 21 |
+| Hiding does nothing | `hidden_items`: 7,832 |
+| Servers ignore directives | `deleted_users`: 37 |
+
+## Runs
+
+`python -m benchmarks.faults` gives each of 3 storage nodes, 4 servers, 2 controllers and 2 workers its own network
+namespace, tmpfs and libfaketime clock (etcd itself keeps the real one). Every role gets SIGKILL, SIGSTOP, full and
+one-way partitions, empty, old, corrupt and full disks, and clock jumps of up to 10 h, for 1 to 18 s. There are also pairs
+of faults, losses of the etcd majority, a kill of all nodes, and the loss of every disk but the storage nodes'. 40% of the
+faults start when a version switch is announced. Runs 4 and 5 add signals to single processes, and partitions from the
+storage nodes only. Each run split its faults over parallel clusters, on a shared machine.
+
+| Run | Commit | Seeds | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 1 | ec83a94 | 0-3 | about 45 | Two hangs and 3 pool violations: bugs 1 to 3. Stopped. |
+| 2 | a3045a1 | 0-3 | 208 | 41 pool violations: bug 3, not yet fixed |
+| 3 | b3e7e64 | 0-3 | 208 | No violation |
+| 4 | 019a370 | 4-7 | 256 | No violation; ingest gaps above 5 s: bug 4 |
+| FINAL |
+
+**Separate machines** (13 virtual machines and a client, after bugs 1 to 3): 52 faults, 128,779 operations, 71 versions,
+no violation. The first 46 came about every 10 s, without waiting for recovery: power cuts, kills, pauses, partitions,
+empty disks and `date -s` by 7 h. Then came a 60 s pause of a server, the loss of the etcd majority, an old disk, a power
+cut of all nodes (unsynced writes lost in every data directory), the destruction of 2 of the 5 storage nodes, and a power
+cut of all the rest. Ingest stopped for 7.3 s and 9.9 s at the two power cuts. The wait for an absent storage node was
+raised from 5 s to 30 s afterwards, which lengthens the second.
+
+## Library latency while one server fails
+
+`python -m benchmarks.client --seconds 60`, p99 in ms, one run each. No request failed.
+
+| Machine | Requests/s | No fault | Paused | Killed |
+| --- | --- | --- | --- | --- |
+| 32 cores, partly in use | 2,000 | 32.9 | 36.2 | 33.5 |
+| 8 virtual cores for the cluster and the client | 500 | 53.6 | 29.6 | 45.1 |
+| The same | 2,000 | 111.5 | 594.0 | 235.3 |
+
+The small machine missed 50 ms without any fault. We did not find out why. On separate machines, under the workload above
+(50 library reads a second), p99 was 46.8 ms during the 60 s pause, and 30.2 ms over the first 46 faults, with 0 of 24,850
+requests failed. In runs 2 to 4, p99 during a server's kill or pause was 19 to 47 ms in 11 of 12 clusters. In the
+twelfth it was 20.7 s: other work overloaded the machine (load average near 80), and all four clusters' ingest stalled at
+about that time, for up to 28 s.
 
 ## Bugs found
 
@@ -42,6 +96,22 @@ history, mostly in a single response, and requires the checker to notice.
 3. **A slow clock silently removed active users from the pool** (guarantee 4). A server whose clock was set back stamped
    its commits as old. Tailing corrected the stamp, but the replay at the next version switch dropped the event. A replay
    now bounds each time by the last poll that did not return the event, and stamps ignore backward steps.
+4. **Ingest stalled for over 5 s behind a server that answered reads but could not commit**: 5.2 s when it was cut from
+   the storage nodes, and 7.6 s (the whole pause) when only its main process was paused. The client took it for busy, and
+   delayed its hedge tenfold. Small writes now hedge within 4 s, and etcd writes time out sooner. Until the fault ends,
+   a share of the writes still waits that long. A backfill batch above 64 KiB can wait 30 s.
+5. **A partitioned controller exited** when it lost its leadership, on an exception from Dask's shutdown. No promise was
+   broken. It is fixed.
+
+## Open
+
+Two extra faults, outside the benchmark, broke a promise. docs/guarantees.md states both as limits.
+
+- A server that *starts* with its clock 10 h ahead takes the recent log for expired, and doesn't report it: 52 pool
+  violations. An idle log looks the same to it. Comparing its clock with the graph ages that the controller records
+  would reveal the error. Other roles, and a clock 10 h behind, gave none in one trial each.
+- Random bytes written into a *running* server's mapped files reached a response, as invalid UTF-8. The benchmark
+  corrupts only stopped nodes. Six such corruptions of a running storage node gave no violation.
 
 ## Wrong guesses
 
