@@ -59,7 +59,6 @@ storage nodes only. Each run split its faults over parallel clusters, on a share
 | 2 | a3045a1 | 0-3 | 208 | 41 pool violations: bug 3, not yet fixed |
 | 3 | b3e7e64 | 0-3 | 208 | No violation |
 | 4 | 019a370 | 4-7 | 256 | No violation; ingest gaps above 5 s: bug 4 |
-| FINAL |
 
 **Separate machines** (13 virtual machines and a client, after bugs 1 to 3): 52 faults, 128,779 operations, 71 versions,
 no violation. The first 46 came about every 10 s, without waiting for recovery: power cuts, kills, pauses, partitions,
