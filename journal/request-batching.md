@@ -39,7 +39,8 @@ also waited for the busiest peer's batch.
   16 shards at 120,000 requests/s cost 109 µs with a p99 of 78 ms, and 8 shards at 80,000 cost 75 µs with 98 ms. Removed.
 - **Rank and send 64 requests at a time** (chosen, commit 1f4a364), answering peers in between. The oldest requests go
   first, so latency stays near one interval. Batches take turns by a lock, so that they finish in order.
-  SLICE_RESULTS
+  Those two cases fell to 83 µs with 36 ms, and 63 µs with 30 ms. At saturation, slices may cost more (16 shards: 85 µs
+  against 71 per offered request, on different machines). The interval was then raised to 25 ms, not measured apart.
 
 ## Hedging
 

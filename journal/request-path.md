@@ -50,7 +50,7 @@ A new connection costs about 140 µs more than a request, and closing it 40 µs 
 per loop iteration were harmless. A delay makes an open-loop client open connections, whose cost causes more delay.
 Eight servers that could answer 100,000 requests/s answered 25,000 when offered 240,000. With 16 accepts per iteration,
 rare full garbage collections and earlier shedding (one commit, not measured apart), they answered 71,000 of 200,000. It
-is now one accept per iteration.
+is now 4 per iteration: with one, new connections waited for seconds under load.
 
 Full collections scan every connection's objects, so they are 100 times rarer than by default. A failed request's
 traceback can then retain an unloaded version's memory; a weak reference detects that and triggers one collection.

@@ -1,0 +1,61 @@
+# Serving measurements
+
+Commit 4b90d68 unless noted, on a 32-vCPU virtual machine that also ran the load generators. Open-loop Poisson
+arrivals, Zipf users, 200 candidates, 1.85 events per request, all the cluster's processes counted. **Every figure is a
+single run**, and machines differed widely. Runs on 1M nodes last 4 to 20 s and have self-tuning off.
+
+## 10M nodes, 8 shards, default settings
+
+`python -m benchmarks.serving --shards 8 --peer --seconds 10 --rate 48000 --rate 60000`
+
+| Machine | Requests/s | Failures | p50, ms | p99, ms | Responses per CPU-second | Redis peer, same run | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A | 48,000 | 0 | 22 | 36 | 11,060 | 994 | 11.1 |
+| A | 60,000 | 0 | 23 | 36 | **12,126** | 994 | **12.2** |
+| B | 70,000 | 0.3% | 39 | 177 | 8,260 | 592 | past the p99 limit |
+| B | 90,000 | 6% | 71 | 172 | 8,523 | 592 | past the p99 limit |
+
+At 60,000 requests/s, a request costs 82 µs: request processes 60, main processes 9, storage 7, etcd 5. The goal of 45 µs
+is missed. On both machines, 30 responses sampled under load equalled the plain reference. The peer's best run was at only
+500 requests/s, with a p99 of 7 ms on A. Its search stops at the first run past the limit, so it may be understated.
+
+## Other targets, on 1M nodes
+
+| Target | Measured | |
+| --- | --- | --- |
+| One shard, 20 times the peer | 21,760 per CPU-second at 26,000/s, p99 21 ms (d0fe948) | No peer in that run; 22 times A's |
+| 16 shards, 75% of 8 | 9,498 at p99 36 ms against 11,918 at 30 ms (1f4a364) | 80% |
+| 8 processes, 85% efficiency | 49.5 µs in request processes (1f4a364) against 32.4 with one (d0fe948) | Missed: 65%, across machines |
+| Unloaded p50 of 2 ms | 0.7 ms with 1 shard, 1.8 ms with 4 (3eb7a98) | Not measured with 8 |
+| 90% goodput at twice the capacity | 64,000/s of 180,000 offered, 503 in 32 ms; capacity 70,000 to 85,000 | Missed: 75 to 90% |
+| String IDs within 20% | Not measured through HTTP | |
+
+With 8 processes, kernel and Linux time grew alike, which suggests shared caches or hyperthreads. That was not isolated.
+
+## Disturbances
+
+The scenarios of `benchmarks/serving_tail.py`, 4 shards x 2 replicas. p99 in ms per window of up to 10 s. The capacity with
+one replica down was not measured; 70,000 requests/s exceeded it.
+
+| | 50,000/s (A, with CPU steal) | 70,000/s (B) | 70,000/s (d0fe948, shorter intervals) |
+| --- | --- | --- | --- |
+| Hot user | | 36 | |
+| Viral item | 36 | 59 | 23 |
+| Version switch | | 44 | 33, 38 |
+| Killed replica | 40, 37 | 902, 124 | 46, 30 |
+| 5,000 new connections | 53 | 61 | 67 |
+| Paused replica | 101, 37 | 206, 104 | 71, 31 |
+
+The last two miss 50 ms. The generator keeps sending to a paused endpoint until it has been silent for 250 ms (1 s in the
+last column). About 0.2 to 0.3% of the responses in the pause runs were flagged as degraded (0.1% in the last column).
+
+## Against `baseline`
+
+At 60,000 requests/s on 8 shards and 1M nodes, `baseline` gave 6,124, 6,733 and 7,386 per CPU-second, with a p99 of
+0.6 to 2.1 s. The three alternating runs of the new commit gave no figure, for the reason below.
+
+## Open: the reference comparison fails on 1M nodes with self-tuning
+
+Each of the three runs found a response that differs from the reference's top 200. The leading scores agree, and some
+items seem to be omitted. It also happens with one shard. It passed on 10M nodes, and on 1M without self-tuning (d0fe948).
+The likely cause is a tuned `head_limit`, which the reference doesn't model. That is not confirmed.
