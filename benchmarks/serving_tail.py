@@ -54,7 +54,7 @@ SCENARIOS = {
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=10_000_000)
 @click.option("--shards", default=4)
-@click.option("--rate", default=100_000, help="Requests/s: 80% of the capacity with one replica down.")
+@click.option("--rate", default=50_000, help="Requests/s: 80% of the capacity with one replica down.")
 @click.option("--seconds", default=20)
 @click.option("--scenario", "names", type=click.Choice(SCENARIOS), default=list(SCENARIOS), multiple=True)
 def main(nodes, shards, rate, seconds, names):

@@ -18,6 +18,7 @@ RANKINGS = st.builds(
     seed_rank_limit=st.sampled_from([48, 3, 256]),
     probe_weight=st.sampled_from([0.5, 0]),
     popular_weight=st.sampled_from([0.1, 0, 20]),
+    head_limit=st.sampled_from([1, 0.01]),
     trending_weight=st.sampled_from([0.1, 0]),
 )
 

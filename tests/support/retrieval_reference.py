@@ -207,11 +207,19 @@ class ReferenceEngine:
             add_source(trending + self.popular[: request.count + len(excluded)], FALLBACK, 0)
         return {item_id: (scores[item_id], sources[item_id]) for item_id in scores.keys() - excluded}
 
+    def _demote_head_items(self, candidates, count, returned_items):
+        """Give the head items past the limit a score of zero. Ties are broken in favor of `returned_items`."""
+        head_items = {item_id for item_id, _ in self.popular[: self.manifest.item_count // 100]} & candidates.keys()
+        ordered = sorted(head_items, key=lambda item: -candidates[item][0] - 2e-6 * (item in returned_items))
+        for item_id in ordered[math.ceil(self.ranking.head_limit * count - 1e-9) :]:
+            candidates[item_id] = 0, candidates[item_id][1]
+
     def check_response(self, request, body, now_ms):
         """Raise AssertionError unless `body` is a correct response, up to rounding and the order of ties."""
         request = request if isinstance(request, Request) else Request(request)
         expected, response = self.score_candidates(request, now_ms), msgspec.json.decode(body)
         items, scores = response["items"], response["scores"]
+        self._demote_head_items(expected, request.count, set(items[: sum(score > 1e-6 for score in scores)]))
         assert len(set(items)) == len(items) == min(request.count, len(expected)), (request, len(items), len(expected))
         assert set(items) <= expected.keys(), (request, set(items) - expected.keys())
         assert scores == sorted(scores, reverse=True), request
