@@ -66,3 +66,6 @@ Speculation alone failed because a slow worker still makes progress. Reads from 
 
 ## Small builds
 1M events on a warm local cluster with 8 threads take 9.8, 9.0 and 8.2 s without tuning (`--nodes 62500 --workers 2 --no-tune`). A build that tuned took 45 s, and one that reused the previous tuning took 6.4 s on a quieter machine ([self-tuning.md](self-tuning.md)).
+
+## Failing workers, on a quieter machine
+8 workers of one thread, alternating: no fault 20.8, 24.8 and 25.3 s; slow 26.5 and 27.3 s; paused 28.7 and 34.0 s; killed 24.5 and 30.7 s. Relative to the preceding run, that is +27% and +10%, +38% and +37%, +18% and +24%. One worker of 8 is 14% of the capacity by itself, and a pause also costs the seconds until it is detected. The 25% target is missed for a pause at this size, and was not measured at 50M nodes.

@@ -54,8 +54,14 @@ last column). About 0.2 to 0.3% of the responses in the pause runs were flagged 
 At 60,000 requests/s on 8 shards and 1M nodes, `baseline` gave 6,124, 6,733 and 7,386 per CPU-second, with a p99 of
 0.6 to 2.1 s. The three alternating runs of the new commit gave no figure, for the reason below.
 
-## Open: the reference comparison fails on 1M nodes with self-tuning
+## The reference comparison failed on 1M nodes with self-tuning
 
-Each of the three runs found a response that differs from the reference's top 200. The leading scores agree, and some
-items seem to be omitted. It also happens with one shard. It passed on 10M nodes, and on 1M without self-tuning (d0fe948).
-The likely cause is a tuned `head_limit`, which the reference doesn't model. That is not confirmed.
+Each of the three runs found a response that differed from the reference's top 200. The reference did not model a tuned
+`head_limit`. It now does, the property test covers it, and the comparison passes on a tuned graph of 60,000 nodes. The
+1M-node run was not repeated.
+
+## The client library while a server is killed and restarted
+
+At 2,000 requests/s from one client process, on a machine at load 22 to 24, no request failed. But p99 was 4,745 ms over
+one minute, in which another cluster on the machine was also shut down, and 547, 70 and 39 ms in three runs of 16 s. The
+cause was not isolated. That rate takes a third of the client's core, so a backlog in the client is a candidate.
