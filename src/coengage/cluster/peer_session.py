@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import socket
 from typing import Any
 
 import aiohttp
@@ -9,6 +10,13 @@ from aiohttp.client_proto import ResponseHandler
 
 from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.config import Config
+
+# A peer that lost power sends no reset. Without probes, a request with a long timeout, such as a merge, waits for it.
+_KEEPALIVE_OPTIONS = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2),
+)
 
 
 class _PeerConnector(aiohttp.BaseConnector):
@@ -19,7 +27,11 @@ class _PeerConnector(aiohttp.BaseConnector):
     async def _create_connection(self, req: Any, traces: Any, timeout: aiohttp.ClientTimeout) -> ResponseHandler:
         create_protocol = functools.partial(ResponseHandler, asyncio.get_running_loop())
         async with asyncio.timeout(timeout.sock_connect):
-            return await self._peer_transport.connect(create_protocol, req.url.host, req.url.port)
+            protocol = await self._peer_transport.connect(create_protocol, req.url.host, req.url.port)
+        if protocol.transport and (peer_socket := protocol.transport.get_extra_info("socket")):
+            for option in _KEEPALIVE_OPTIONS:
+                peer_socket.setsockopt(*option)
+        return protocol
 
     def _release(self, key: Any, protocol: ResponseHandler, *, should_close: bool = False) -> None:
         # If a body ends while reading is paused, aiohttp 3.14 restarts the read timer on the idle connection.
