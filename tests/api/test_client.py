@@ -45,6 +45,8 @@ class ScriptedServer:
         match self.faults.pop(0) if self.faults else None:
             case "hang":
                 await asyncio.Event().wait()
+            case "slow":
+                await asyncio.sleep(0.03)
             case "reset":
                 request.transport.abort()
             case "garbage":
@@ -192,6 +194,15 @@ async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, m
     share_faults(servers, ["hang"])
     assert (await client.send_events([EVENT], backfill=True)).accepted == 1
     assert count_requests(servers) >= 2
+
+
+async def test_writes_stop_hedging_when_all_servers_are_slow(servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.async_client.WRITE_HEDGE_SECONDS", 0.02)
+    share_faults(servers, ["slow"] * 1000)
+    async with AsyncClient([server.url for server in servers]) as client:
+        for _ in range(40):
+            await client.send_events([EVENT])
+    assert 40 <= count_requests(servers) < 60
 
 
 async def test_directive_is_not_hedged(servers):

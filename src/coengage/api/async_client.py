@@ -89,6 +89,7 @@ class AsyncClient:
         self._event_types_expiry = 0.0
         self._is_importer_loaded = False
         self._median_read_seconds = READ_HEDGE_SECONDS / 2
+        self._median_write_seconds = WRITE_HEDGE_SECONDS / 3
 
     async def __aenter__(self) -> Self:
         return self
@@ -176,8 +177,14 @@ class AsyncClient:
         timeout = self._bulk_timeout if backfill else self._timeout
 
         async def send_batch(request: Request) -> bytes:
-            is_bulk = backfill and len(request.body) >= MIN_BULK_BYTES
-            return await self._send(request, BULK_HEDGE_SECONDS if is_bulk else WRITE_HEDGE_SECONDS, timeout)
+            if backfill and len(request.body) >= MIN_BULK_BYTES:
+                return await self._send(request, BULK_HEDGE_SECONDS, timeout)
+            # All servers share the log, so hedging while the log is slow only multiplies its load.
+            hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
+            body, attempt = await self._pool.send(request, timeout, hedge_delay)
+            is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
+            self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2
+            return body
 
         importer = Importer(send_batch, backfill, on_progress)
         return await importer.send_events(events, ReadOptions(**read_options), self._get_event_types)
