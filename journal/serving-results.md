@@ -65,3 +65,19 @@ Each of the three runs found a response that differed from the reference's top 2
 At 2,000 requests/s from one client process, on a machine at load 22 to 24, no request failed. But p99 was 4,745 ms over
 one minute, in which another cluster on the machine was also shut down, and 547, 70 and 39 ms in three runs of 16 s. The
 cause was not isolated. That rate takes a third of the client's core, so a backlog in the client is a candidate.
+
+## One shard against `baseline`, alternating
+
+f695b19 without tuning, 300,000 nodes, one request process, 6 s per rate, on an idle machine.
+
+| Requests/s | Commit | Responses per CPU-second | p99, ms | Failures |
+| --- | --- | --- | --- | --- |
+| 7,000 | `baseline` | 6,638, 6,330, 6,875 | 26, 361, 140 | none |
+| 7,000 | f695b19 | 12,283, 11,703, 11,575 | 30, 31, 31 | none |
+| 24,000 | `baseline` | 4,028, 3,149, 4,911 | about 2,200 | 68 to 75% |
+| 24,000 | f695b19 | 14,974, 9,201, 15,323 | 71, 153, 65 | 9%, 46%, 2% |
+| 24,000 | f695b19, string IDs | 16,931 | 56 | none |
+
+The peer had 911 in the second run, so the ratio within the latency limit is 12.8, not 20. On this machine 24,000
+requests/s is past one process's capacity, and no rate in between was tried. The earlier 21,760 was not reproduced. Short
+string IDs cost no more than integers: 37.6 against 38.8 µs in the request process.
