@@ -50,7 +50,7 @@ breaks the product itself and runs two partitions:
 namespace, tmpfs and libfaketime clock (etcd itself keeps the real one). Every role gets SIGKILL, SIGSTOP, full and
 one-way partitions, empty, old, corrupt and full disks, and clock jumps of up to 10 h, for 1 to 18 s. There are also pairs
 of faults, losses of the etcd majority, a kill of all nodes, and the loss of every disk but the storage nodes'. 40% of the
-faults start when a version switch is announced. Runs 4 and 5 add signals to single processes, and partitions from the
+faults start when a version switch is announced. Runs 4 to 6 add signals to single processes, and partitions from the
 storage nodes only. Each run split its faults over parallel clusters, on a shared machine.
 
 | Run | Commit | Seeds | Faults | Result |
@@ -59,6 +59,8 @@ storage nodes only. Each run split its faults over parallel clusters, on a share
 | 2 | a3045a1 | 0-3 | 208 | 41 pool violations: bug 3, not yet fixed |
 | 3 | b3e7e64 | 0-3 | 208 | No violation |
 | 4 | 019a370 | 4-7 | 256 | No violation; ingest gaps above 5 s: bug 4 |
+| 5 | 467b6d2 | 4-10 | 224 | No violation in 633,246 operations and 504 versions. Longest ingest gap after a single fault: 4.1 s. |
+| 6 | 7020f30 | 11-17 | 63 | No violation. Longest gap: 4.1 s. |
 
 **Separate machines** (13 virtual machines and a client, after bugs 1 to 3): 52 faults, 128,779 operations, 71 versions,
 no violation. The first 46 came about every 10 s, without waiting for recovery: power cuts, kills, pauses, partitions,
@@ -81,7 +83,8 @@ The small machine missed 50 ms without any fault. We did not find out why. On se
 (50 library reads a second), p99 was 46.8 ms during the 60 s pause, and 30.2 ms over the first 46 faults, with 0 of 24,850
 requests failed. In runs 2 to 4, p99 during a server's kill or pause was 19 to 47 ms in 11 of 12 clusters. In the
 twelfth it was 20.7 s: other work overloaded the machine (load average near 80), and all four clusters' ingest stalled at
-about that time, for up to 28 s.
+about that time, for up to 28 s. In run 5, none of 6,477 such requests failed, and p99 was 19 to 34 ms in six clusters.
+In the seventh it was 188 ms, from one slow second, 3 s after a kill. We did not find its cause.
 
 ## Bugs found
 
