@@ -1,0 +1,147 @@
+# The full load on separate machines
+
+## Problem
+
+The target is 30 minutes of 250,000 requests/s and 463,000 events/s on a 50M-node graph, during builds and power cuts,
+on at most 192 server cores: p99 at most 50 ms in every minute, 99.99% correct, at most 1% degraded.
+
+## Setup
+
+| Role | Virtual machines | Cores each |
+| --- | --: | --: |
+| Server (16 shards, 3 replicas, 1 request process) | 48 | 4 |
+| Storage | 3 | 8 |
+| Worker | 32 | 4 |
+| Controller | 2 | 2 |
+| Client | 32 | 3 |
+
+The machines share their hosts, and their network is a tunnel that runs on their own cores. An idle round trip takes
+1.3 to 4.8 ms. The code is 019a370 with fixes 1 to 3 and the client half of 4 below. Settings are the defaults of that
+commit (`max_batch_delay` was 20 ms), except `serving.shards = 16` and `serving.live_memory = "4GiB"`.
+
+```sh
+coengage generate --nodes 50000000 --user-share 0.65 --part I 32 --output-directory log && coengage import log
+python -m benchmarks.remote_load run URL... --user-share 0.65 --rate 250000 --seconds 1380 --failover-ms 1000 \
+    --part I 32 --output I.gz
+python -m benchmarks.remote_load report *.gz
+```
+
+The log has 802M events of 32.5M users and 17.5M items. Importing took 4 minutes, and stored 10% of the rows twice. A
+build took 185 s without load and 207 to 285 s with it. Publishing under load took another 105 to 160 s, mostly for the
+slowest server's replay.
+
+**The pool's turnover is below the target.** A simulation of the workload at 1/100 scale gives 13.1M distinct users a
+minute, a pool of 30M after 9 minutes and of 32.2M from 15 on. Then only 0.14M users a minute enter it, not 2M. Entries
+exceed 2M a minute only in the first 4 minutes.
+
+## Result
+
+One run of **23 minutes, not 30**, after a first attempt had collapsed. The rates held and no event was lost. The
+latency, error and degradation targets were all **missed**.
+
+| | Measured | Target |
+| --- | --- | --- |
+| Requests | 345.0M, or 250,000/s | 250,000/s |
+| Latency | p50 82 ms, p99 253 ms; by minute, p99 194 to 340 ms | p99 50 ms |
+| Answered with 200 candidates | 99.17%; the rest got 503 | 99.99% |
+| Flagged as degraded | 11.9%; none in 7 of the minutes, all in one | 1% |
+| Malformed, stale, timed out, or version decreased | 0 | 0 |
+| Events | All 638.9M acknowledged, or 463,000/s; p50 0.14 s, p99 4.2 s | 463,000/s |
+| Versions published | 3 | 2 |
+
+Each response was checked for its length, flags and version, but not against a reference ranking. From version 2 to
+versions 3 and 4, `event_count` grew by exactly the distinct events acknowledged up to their offsets: 166,740,030 and
+367,650,160 (`remote_load check`). Version 2 itself is unchecked, because the first attempt's records were lost.
+
+| Power cut, restarted after 20 s | At second | Effect |
+| --- | --: | --- |
+| Server | 430 | 2,381 requests failed over, and none timed out or was degraded. |
+| Worker | 480 | The running build finished. |
+| Leading controller | 790 | The other restarted the build after 6 s. Its first stage overloaded the log for over 2 minutes. |
+| Storage node, not the relay's | 900 | It fell within that overload. No batch failed, but compaction stopped for 112 s. |
+
+Only the storage node also lost its unsynced writes. Two thirds of the degraded responses are in the three minutes
+around the last two cuts. Of the 503s, 59% are in the three minutes in which servers began to load a version. Outside
+them, 0.15 to 0.74% were refused. Whenever we sampled the servers' counters, the 503s were shed requests.
+
+| Mean cores | Our processes | Tunnel process | The rest, mostly kernel networking | Stolen by the host |
+| --- | --: | --: | --: | --: |
+| Servers (192) | 36.5, of which requests 25.2 | 24.4 | 38.1 | 7.4 |
+| Storage (24) | 3.2, of which etcd 1.4 | 0.8 | 1.3 | 1.0 |
+| Workers (128) | 19.3 | 5.1 | 9.0 | 2.8 |
+
+That is 6,200 responses/s per core of our server and storage processes, or 2,400 with the network. A server used at most
+3.9 GB besides the page cache, and 1.6 GB of files per version.
+
+## Where it breaks
+
+Steps of 20 s without a build, with 1.85 events per request:
+
+| Requests/s | Answered/s | 503 | Degraded | p99, ms | Acknowledgement p50, s |
+| --: | --: | --: | --: | --: | --: |
+| 350,000 | 335,000 | 4% | 0% | 293 | 0.14 |
+| 500,000 | 335,000 | 33% | 21% | 418 | 1.5 |
+| 700,000 | 278,000 | 60% | 22% | 1,248 | 4.0 |
+| 250,000, for 12 s afterwards | 249,000 | 0.3% | 15% | 212 | 0.65 |
+
+Serving saturates at 335,000 requests/s. The busiest request process is then at 0.84 of a core, the mean at 0.61, and the
+network takes 1.4 cores per server. The likely limit is that every batch waits for the slowest peer while only two may
+be in flight. Ingest falls behind between 650,000 and 930,000 events/s, where one storage process reaches a full core.
+
+## Why the latency misses
+
+A batch needs two rounds, each with the slowest of 15 peers. Under the full load, we opened TCP connections from one
+server to 15 others at once, 400 times. The peers' kernels answer these without our processes.
+
+| Milliseconds | p50 | p90 | p99 |
+| --- | --: | --: | --: |
+| One round trip | 5.7 | 11.9 | 31.9 |
+| The slowest of 15 | 15.9 | 36.2 | 72.9 |
+
+So on this network a single round exceeds 50 ms at p99. Fewer shards would help, and we did not try that. Probes of 10
+to 20 s, one run each:
+
+| Variant | p50, ms | p99, ms | Request process cores |
+| --- | --: | --: | --: |
+| 60,000 requests/s | 31 | 63 | 16.7 |
+| 250,000 requests/s | 59 | 140 | 25.3 |
+| The same, 10 ms batches and 4 of them in flight | 65 | 172 | 28.9 |
+| That with CUBIC instead of BBR (we suspected pacing) | 63 | 167 | 29.5 |
+
+Two request processes per server gained nothing either: 26 to 39% of the requests took under 50 ms inside the servers.
+
+## What broke, and the fixes
+
+None of these showed with ten nodes. Each is a state that sustains itself once a delay has started it.
+
+1. **Servers bypassed the relay.** A commit used the relay only if it had waited for the commit interval. A slow commit
+   has no need to wait, so 48 servers committed directly, which kept commits slow. Now a slow commit also selects the
+   relay. In a 20 s probe, degraded responses fell from 90% to 0.02%, and the acknowledgement p99 from 9.0 to 0.75 s.
+2. **One relay timeout brought that state back** (78% degraded in the next probe), because the direct commits queued for
+   longer than the relay's 0.5 s timeout. The timeout now grows with the last commit's duration, and a server
+   reconnects after 0.2 s instead of 2 s.
+3. **A build stopped the log.** Its 128 threads read hundreds of small segments each. On a storage node, those reads
+   made seven system calls each, contended for the GIL, ran even if cancelled, and shared a thread pool with commits and
+   listings. Listings timed out, so compaction stopped: 16,000 segments, 100 s of pool lag, and after 30 s only 14 of
+   256 tasks done. Now range reads have two threads of their own, make three calls, skip cancelled requests and avoid
+   the relay's node. The stage then took 31 and 38 s under load. We did not measure these four changes separately.
+4. **Status reads kept etcd down.** The client read the status for every table that it sent, which cost etcd 3.5 cores.
+   We restarted the storage nodes too quickly for fix 3 and lost the quorum. The waiting reads opened 16,000 connections
+   per member, and their TLS handshakes kept etcd unavailable until we stopped the clients, 80 s later. That ended the
+   first attempt at 30 minutes after 5. The client now caches the event types (etcd: 1.2 cores), and a server runs
+   one status read at a time.
+5. **Hedged writes multiplied the load** by 2 to 4 whenever acknowledgements took over 0.5 s. The delay now follows the
+   median.
+6. **A power cut stopped compaction for 112 s,** because a merge request waited on a dead connection. Peer connections
+   now send keepalive probes.
+
+Fixes 5 and 6, and the server half of 4, came after the run started. They have not run at this scale.
+
+## Still open
+
+- A build's first stage uses all the bandwidth of two storage nodes, and commits then take up to seconds. Its reads need a
+  rate limit.
+- A new leader builds before it deletes the interrupted build's files. With those, a worker's 25 GB disk filled.
+- One storage process relays all events and sends 85 MB/s to the tailers. It is at 0.7 of a core here.
+- A server replays about 150,000 events/s, so a restart takes minutes.
+- A server on a slow machine sheds requests while the others have capacity. The load generator doesn't retry a 503.
