@@ -25,7 +25,7 @@ form was chosen after seeing the 50M-node run, so the check below is not blind.
 | Build on 64 workers | 88 s | 212 s | -58% |
 | Build CPU per node | 88 µs | 126 µs | -30% |
 | Server memory with two versions, 8 shards | 7.3 GB | 6.7 GB, with an empty live state | +9% |
-| Serving cores at 250,000 requests/s, 16 shards | 25 | 25.3 in request processes alone | see [full-load.md](full-load.md) |
+| Serving cores at 250,000 requests/s, 16 shards | 25 | 39.7 in server and storage processes | -37% |
 
 The model lacks the storage nodes' read bandwidth and the contention of a shared network, so it is optimistic when many
 workers finish within a few minutes.
