@@ -13,9 +13,9 @@ from pathlib import Path
 
 import click
 import numpy as np
-import pyarrow as pa
 import uvloop
 
+from benchmarks.pool_workload import estimate_pool, generate_events, sample_event_users
 from benchmarks.request_load import LoadResult, RequestLoad, sample_users, summarize_windows
 from coengage import AsyncClient
 from coengage.api.synthetic import Population
@@ -24,18 +24,7 @@ from coengage.core.timestamps import get_time_ms
 
 EVENTS_PER_BATCH = 2000
 MAX_DISTINCT_REQUESTS = 2_000_000
-UNIFORM_USER_SHARE = 0.2  # Without it, the least active users would never enter the pool.
 STATUS_INTERVAL = 2.0
-
-
-def generate_events(population, seed, time_ms):
-    events = population.generate_live_events(EVENTS_PER_BATCH, time_ms, 1, seed)
-    generator, users = np.random.default_rng(seed), events["user_id"].to_numpy()
-    # A multiple of the topic count keeps the user's main interest.
-    ranks = generator.integers(population.user_count // population.topic_count, size=len(users))
-    uniform_users = ranks * population.topic_count + users % population.topic_count
-    is_uniform = generator.random(len(users)) < UNIFORM_USER_SHARE
-    return events.set_column(0, "user_id", pa.array(np.where(is_uniform, uniform_users, users)))
 
 
 async def send_events(client, population, rate, seconds, seed, part):
@@ -46,6 +35,7 @@ async def send_events(client, population, rate, seconds, seed, part):
     async def send_batch(events, send_time):
         distinct_events = events.group_by(events.column_names, use_threads=False).aggregate([])
         batches.append(batch := {"second": round(send_time, 3), "distinct_count": len(distinct_events)})
+        batch["sampled_users"] = sample_event_users(events)
         with contextlib.suppress(UnavailableError):
             batch["offset"] = (await client.send_events(events)).offset
             batch["latency"] = round(time.monotonic() - start_time - send_time, 3)
@@ -56,7 +46,8 @@ async def send_events(client, population, rate, seconds, seed, part):
             # No two batches of any clients share a timestamp, so that their distinct counts add up.
             time_ms = max(get_time_ms(), time_ms + 1)
             time_ms += (part[0] - time_ms) % part[1]
-            tasks.create_task(send_batch(generate_events(population, seed << 32 | index, time_ms), send_time))
+            events = generate_events(population, EVENTS_PER_BATCH, time_ms, seed << 32 | index)
+            tasks.create_task(send_batch(events, send_time))
     return batches
 
 
@@ -135,9 +126,8 @@ def print_report(paths, window_seconds):
     """Merge the clients' records of one run."""
     windows, batches = read_records(paths, "windows", "batches")
     for start in range(0, max(window["second"] for window in windows) + 1, window_seconds):
-        print(
-            start, summarize_windows([window for window in windows if 0 <= window["second"] - start < window_seconds])
-        )
+        summary = summarize_windows([window for window in windows if 0 <= window["second"] - start < window_seconds])
+        print(start, summary | estimate_pool(batches, start, start + window_seconds))
     print("total", LoadResult(windows, []).summarize(window_seconds=window_seconds))
     latencies = [batch["latency"] for batch in batches if "latency" in batch]
     print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
