@@ -1,4 +1,5 @@
 import json
+from collections import Counter
 from pathlib import PurePosixPath
 
 import numpy as np
@@ -23,7 +24,7 @@ from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, crea
 EVENTS = create_topic_events(1500, 1000, 30_000)
 
 
-def run_build(directory, events, config=None, executor=None, shard_count=1, budget_scale=1.0):
+def run_build(directory, events, config=None, executor=None, shard_count=1, **options):
     manifest = build_graph(
         executor or LocalExecutor(LocalStore(directory, "build"), 1),
         MemoryEventSource(events, ACKNOWLEDGED_AT),
@@ -32,7 +33,7 @@ def run_build(directory, events, config=None, executor=None, shard_count=1, budg
         log_offset=7,
         cut_time_ms=ACKNOWLEDGED_AT,
         shard_count=shard_count,
-        budget_scale=budget_scale,
+        **options,
     )
     for shard in range(shard_count):
         validate_shard(manifest, shard, directory)
@@ -78,6 +79,19 @@ def test_output_is_independent_of_workers_retries_and_event_order(tmp_path, defa
     assert run_build(tmp_path, events, executor=executor, shard_count=3) == default_build[1]
     assert sorted(name for name in stage_names if not name.startswith("tune-")) == sorted(STAGE_SHARES)
     assert sum(STAGE_SHARES.values()) == pytest.approx(1)
+
+
+def test_training_during_pagerank_gives_the_same_output(tmp_path, default_build, monkeypatch):
+    monkeypatch.setattr("coengage.build.pipeline.MIN_EARLY_TRAINING_NODES", 0)
+    assert run_build(tmp_path, EVENTS, shard_count=3) == default_build[1]
+
+
+def test_partial_manifests_hold_each_serving_file_once(tmp_path):
+    parts = []
+    manifest = run_build(tmp_path, EVENTS[:2000], shard_count=2, on_partial_manifest=parts.append)
+    for shard in range(2):
+        files = Counter(file for part in parts for file in part.get_serving_files(shard))
+        assert files == Counter(manifest.get_serving_files(shard))
 
 
 def test_only_the_manifests_files_remain(default_build):

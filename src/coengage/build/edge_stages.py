@@ -13,7 +13,6 @@ from coengage.build.plan import Plan
 from coengage.build.tables import (
     concatenate_columns,
     fetch_rows,
-    read_columns,
     read_lists,
     read_messages,
     select_columns,
@@ -23,7 +22,7 @@ from coengage.build.tables import (
     write_messages,
 )
 from coengage.core.files import FileReference
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
@@ -56,8 +55,23 @@ class SampleInputs(NamedTuple):
     indexes: Sequence[IndexResult]
 
 
-class SampleResult(NamedTuple):
+class _ItemIndexes(NamedTuple):
+    indexes: NDArray[np.uint32]
+
+
+class HistoryFiles(NamedTuple):
     histories: FileReference
+    item_indexes: FileReference  # The index of each item position that `histories` holds.
+
+
+def read_histories(store: Store, files: HistoryFiles) -> Histories:
+    [histories] = read_messages(store, [files.histories], 0, Histories)
+    [items] = read_messages(store, [files.item_indexes], 0, _ItemIndexes)
+    return histories._replace(items=items.indexes[histories.items])
+
+
+class SampleResult(NamedTuple):
+    histories: HistoryFiles
     segments: FileReference
     engagements: FileReference  # Their segments are relative to the partition.
     window_references: FileReference
@@ -79,17 +93,18 @@ def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> I
 def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> SampleResult:
     plan = inputs.plan
     features = _read_item_features(store, inputs, partition)
-    histories = read_columns(store, inputs.aggregates[partition].histories, Histories)
+    history_file = inputs.aggregates[partition].histories
+    [histories] = read_messages(store, [history_file], 0, Histories)
     first_user = plan.get_first_index(NodeType.USER, partition)
     sample = sample_users(histories, first_user, features, plan.sampling, plan.lists.cross_type_edges, plan.config.seed)
     engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
     engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
     messages = split_columns(engagements, np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM]))
     return SampleResult(
-        write_columns(store, "histories", partition, histories._replace(items=features.indexes[histories.items])),
+        HistoryFiles(history_file, write_messages(store, "item-indexes", partition, [_ItemIndexes(features.indexes)])),
         write_columns(store, "segments", partition, sample.segments),
         write_messages(store, "engagements", partition, messages),
-        write_columns(store, "window-references", partition, sample.window_references),
+        write_messages(store, "window-references", partition, [sample.window_references]),
         write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
         sample.segments.row_count,
         int(np.diff(sample.segments.offsets)[sample.engagements.segments].sum()),
@@ -102,6 +117,8 @@ class GraphFiles(NamedTuple):
     nodes: FileReference
     edges: list[FileReference]
     transitions: list[FileReference]
+    degrees: FileReference  # A row file.
+    sampled_edges: FileReference
 
 
 def _write_edges(store: Store, nodes: SourceNodes, target_type: NodeType, partition: int) -> FileReference:
@@ -109,11 +126,27 @@ def _write_edges(store: Store, nodes: SourceNodes, target_type: NodeType, partit
     return write_lists(store, name, partition, nodes.edges[target_type])
 
 
-def _write_transitions(store: Store, plan: Plan, nodes: SourceNodes, partition: int) -> list[FileReference]:
-    return [
+def _write_graph(
+    store: Store,
+    plan: Plan,
+    nodes: SourceNodes,
+    partition: int,
+    node_file: FileReference,
+    edge_files: list[FileReference],
+) -> GraphFiles:
+    """Write what PageRank and training read, in addition to the nodes and edges."""
+    transitions = [
         write_columns(store, get_table_name(nodes.node_type, target_type, "transitions"), partition, rows)
         for target_type, rows in zip(NodeType, pack_transitions(nodes, plan.lists), strict=True)
     ]
+    degree_rows = Rows(np.arange(len(nodes.degrees) + 1) * nodes.degrees.itemsize, nodes.degrees.view(np.uint8))
+    generator = np.random.default_rng([plan.config.seed, partition, nodes.node_type])
+    record_count = -(-_RECORDS_PER_EDGE_DIRECTION // plan.partition_count)
+    edges = concatenate_columns([sample_edges(nodes, target_type, record_count, generator) for target_type in NodeType])
+    type_name = nodes.node_type.name.lower()
+    degree_file = write_columns(store, f"{type_name}-degrees", partition, degree_rows)
+    sample_file = write_messages(store, f"{type_name}-sampled-edges", partition, [edges])
+    return GraphFiles(node_file, edge_files, transitions, degree_file, sample_file)
 
 
 class ItemJoinInputs(NamedTuple):
@@ -153,7 +186,7 @@ def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoin
     item_edges = compute_item_edges(items, degrees, references, segments, plan.ranking, plan.lists)
     nodes = SourceNodes(NodeType.ITEM, items, degrees, (user_edges, item_edges))
     edge_files = [_write_edges(store, nodes, target_type, partition) for target_type in NodeType]
-    graph = GraphFiles(node_files[partition], edge_files, _write_transitions(store, plan, nodes, partition))
+    graph = _write_graph(store, plan, nodes, partition, node_files[partition], edge_files)
     return ItemJoinResult(graph, write_columns(store, "windows", partition, windows), windows.row_count)
 
 
@@ -169,11 +202,11 @@ def join_users(store: Store, inputs: UserJoinInputs, partition: int) -> GraphFil
     files, row_counts = [join.windows for join in inputs.item_joins], [join.window_count for join in inputs.item_joins]
     windows = _open_operand(store, plan, files, row_counts, NodeType.USER)
     users = plan.get_indexes(NodeType.USER, partition)
-    references = read_columns(store, sample.window_references, References)
+    [references] = read_messages(store, [sample.window_references], 0, References)
     edges = compute_user_edges(users, references, windows, plan.lists), read_lists(store, sample.item_edges)
     nodes = SourceNodes(NodeType.USER, users, _read_degrees(store, node_file), edges)
     edge_files = [_write_edges(store, nodes, NodeType.USER, partition), sample.item_edges]
-    return GraphFiles(node_file, edge_files, _write_transitions(store, plan, nodes, partition))
+    return _write_graph(store, plan, nodes, partition, node_file, edge_files)
 
 
 class PageRankInputs(NamedTuple):
@@ -183,36 +216,23 @@ class PageRankInputs(NamedTuple):
 
 class PageRankResult(NamedTuple):
     neighbors: list[list[FileReference]]  # By the sources' and the targets' NodeType.
-    degrees: list[FileReference]  # Row files, by NodeType.
-    sampled_edges: FileReference
 
 
-def _write_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, partition: int) -> list[FileReference]:
-    plan, files = inputs.plan, []
-    row_counts, user_count = np.diff(plan.boundaries).ravel().tolist(), plan.get_node_count(NodeType.USER)
-    for target_type in NodeType:
-        operand_files = [graph.transitions[target_type] for graphs in inputs.graphs for graph in graphs]
-        operand = _open_operand(store, plan, operand_files, row_counts, target_type)
-        lists = compute_pagerank(nodes, target_type, operand, user_count, plan.ranking.restart_probability, plan.lists)
-        files.append(write_lists(store, get_table_name(nodes.node_type, target_type, "neighbors"), partition, lists))
-    return files
+def compute_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, target_type: NodeType) -> NeighborLists:
+    plan, files = inputs.plan, [graph.transitions[target_type] for graphs in inputs.graphs for graph in graphs]
+    operand = _open_operand(store, plan, files, np.diff(plan.boundaries).ravel().tolist(), target_type)
+    user_count = plan.get_node_count(NodeType.USER)
+    return compute_pagerank(nodes, target_type, operand, user_count, plan.ranking.restart_probability, plan.lists)
 
 
 def rank_partition(store: Store, inputs: PageRankInputs, partition: int) -> PageRankResult:
-    plan = inputs.plan
-    generator = np.random.default_rng([plan.config.seed, partition])
-    record_count = -(-_RECORDS_PER_EDGE_DIRECTION // plan.partition_count)
-    neighbor_files, degree_files, sampled_edges = [], [], []
+    result = PageRankResult([[] for _ in NodeType])
     for node_type in NodeType:
         graph = inputs.graphs[node_type][partition]
         degrees, edges = _read_degrees(store, graph.nodes), [read_lists(store, file) for file in graph.edges]
-        nodes = SourceNodes(node_type, plan.get_indexes(node_type, partition), degrees, edges)
-        neighbor_files.append(_write_neighbors(store, inputs, nodes, partition))
-        degree_rows = Rows(np.arange(len(degrees) + 1) * degrees.itemsize, degrees.view(np.uint8))
-        degree_files.append(write_columns(store, f"{node_type.name.lower()}-degrees", partition, degree_rows))
-        sampled_edges += [sample_edges(nodes, target_type, record_count, generator) for target_type in NodeType]
-    return PageRankResult(
-        neighbor_files,
-        degree_files,
-        write_messages(store, "sampled-edges", partition, [concatenate_columns(sampled_edges)]),
-    )
+        nodes = SourceNodes(node_type, inputs.plan.get_indexes(node_type, partition), degrees, edges)
+        for target_type in NodeType:
+            name = get_table_name(node_type, target_type, "neighbors")
+            lists = compute_neighbors(store, inputs, nodes, target_type)
+            result.neighbors[node_type].append(write_lists(store, name, partition, lists))
+    return result

@@ -92,7 +92,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     ]
     return AggregateResult(
         write_columns(store, "user-nodes", partition, Nodes(users.ids, np.diff(histories.offsets).astype(np.uint32))),
-        write_columns(store, "local-histories", partition, histories),
+        write_messages(store, "histories", partition, [histories]),
         write_messages(store, "item-reports", partition, reports),
         len(users.hashes),
         len(histories.items),

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.build.edge_stages import PageRankResult
+from coengage.build.edge_stages import HistoryFiles, PageRankResult, read_histories
 from coengage.build.executor import Store
 from coengage.build.index_stages import Nodes, ScoredItems
 from coengage.build.plan import Plan
@@ -23,7 +23,6 @@ from coengage.core.files import FileReference
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
-from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import get_lengths
 from coengage.graph.lists import (
     concatenate_lists,
@@ -55,7 +54,7 @@ class ListInputs(NamedTuple):
     plan: Plan
     shard_count: int
     nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
-    histories: Sequence[FileReference]
+    histories: Sequence[HistoryFiles]
     ranks: Sequence[PageRankResult]
 
 
@@ -82,7 +81,7 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
     plan, nodes = inputs.plan, read_columns(store, inputs.nodes[NodeType.USER][partition], Nodes)
     neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.USER][NodeType.USER])
     neighbors = truncate_rows(neighbors, get_lengths(nodes.degrees, plan.lists.min_served_users, plan.lists.neighbors))
-    histories = read_columns(store, inputs.histories[partition], Histories)
+    histories = read_histories(store, inputs.histories[partition])
     files = []
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
         offsets = histories.offsets[start : end + 1]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.build.edge_stages import PageRankResult
+from coengage.build.edge_stages import GraphFiles, PageRankInputs, PageRankResult, compute_neighbors
 from coengage.build.executor import Store
 from coengage.build.plan import Plan
 from coengage.build.tables import (
@@ -15,17 +15,20 @@ from coengage.build.tables import (
     fetch_rows,
     read_columns,
     read_messages,
+    read_pieces,
+    read_shared_files,
     select_columns,
     split_columns,
     write_columns,
     write_messages,
+    write_pieces,
 )
 from coengage.core.files import FileReference
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.lists import truncate_rows
 from coengage.graph.packing import unpack_lists
-from coengage.graph.pagerank import NodeType
+from coengage.graph.pagerank import NodeType, SourceNodes
 from coengage.graph.records import EdgeRecords, Edges, NodeFeatures, concatenate_records, join_records
 from coengage.graph.sorting import sort_lexically
 from coengage.model.encoder import Encoder, encode_nodes, load_encoder_class
@@ -46,7 +49,8 @@ _ENCODER_USER_NEIGHBORS = 8
 
 class RecordInputs(NamedTuple):
     plan: Plan
-    ranks: Sequence[PageRankResult]
+    graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
+    ranks: Sequence[PageRankResult] | None  # If None, tasks compute the PageRank lists that they need.
 
 
 def create_encoder_features(
@@ -68,16 +72,21 @@ def _fetch_features(
     def fetch_table(files: Sequence[FileReference]) -> Rows:
         return copy_rows(fetch_rows(store, files, inputs.plan.boundaries[node_type], indexes))
 
-    degrees = fetch_table([result.degrees[node_type] for result in inputs.ranks]).data.view(np.uint32)
-    neighbors = [
-        unpack_lists(fetch_table([result.neighbors[node_type][target_type] for result in inputs.ranks]))
-        for target_type in NodeType
-    ]
+    def fetch_lists(files: Sequence[Sequence[FileReference]]) -> list[NeighborLists]:
+        return [unpack_lists(fetch_table(typed_files)) for typed_files in zip(*files, strict=True)]
+
+    plan, graphs, ranks = inputs
+    degrees = fetch_table([graph.degrees for graph in graphs[node_type]]).data.view(np.uint32)
+    if ranks is None:
+        nodes = SourceNodes(node_type, indexes, degrees, fetch_lists([graph.edges for graph in graphs[node_type]]))
+        neighbors = [compute_neighbors(store, PageRankInputs(plan, graphs), nodes, target) for target in NodeType]
+    else:
+        neighbors = fetch_lists([result.neighbors[node_type] for result in ranks])
     return create_encoder_features(node_type, indexes, degrees, neighbors)
 
 
 def write_records(store: Store, inputs: RecordInputs, task: int) -> FileReference:
-    files = [result.sampled_edges for result in inputs.ranks[task::MAX_MODEL_TASKS]]
+    files = [graph.sampled_edges for graphs in inputs.graphs for graph in graphs[task::MAX_MODEL_TASKS]]
     edges = concatenate_columns(read_messages(store, files, 0, Edges))
     return write_messages(store, "records", task, [join_records(edges, partial(_fetch_features, store, inputs))])
 
@@ -88,12 +97,12 @@ class TrainInputs(NamedTuple):
 
 
 class TrainResult(NamedTuple):
-    encoder: FileReference
+    encoder: Sequence[FileReference]
     first_level: FileReference
 
 
 class Models(NamedTuple):
-    encoder: FileReference
+    encoder: Sequence[FileReference]
     first_level: FileReference
     second_level: Sequence[FileReference]  # For consecutive ranges of first-level centroids.
     cluster_count: int
@@ -109,12 +118,12 @@ class _Residuals(NamedTuple):
     vectors: NDArray[np.float32]
 
 
-def read_encoder(store: Store, plan: Plan, file: FileReference) -> Encoder:
-    return load_encoder_class(plan.config.encoder).from_arrays(store.read_arrays(file))
+def read_encoder(store: Store, plan: Plan, pieces: Sequence[FileReference]) -> Encoder:
+    return load_encoder_class(plan.config.encoder).from_arrays(read_pieces(store, pieces))
 
 
 def read_quantizer(store: Store, models: Models) -> Quantizer:
-    second_level = concatenate_columns([Codebook(**store.read_arrays(file)) for file in models.second_level])
+    second_level = concatenate_columns([Codebook(**arrays) for arrays in read_shared_files(store, models.second_level)])
     return Quantizer(read_columns(store, models.first_level, Codebook).centroids, second_level.centroids)
 
 
@@ -135,7 +144,7 @@ def train_encoder(store: Store, inputs: TrainInputs, task: int) -> TrainResult:
     parent_count, _ = get_level_sizes(user_count)
     sample = _embed_users(store, inputs.graph, encoder, 0, min(user_count, parent_count * SAMPLES_PER_CENTROID))
     return TrainResult(
-        store.write_arrays(f"encoder/{task}", encoder.to_arrays()),
+        write_pieces(store, "encoder", encoder.to_arrays()),
         write_columns(store, "first-level", task, Codebook(train_codebook(sample, parent_count, config.seed))),
     )
 

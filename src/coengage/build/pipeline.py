@@ -1,13 +1,13 @@
 """Runs the stages of a build in order, and deletes each intermediate file after its last reader."""
 
-from collections.abc import Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
 
 from threadpoolctl import threadpool_limits
 
 from coengage.build.edge_stages import (
     GraphFiles,
+    HistoryFiles,
     ItemJoinInputs,
     PageRankInputs,
     SampleInputs,
@@ -19,7 +19,8 @@ from coengage.build.edge_stages import (
 )
 from coengage.build.executor import Executor
 from coengage.build.index_stages import AggregateInputs, IndexInputs, aggregate_partition, index_items
-from coengage.build.list_stages import CommonInputs, ListInputs, ShardFile, write_common_file, write_list_files
+from coengage.build.list_stages import CommonInputs, ListInputs, write_common_file, write_list_files
+from coengage.build.manifest_parts import ManifestParts
 from coengage.build.model_stages import (
     MAX_MODEL_TASKS,
     CodebookInputs,
@@ -44,7 +45,6 @@ from coengage.build.tuning import tune_ranking
 from coengage.core.config import Config
 from coengage.core.errors import InvalidInputError
 from coengage.core.events import EventSource
-from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
@@ -72,12 +72,8 @@ STAGE_SHARES = {
     "encode": 0.11,
     "clusters": 0.02,
 }
-
-
-class _ServingFiles(NamedTuple):
-    common: list[FileReference]
-    shards: list[list[FileReference]]
-    embeddings: list[FileReference]
+# From this size, training runs during PageRank, and recomputes the lists of its 1.6M sampled nodes.
+MIN_EARLY_TRAINING_NODES = 8_000_000
 
 
 def _assign_indexes(executor: Executor, source: EventSource, config: Config, budget_scale: float) -> SampleInputs:
@@ -101,12 +97,12 @@ def _assign_indexes(executor: Executor, source: EventSource, config: Config, bud
     return SampleInputs(plan, aggregates, indexes)
 
 
-def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[GraphFiles]], list[FileReference]]:
+def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[GraphFiles]], list[HistoryFiles]]:
     """Return the graph's files by NodeType and partition, and the history files."""
     plan, aggregates, indexes = inputs
     task_count, delete_files = plan.partition_count, executor.store.delete_files
     samples = executor.run_stage("sample", sample_partition, inputs, task_count)
-    delete_files([result.histories for result in aggregates] + [result.features for result in indexes])
+    delete_files([result.features for result in indexes])
     segments = [sample.segments for sample in samples]
     reads_per_row = sum(sample.referenced_bytes for sample in samples) / sum(file.size for file in segments)
     executor.broadcast_files(segments, reads_per_row)
@@ -119,10 +115,10 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     return [user_graphs, [join.graph for join in item_joins]], [sample.histories for sample in samples]
 
 
-def _train_models(executor: Executor, train_inputs: TrainInputs) -> Models:
-    inputs, records = train_inputs
-    plan, ranks = inputs
-    [trained] = executor.run_stage("train", train_encoder, train_inputs, 1)
+def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
+    plan = inputs.plan
+    records = executor.run_stage("records", write_records, inputs, min(plan.partition_count, MAX_MODEL_TASKS))
+    [trained] = executor.run_stage("train", train_encoder, TrainInputs(inputs, records), 1)
     parent_count, branch_count = get_level_sizes(plan.get_node_count(NodeType.USER))
     boundaries = split_evenly(parent_count, len(records))
     task_count = len(boundaries) - 1
@@ -131,46 +127,62 @@ def _train_models(executor: Executor, train_inputs: TrainInputs) -> Models:
     )
     codebook_inputs = CodebookInputs(residuals, boundaries, branch_count, plan.config.seed)
     codebooks = executor.run_stage("codebooks", train_codebooks, codebook_inputs, task_count)
-    rank_files = [file for rank in ranks for file in (*rank.degrees, rank.sampled_edges)]
-    executor.store.delete_files([*records, *residuals, *rank_files])
+    executor.store.delete_files([*records, *residuals])
     return Models(*trained, codebooks, parent_count * branch_count, branch_count)
 
 
-def _write_lists(
-    executor: Executor, inputs: ListInputs, popular: Sequence[FileReference]
-) -> tuple[list[ShardFile], list[FileReference]]:
-    """Return the sharded and the common serving files that hold no codes."""
-    lists = executor.run_stage("lists", write_list_files, inputs, inputs.plan.partition_count)
-    common_inputs = CommonInputs(inputs.plan, inputs.shard_count, lists, popular)
-    common_files = executor.run_stage("common", write_common_file, common_inputs, 1)
-    executor.store.delete_files([*popular, *(part.hot_lists for part in lists)])
-    return [file for part in lists for file in part.users + part.items], common_files
+def _write_common(executor: Executor, inputs: CommonInputs, parts: ManifestParts) -> None:
+    parts.add_serving_files("common", common=executor.run_stage("common", write_common_file, inputs, 1))
+    executor.store.delete_files([*inputs.popular, *(part.hot_lists for part in inputs.lists)])
 
 
-def _write_codes(
-    executor: Executor, inputs: EncodeInputs, sharded: list[ShardFile], common_files: list[FileReference]
-) -> _ServingFiles:
-    """Return all serving files: those that depend on codes, and the given ones."""
-    plan = inputs.graph.plan
+def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts) -> None:
+    plan, models = inputs.graph.plan, inputs.models
     results = executor.run_stage("encode", encode_slots, inputs, min(plan.partition_count, SLOT_COUNT))
-    terms, boundaries = (
-        [file for part in results for file in part.cluster_terms],
-        get_cluster_boundaries(plan, inputs.models),
-    )
-    cluster_inputs = ClusterInputs(terms, boundaries, plan.lists.cluster_items)
-    common_files = (
-        executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1) + common_files
-    )
-    executor.store.delete_files([*inputs.graph.histories, *terms])
-
+    executor.store.delete_files([*models.encoder, *(file for files in inputs.graph.histories for file in files)])
+    parts.export_files += [file for part in results for file in part.embeddings]
+    parts.export_files += [models.first_level, *models.second_level]
     user_ids, item_ids = ([file for part in results for file in part.ids[node_type]] for node_type in NodeType)
-    sharded = user_ids + sharded
     if sum(part.file.size for part in item_ids) <= REPLICATED_ID_BYTES:
-        common_files += [part.file for part in item_ids]
+        parts.add_serving_files("encode", common=[part.file for part in item_ids], sharded=user_ids)
     else:
-        sharded += item_ids
-    shard_files = [[part.file for part in sharded if part.shard == shard] for shard in range(inputs.graph.shard_count)]
-    return _ServingFiles(common_files, shard_files, [file for part in results for file in part.embeddings])
+        parts.add_serving_files("encode", sharded=user_ids + item_ids)
+
+    terms = [file for part in results for file in part.cluster_terms]
+    boundaries = get_cluster_boundaries(terms)
+    cluster_inputs = ClusterInputs([part.file for part in terms], boundaries, plan.lists.cluster_items)
+    cluster_lists = executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
+    parts.add_serving_files("clusters", common=cluster_lists)
+    executor.store.delete_files(cluster_inputs.terms)
+
+
+def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestParts) -> None:
+    """Run the stages after `index`. Those with few tasks run beside those with many."""
+    plan = inputs.plan
+    graphs, histories = _build_edges(executor, inputs)
+    all_graphs = [graph for typed_graphs in graphs for graph in typed_graphs]
+    parts.export_files += [file for graph in all_graphs for file in (graph.nodes, *graph.edges)]
+    with threadpool_limits(1), ThreadPoolExecutor(2) as pool:  # A stage that ends must not lift the BLAS limit.
+        training = None
+        if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES:
+            training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None))
+        ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
+        parts.export_files += [file for rank in ranks for files in rank.neighbors for file in files]
+        training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks))
+
+        nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
+        list_inputs = ListInputs(plan, parts.shard_count, nodes, histories, ranks)
+        lists = executor.run_stage("lists", write_list_files, list_inputs, plan.partition_count)
+        parts.add_serving_files("lists", sharded=[file for part in lists for file in part.users + part.items])
+        common_inputs = CommonInputs(plan, parts.shard_count, lists, [result.popular for result in inputs.indexes])
+        common = pool.submit(_write_common, executor, common_inputs, parts)
+
+        models = training.result()
+        executor.store.delete_files(
+            [file for graph in all_graphs for file in (*graph.transitions, graph.degrees, graph.sampled_edges)]
+        )
+        _write_codes(executor, EncodeInputs(list_inputs, models), parts)
+        common.result()
 
 
 def build_graph(
@@ -183,26 +195,16 @@ def build_graph(
     cut_time_ms: int,
     shard_count: int,
     budget_scale: float = 1.0,
+    on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
-    """Build the graph of all events in `source`. A `budget_scale` below 1 lowers sampling and PageRank budgets."""
+    """Build the graph of all events in `source`. A `budget_scale` below 1 lowers sampling and PageRank budgets.
+
+    `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
+    """
     config = config.model_copy(update={"ranking": tune_ranking(executor, source, config)})
     indexed = _assign_indexes(executor, source, config, budget_scale)
     plan = indexed.plan
-    graphs, histories = _build_edges(executor, indexed)
-    ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
-    all_graphs = [graph for typed_graphs in graphs for graph in typed_graphs]
-    executor.store.delete_files([file for graph in all_graphs for file in graph.transitions])
-    record_inputs = RecordInputs(plan, ranks)
-    records = executor.run_stage("records", write_records, record_inputs, min(plan.partition_count, MAX_MODEL_TASKS))
-    nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
-    list_inputs = ListInputs(plan, shard_count, nodes, histories, ranks)
-    # Training occupies few threads, so the others write lists. A stage that ends must not lift the BLAS limit.
-    with threadpool_limits(1), ThreadPoolExecutor(1) as pool:
-        training = pool.submit(_train_models, executor, TrainInputs(record_inputs, records))
-        list_files = _write_lists(executor, list_inputs, [result.popular for result in indexed.indexes])
-        models = training.result()
-    serving = _write_codes(executor, EncodeInputs(list_inputs, models), *list_files)
-    return Manifest(
+    header = Manifest(
         build_id=build_id,
         log_offset=log_offset,
         cut_time_ms=cut_time_ms,
@@ -213,14 +215,10 @@ def build_graph(
         event_weights=config.events.weights,
         ranking=plan.ranking,
         budget_scale=budget_scale,
-        common_files=serving.common,
-        shard_files=serving.shards,
-        export_files=[
-            *(file for graph in all_graphs for file in (graph.nodes, *graph.edges)),
-            *(file for rank in ranks for files in rank.neighbors for file in files),
-            *serving.embeddings,
-            models.encoder,
-            models.first_level,
-            *models.second_level,
-        ],
+        common_files=[],
+        shard_files=[[] for _ in range(shard_count)],
+        export_files=[],
     )
+    parts = ManifestParts(header, on_partial_manifest)
+    _write_outputs(executor, indexed, parts)
+    return parts.merge_parts()

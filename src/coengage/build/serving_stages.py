@@ -6,25 +6,23 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.build.edge_stages import read_histories
 from coengage.build.executor import Store
 from coengage.build.index_stages import Nodes
 from coengage.build.list_stages import ListInputs, ShardFile, split_shards
 from coengage.build.model_stages import Models, create_encoder_features, read_encoder, read_quantizer
-from coengage.build.plan import Plan, split_evenly
 from coengage.build.tables import (
-    concatenate_columns,
     read_columns,
     read_lists,
-    read_messages,
     select_columns,
     slice_ids,
-    split_columns,
     write_columns,
-    write_messages,
+    write_lists,
 )
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.ids import hash_rows
+from coengage.core.row_gather import copy_rows
 from coengage.core.rows import NeighborLists
 from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import Histories
@@ -33,7 +31,7 @@ from coengage.graph.lists import (
     get_entry_positions,
     repeat_rows,
 )
-from coengage.graph.packing import concatenate_rows
+from coengage.graph.packing import concatenate_rows, unpack_lists
 from coengage.graph.pagerank import NodeType
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import find_distinct, sort_lexically
@@ -63,15 +61,20 @@ class EncodeInputs(NamedTuple):
     models: Models
 
 
+class TermFile(NamedTuple):
+    file: FileReference  # One list for each cluster.
+    boundaries: NDArray[np.int64]  # Splits the clusters into ranges with equal shares of the terms.
+
+
 class EncodeResult(NamedTuple):
     ids: list[list[ShardFile]]  # By NodeType.
     embeddings: list[FileReference]
-    cluster_terms: list[FileReference]
+    cluster_terms: list[TermFile]
 
 
-def get_cluster_boundaries(plan: Plan, models: Models) -> NDArray[np.int64]:
+def get_cluster_boundaries(terms: Sequence[TermFile]) -> NDArray[np.int64]:
     """Return the first cluster of each task that ranks clusters' items, then the cluster count."""
-    return split_evenly(models.cluster_count, plan.partition_count)
+    return np.unique(np.sum([part.boundaries for part in terms], axis=0) // len(terms))
 
 
 def compute_cluster_terms(
@@ -91,13 +94,14 @@ def rank_cluster_items(terms: ClusterTerms, clusters: range, list_length: int) -
     return select_top(sums, list_length)
 
 
-def _write_cluster_terms(
-    store: Store, inputs: EncodeInputs, codes: NDArray[np.uint32], partition: int
-) -> FileReference:
-    plan, histories = inputs.graph.plan, read_columns(store, inputs.graph.histories[partition], Histories)
+def _write_cluster_terms(store: Store, inputs: EncodeInputs, codes: NDArray[np.uint32], partition: int) -> TermFile:
+    plan, histories = inputs.graph.plan, read_histories(store, inputs.graph.histories[partition])
     terms = compute_cluster_terms(histories, codes, plan.newest_time, plan.ranking, plan.sampling)
-    messages = split_columns(terms, np.searchsorted(terms.clusters, get_cluster_boundaries(plan, inputs.models)))
-    return write_messages(store, "cluster-terms", partition, messages)
+    clusters = np.arange(inputs.models.cluster_count + 1)
+    lists = NeighborLists(np.searchsorted(terms.clusters, clusters), terms.items, terms.weights)
+    costs = lists.offsets + clusters
+    boundaries = np.searchsorted(costs, np.linspace(0, costs[-1], plan.partition_count + 1))
+    return TermFile(write_lists(store, "cluster-terms", partition, lists), boundaries)
 
 
 def _embed_partition(
@@ -161,7 +165,9 @@ class ClusterInputs(NamedTuple):
 
 
 def write_cluster_lists(store: Store, inputs: ClusterInputs, task: int) -> FileReference:
-    terms = concatenate_columns(read_messages(store, inputs.terms, task, ClusterTerms))
     clusters = range(*inputs.boundaries[task : task + 2])
+    rows = np.array(clusters, np.uint32)
+    lists = unpack_lists(copy_rows(store.read_rows([(file, rows) for file in inputs.terms])))
+    terms = ClusterTerms(repeat_rows(np.tile(rows, len(inputs.terms)), lists.offsets), lists.indexes, lists.weights)
     top_items = rank_cluster_items(terms, clusters, inputs.list_length)
     return store.write_arrays(f"cluster-lists/{task}", encode_cluster_lists(clusters.start, top_items))

@@ -1,6 +1,8 @@
 """Typed access to a build's files: named tuples of arrays, shuffles, and rows that span partitions."""
 
+import random
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from itertools import pairwise
 from typing import Any, NamedTuple, TypeVar
 
@@ -13,10 +15,13 @@ from coengage.core.files import FileReference
 from coengage.core.row_gather import copy_rows
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import NeighborLists, Rows
+from coengage.graph.bit_packing import pack_arrays, unpack_arrays
 from coengage.graph.packing import pack_lists, unpack_lists
 from coengage.graph.sorting import Integers
 
 Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
+
+_PIECE_SIZE = 1 << 20
 
 
 def flatten_columns(columns: NamedTuple, prefix: str = "") -> dict[str, NDArray[Any]]:
@@ -73,9 +78,7 @@ def read_lists(store: Store, file: FileReference) -> NeighborLists:
 
 def write_messages(store: Store, name: str, partition: int, messages: Iterable[NamedTuple]) -> FileReference:
     """Write one side of a shuffle: message `i` is for the task with index `i`."""
-    buffers = (b"".join(encode_arrays(flatten_columns(message))) for message in messages)
-    aligned_buffers = [buffer + bytes(-len(buffer) % 8) for buffer in buffers]
-    return write_columns(store, name, partition, Rows.from_buffers(aligned_buffers))
+    return write_columns(store, name, partition, pack_arrays([flatten_columns(message) for message in messages]))
 
 
 def read_messages(
@@ -84,7 +87,25 @@ def read_messages(
     """Return message `index` of each of `files`."""
     indexes = np.array([index], np.uint32)
     rows = copy_rows(store.read_rows([(file, indexes) for file in files]))
-    return [restore_columns(message_type, decode_arrays(rows.get_row(row))) for row in range(len(files))]
+    return [restore_columns(message_type, arrays) for arrays in unpack_arrays(rows)]
+
+
+def write_pieces(store: Store, name: str, arrays: Arrays) -> list[FileReference]:
+    """Split a file that every worker reads. The pieces' second copies are on many workers, which share the load."""
+    content = np.frombuffer(b"".join(encode_arrays(arrays)), np.uint8)
+    pieces = np.split(content, range(_PIECE_SIZE, len(content), _PIECE_SIZE))
+    return [store.write_arrays(f"{name}/{index}", {"content": piece}) for index, piece in enumerate(pieces)]
+
+
+def read_pieces(store: Store, files: Sequence[FileReference]) -> Arrays:
+    pieces = read_shared_files(store, [replace(file, addresses=file.addresses[::-1]) for file in files])
+    return decode_arrays(np.concatenate([piece["content"] for piece in pieces]).data)
+
+
+def read_shared_files(store: Store, files: Sequence[FileReference]) -> list[Arrays]:
+    """Read in a random order, so that concurrent tasks download from different workers."""
+    contents = {file: store.read_arrays(file) for file in random.sample(files, len(files))}
+    return [contents[file] for file in files]
 
 
 def split_rows(rows: Integers, boundaries: NDArray[np.int64]) -> list[tuple[int, NDArray[np.uint32]]]:

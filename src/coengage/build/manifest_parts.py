@@ -1,0 +1,34 @@
+"""Collects the files of a build's manifest from stages that finish in any order."""
+
+from collections.abc import Callable, Sequence
+
+from coengage.build.list_stages import ShardFile
+from coengage.core.files import FileReference
+from coengage.core.manifest import Manifest
+
+
+class ManifestParts:
+    def __init__(self, header: Manifest, on_partial_manifest: Callable[[Manifest], object]) -> None:
+        """`header` is the manifest without files."""
+        self.shard_count = header.shard_count
+        self.export_files: list[FileReference] = []
+        self._header, self._on_partial_manifest = header, on_partial_manifest
+        self._serving_files: dict[str, tuple[Sequence[FileReference], Sequence[ShardFile]]] = {}  # By stage.
+
+    def add_serving_files(
+        self, stage: str, *, common: Sequence[FileReference] = (), sharded: Sequence[ShardFile] = ()
+    ) -> None:
+        self._serving_files[stage] = common, sharded
+        self._on_partial_manifest(self._create_manifest([stage], []))
+
+    def merge_parts(self) -> Manifest:
+        return self._create_manifest(sorted(self._serving_files), self.export_files)
+
+    def _create_manifest(self, stages: Sequence[str], export_files: list[FileReference]) -> Manifest:
+        manifest = self._header.model_copy(update={"export_files": export_files}, deep=True)
+        for stage in stages:
+            common, sharded = self._serving_files[stage]
+            manifest.common_files.extend(common)
+            for part in sharded:
+                manifest.shard_files[part.shard].append(part.file)
+        return manifest

@@ -1,0 +1,144 @@
+"""Lossless bit packing of a build's intermediate arrays: see journal/build-scaling.md.
+
+Elements are packed by their bit patterns, in blocks. A block holds its values or their deltas, whichever is
+narrower, without their minimum and their common trailing zeros.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.array_file import Arrays
+from coengage.core.intrinsics import (
+    compile_entry,
+    compile_inline,
+    load_i64,
+    load_u8,
+    load_u16,
+    load_u32,
+    store_i64,
+    store_u8,
+)
+from coengage.core.rows import Rows
+
+_BLOCK_LENGTH = 128
+_WORD_SIZE = 8  # Loads and stores move whole words, so every buffer ends with this much padding.
+_MAX_UNALIGNED_WIDTH = 56
+# A block's header: its minimum as a word, then a byte each for the bit width, the shift and the delta flag.
+_WIDTH, _SHIFT, _IS_DELTA, _HEADER_SIZE = range(_WORD_SIZE, _WORD_SIZE + 4)
+_DECODER = msgspec.msgpack.Decoder(dict[str, tuple[str, tuple[int, ...], memoryview]])  # dtype, shape, blocks
+
+
+@compile_inline
+def _load_element(address: int, size: int) -> int:
+    if size >= 4:
+        return load_u32(address) if size == 4 else load_i64(address)
+    return load_u8(address) if size == 1 else load_u16(address)
+
+
+@compile_inline
+def _measure_block(start: int, end: int, size: int, previous: int, delta_mask: int) -> tuple[int, int, int]:
+    """Return the bit width, shift and minimum of a block's values (`delta_mask` 0) or deltas (-1)."""
+    first = minimum = maximum = _load_element(start, size) - (previous & delta_mask)
+    differing_bits = 0
+    for address in range(start, end, size):
+        element = _load_element(address, size)
+        value, previous = element - (previous & delta_mask), element
+        minimum, maximum = min(minimum, value), max(maximum, value)
+        differing_bits |= value ^ first
+    if maximum >> _MAX_UNALIGNED_WIDTH - 1 > 0 or minimum >> _MAX_UNALIGNED_WIDTH - 1 < -1:
+        return 64, 0, 0
+    shift = width = 0
+    while differing_bits and not differing_bits >> shift & 1:
+        shift += 1
+    while maximum - minimum >> shift + width:
+        width += 1
+    return width, shift, minimum
+
+
+@compile_entry
+def _pack_blocks(sources: NDArray[np.int64], target: int, offsets: NDArray[np.int64]) -> None:
+    position = target
+    for source in range(len(sources)):
+        first_address, end_address, size = sources[source]
+        previous = offsets[0]  # Zero. A literal would compile the callee twice.
+        for start in range(first_address, end_address, _BLOCK_LENGTH * size):
+            end = min(start + _BLOCK_LENGTH * size, end_address)
+            width, shift, minimum, delta_mask = 65, 0, 0, 0
+            for mask in range(-1, 1):
+                candidate = _measure_block(start, end, size, previous, mask)
+                if candidate[0] <= width:
+                    (width, shift, minimum), delta_mask = candidate, mask
+            store_i64(position, minimum)
+            store_u8(position + _WIDTH, width)
+            store_u8(position + _SHIFT, shift)
+            store_u8(position + _IS_DELTA, -delta_mask)
+            position += _HEADER_SIZE
+            word = bit_count = 0
+            for address in range(start, end, size):
+                element = _load_element(address, size)
+                word |= element - (previous & delta_mask) - minimum >> shift << bit_count
+                store_i64(position, word)
+                full_bits, bit_count, previous = bit_count + width & ~7, bit_count + width & 7, element
+                word = word >> (full_bits & 63) & (1 << bit_count) - 1
+                position += full_bits >> 3
+            position += bit_count > 0
+        store_i64(position, 0)
+        position += _WORD_SIZE
+        offsets[source + 1] = position - target
+
+
+@compile_entry
+def _unpack_blocks(targets: NDArray[np.int64]) -> None:
+    for target in range(len(targets)):
+        first_address, end_address, size, position = targets[target]
+        element = 0
+        for start in range(first_address, end_address, _BLOCK_LENGTH * size):
+            minimum, width, shift = load_i64(position), load_u8(position + _WIDTH), load_u8(position + _SHIFT)
+            mask, delta_mask = -1 if width == 64 else (1 << width) - 1, -load_u8(position + _IS_DELTA)
+            bit = 8 * _HEADER_SIZE
+            for address in range(start, min(start + _BLOCK_LENGTH * size, end_address), size):
+                value = load_i64(position + (bit >> 3)) >> (bit & 7) & mask
+                element = (value << shift) + minimum + (element & delta_mask)
+                store_i64(address, element)
+                bit += width
+            position += bit + 7 >> 3
+
+
+def _describe_memory(array: NDArray[Any]) -> tuple[int, int, int]:
+    address = array.ctypes.data
+    return address, address + array.nbytes, array.itemsize
+
+
+def pack_arrays(groups: Sequence[Arrays]) -> Rows:
+    """Return one row for each of `groups`. Elements have 1, 2, 4 or 8 bytes."""
+    arrays = [np.ascontiguousarray(array) for group in groups for array in group.values()]
+    max_size = sum(array.nbytes + (array.size // _BLOCK_LENGTH + 1) * _HEADER_SIZE + _WORD_SIZE for array in arrays)
+    packed = Rows(np.zeros(len(arrays) + 1, np.int64), np.empty(max_size, np.uint8))
+    sources = np.array([_describe_memory(array) for array in arrays], np.int64).reshape(-1, 3)
+    _pack_blocks(sources, packed.data.ctypes.data, packed.offsets)
+    blocks = map(packed.get_row, range(len(arrays)))
+    return Rows.from_buffers(
+        [
+            msgspec.msgpack.encode(
+                {name: (array.dtype.str, array.shape, next(blocks)) for name, array in group.items()}
+            )
+            for group in groups
+        ]
+    )
+
+
+def unpack_arrays(rows: Rows) -> list[dict[str, NDArray[Any]]]:
+    """Return writable copies of the groups that `pack_arrays` received."""
+    groups: list[dict[str, NDArray[Any]]] = [{} for _ in range(rows.row_count)]
+    targets = []
+    for row, group in enumerate(groups):
+        for name, (dtype, shape, blocks) in _DECODER.decode(rows.get_row(row)).items():
+            group[name] = np.empty(math.prod(shape) + _WORD_SIZE, dtype)[:-_WORD_SIZE].reshape(shape)
+            targets.append((*_describe_memory(group[name]), np.frombuffer(blocks, np.uint8).ctypes.data))
+    _unpack_blocks(np.array(targets, np.int64).reshape(-1, 4))
+    return groups

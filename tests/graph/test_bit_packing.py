@@ -1,0 +1,28 @@
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from coengage.graph.bit_packing import pack_arrays, unpack_arrays
+
+DTYPES = st.sampled_from(["?", "u1", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8"])
+SHAPES = st.integers(0, 300) | st.tuples(st.integers(0, 20), st.integers(0, 20))
+
+
+def describe_groups(groups):
+    return [{name: (array.dtype, array.shape, array.tobytes()) for name, array in group.items()} for group in groups]
+
+
+@given(st.lists(st.dictionaries(st.text(max_size=3), arrays(DTYPES, SHAPES), max_size=3), max_size=3))
+def test_unpacking_restores_every_bit(groups):
+    assert describe_groups(unpack_arrays(pack_arrays(groups))) == describe_groups(groups)
+
+
+@pytest.mark.parametrize("width", range(1, 65))
+def test_values_and_deltas_take_their_bit_width(width):
+    values = np.random.default_rng(width).integers(-(2 ** (width - 1)), 2 ** (width - 1), 1279)
+    groups = [{"values": values[::-1]}, {"sums": values.cumsum()}, {"shifted": values << max(50 - width, 0) | 1}]
+    rows = pack_arrays(groups)
+    assert describe_groups(unpack_arrays(rows)) == describe_groups(groups)
+    assert np.diff(rows.offsets).max() * 8 / len(values) < (width if width <= 56 else 64) + 1
