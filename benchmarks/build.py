@@ -5,6 +5,7 @@ import re
 import signal
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import click
@@ -30,12 +31,12 @@ def print_stages(stages):
         )
 
 
-def run_fault(cluster, fault, is_finished):
+def run_fault(send_signal, fault, is_finished):
     """Kill a worker, pause it, or let it run a tenth of the time, until `is_finished` is set."""
     while not is_finished.is_set():
-        cluster.signal_node(FAULT_NODE, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+        send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
         is_finished.wait(0.18 if fault == "slow" else None)
-        cluster.signal_node(FAULT_NODE, signal.SIGCONT)
+        send_signal(signal.SIGCONT)
         time.sleep(0.02)
 
 
@@ -51,7 +52,9 @@ def get_output_checksum(client):
 
 def measure_build(cluster, node_count, fault):
     is_finished = threading.Event()
-    fault_thread = threading.Thread(target=run_fault, args=(cluster, fault, is_finished))
+    fault_thread = threading.Thread(
+        target=run_fault, args=(partial(cluster.signal_node, FAULT_NODE), fault, is_finished)
+    )
 
     def inject_fault(status):
         if fault and not fault_thread.ident and status["build"]["stage"] == FAULT_STAGE:

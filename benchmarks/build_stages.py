@@ -23,11 +23,12 @@ from coengage.build.index_stages import Nodes
 from coengage.build.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
+from coengage.build.plan import get_partitions
 from coengage.build.tables import read_columns, read_lists
 from coengage.core.config import parse_config
 from coengage.core.events import LOGGED_EVENT_SCHEMA
+from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
-from coengage.graph.lists import concatenate_lists
 
 END_TIME_MS = 1_700_000_000_000
 STAGE_LOCK = threading.Lock()  # Concurrent stages would count each other's CPU time.
@@ -113,14 +114,19 @@ def describe_lists(store, manifest):
     def get_files(table):
         return [file for file in manifest.export_files if Path(file.name).parent.name == table]
 
-    user_lists = concatenate_lists([read_lists(store, file) for file in get_files("user-user-neighbors")])
-    item_nodes = [read_columns(store, file, Nodes) for file in get_files("item-nodes")]
-    viral_item = pc.index(pa.chunked_array([nodes.ids.to_arrow() for nodes in item_nodes]), b"0").as_py()
-    lengths = np.concatenate([np.diff(read_lists(store, file).offsets) for file in get_files("item-item-neighbors")])
+    occurrence_counts, empty_list_count = np.zeros(manifest.user_count, np.int64), 0
+    for file in get_files("user-user-neighbors"):
+        lists = read_lists(store, file)
+        np.add.at(occurrence_counts, lists.indexes, 1)
+        empty_list_count += int(np.sum(np.diff(lists.offsets) == 0))
+    node_files = get_files("item-nodes")
+    [partition] = get_partitions(hash_ids(pa.array(["0"])), len(node_files))
+    viral_item = pc.index(read_columns(store, node_files[partition], Nodes).ids.to_arrow(), b"0").as_py()
+    lengths = np.diff(read_lists(store, get_files("item-item-neighbors")[partition]).offsets)
     return {
         "viral_item_list_length": int(lengths[viral_item]),
-        "users_without_neighbors": int(np.sum(np.diff(user_lists.offsets) == 0)),
-        "max_share_of_user_lists": round(np.bincount(user_lists.indexes).max() / manifest.user_count, 5),
+        "users_without_neighbors": empty_list_count,
+        "max_share_of_user_lists": round(occurrence_counts.max() / manifest.user_count, 5),
     }
 
 

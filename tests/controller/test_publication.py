@@ -8,7 +8,7 @@ import time
 import pytest
 
 from coengage.build.progress import BuildError
-from coengage.cluster.etcd import EtcdClient, Put
+from coengage.cluster.etcd import Delete, EtcdClient, Put
 from coengage.controller import publisher
 from coengage.controller.build_runner import check_manifest
 from coengage.controller.leadership import LeadershipLostError, acquire_leadership
@@ -74,6 +74,20 @@ async def test_files_of_two_versions_are_kept(cluster):
     for build_id in ("second", "third"):
         await cluster.publish_graph(build_id, shard_count=1)
     await wait_for(lambda: {path.name for path in server.directory.glob("*/")} == {"second", "third"}, "the cleanup")
+
+
+async def test_running_builds_files_are_prefetched_and_removed_if_it_fails(cluster, etcd):
+    server, _ = await start_servers(cluster, "ab")
+    await cluster.store_graph("second")
+    manifest = await read_manifest(etcd, "second")
+    puts = encode_manifest(manifest, is_partial=True)
+    await etcd.txn([], puts)
+    expected = {server.directory / file.name for file in manifest.get_serving_files(server.host.shards[1])}
+    await wait_for(lambda: all(path.exists() for path in expected), "the prefetch")
+    assert await server.agent.confirm() and server.host.shards.keys() == {1}
+    assert {path for path in (server.directory / "second").rglob("*") if path.is_file()} == expected
+    await etcd.txn([], [Delete(put.key) for put in puts])
+    await wait_for(lambda: not (server.directory / "second").exists(), "the cleanup")
 
 
 async def test_disconnected_server_has_no_lease_after_a_commit(cluster, etcd_config):

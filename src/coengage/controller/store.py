@@ -1,5 +1,6 @@
 """The etcd keys of publication and builds, and the encoding of their values."""
 
+import uuid
 import zlib
 from typing import TypeVar
 
@@ -18,6 +19,7 @@ BUILD_STATUS_KEY = "/controller/build-status"
 BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the request ID.
 ROLLBACK_REQUEST_KEY = "/controller/rollback-request"
 MANIFESTS_PREFIX = "/manifests/"
+_PARTIAL_NAME_PREFIX = "partial-"  # Such a manifest lists files of a running build, for the servers to prefetch.
 PUBLICATION_KEY = "/publication/state"
 REPORTS_PREFIX = "/publication/reports/"
 # Part of every transaction that writes the publication or a report, so that a poll reads one empty key.
@@ -47,13 +49,20 @@ def get_mod_revision(result: RangeResult) -> int:
     return result.items[0].mod_revision if result.items else 0
 
 
-def encode_manifest(manifest: Manifest) -> list[Put]:
+def encode_manifest(manifest: Manifest, *, is_partial: bool = False) -> list[Put]:
     """Return the writes that store `manifest`, each small enough for a transaction of its own."""
     data = zlib.compress(manifest.model_dump_json().encode())
+    name = _PARTIAL_NAME_PREFIX + uuid.uuid4().hex if is_partial else manifest.build_id
     return [
-        Put(f"{MANIFESTS_PREFIX}{manifest.build_id}/{start:012}", data[start : start + MANIFEST_CHUNK_BYTES])
+        Put(f"{MANIFESTS_PREFIX}{name}/{start:012}", data[start : start + MANIFEST_CHUNK_BYTES])
         for start in range(0, len(data), MANIFEST_CHUNK_BYTES)
     ]
+
+
+async def list_partial_manifests(etcd: EtcdClient) -> set[str]:
+    """Return the names under which `read_manifest` finds them."""
+    chunks = await etcd.range(MANIFESTS_PREFIX + _PARTIAL_NAME_PREFIX, prefix=True, keys_only=True)
+    return {item.key.removeprefix(MANIFESTS_PREFIX).partition("/")[0] for item in chunks.items}
 
 
 async def read_manifest(etcd: EtcdClient, build_id: str) -> Manifest:

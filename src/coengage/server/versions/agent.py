@@ -23,6 +23,7 @@ from coengage.core.tasks import wait_for_event
 from coengage.retrieval.validation import validate_shard
 from coengage.server.versions.files import VersionFiles
 from coengage.server.versions.lease import VersionLease
+from coengage.server.versions.prefetch import Prefetcher
 from coengage.server.versions.routes import ShardRoute, update_routes
 from coengage.server.versions.state import ServingState, SharedServingState
 
@@ -79,6 +80,7 @@ class VersionAgent:
         self._host = host
         self._shared = shared
         self._files = VersionFiles(directory, files)
+        self._prefetcher = Prefetcher(etcd, self._files, self._get_current_shard)
         self._instance = uuid.uuid4().hex
         self._lease = VersionLease[asyncio.Future[bool]](self._instance)
         self._report = ServerReport(config.node.name, config.node.address)
@@ -97,6 +99,7 @@ class VersionAgent:
         try:
             async with self._tasks:
                 self._tasks.create_task(self._write_reports())
+                self._tasks.create_task(self._prefetcher.run())
                 await self._poll_snapshots()
         finally:
             self._shared.write(ServingState())
@@ -135,6 +138,10 @@ class VersionAgent:
                 waiter.set_result(self._is_connected and self._shared.read().version > 0)
             await wait_for_event(self._read_requested, self._get_poll_interval())
 
+    def _get_current_shard(self) -> int | None:
+        current = self._snapshot.publication.current
+        return current.assignments.get(self._report.name) if current else None
+
     def _get_poll_interval(self) -> float:
         publication = self._snapshot.publication
         current = self._held.get(publication.current.version) if publication.current else None
@@ -152,6 +159,7 @@ class VersionAgent:
         self._publish_state()
         self._stop_unused_versions()
         kept_builds = {held.graph.build_id for held in self._held.values()} | self._cut_times.keys()
+        kept_builds |= self._prefetcher.get_build_ids()
         if kept_builds != self._kept_builds:
             self._kept_builds = kept_builds
             self._files.delete_builds(kept_builds)

@@ -8,6 +8,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -26,6 +27,8 @@ class VersionFiles:
     def __init__(self, directory: Path, client: FileClient) -> None:
         self.directory = directory
         self._client = client
+        # A prefetch must not replace a file that publication has already fetched and mapped.
+        self._file_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._cut_times_path = directory / "cut-times.json"
         self._boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
         directory.mkdir(parents=True, exist_ok=True)
@@ -37,7 +40,9 @@ class VersionFiles:
 
         async def fetch_file(file: FileReference) -> None:
             path = self.directory / file.name
-            if not await asyncio.to_thread(_is_intact, path, file):
+            async with self._file_locks.setdefault(file.name, asyncio.Lock()):
+                if await asyncio.to_thread(_is_intact, path, file):
+                    return
                 holders = random.sample(file.addresses, len(file.addresses))
                 await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
 
