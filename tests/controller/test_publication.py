@@ -191,6 +191,7 @@ async def test_age_survives_a_restart_with_the_clock_set_back(cluster, monkeypat
     (server,) = await start_servers(cluster, "a", shard_count=1, age=30_000)
     await cancel_task(cluster.controller_task)
     age, read_unix_time = server.shared.read().get_age(), time.time
+    monkeypatch.setattr(cluster.clock_service, "report_time", lambda: (read_unix_time(), 0))
     monkeypatch.setattr(time, "time", lambda: read_unix_time() - 86_400)
     assert server.shared.read().get_age() >= age - 0.01
     await cancel_task(server.task)
@@ -198,7 +199,16 @@ async def test_age_survives_a_restart_with_the_clock_set_back(cluster, monkeypat
         shutil.rmtree(server.directory)
     await asyncio.sleep(1)
     await wait_for_version([server := cluster.start_server("a")], 1)
-    assert (age + 0.99 if keeps_disk else 30_000) <= server.shared.read().get_age() < 30_100
+    assert (age + 0.99 if keeps_disk else 30_001) <= server.shared.read().get_age() < 30_100
+
+
+async def test_controller_with_its_clock_ahead_does_not_age_the_graph(cluster, monkeypatch):
+    graph, read_unix_time = await cluster.store_graph("first", shard_count=1), time.time
+    monkeypatch.setattr(cluster.clock_service, "report_time", lambda: (read_unix_time(), 0))
+    monkeypatch.setattr(time, "time", lambda: read_unix_time() + 86_400)
+    cluster.start_server("a")
+    await cluster.loop.publish_graph(graph)
+    assert cluster.loop.publication.ages["first"] < 100
 
 
 async def test_deposed_leader_cannot_write(etcd):

@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import pytest
 
@@ -7,7 +8,9 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.log import cut as cut_module
 from coengage.log.catalog import read_catalog
+from coengage.log.compaction import Compactor
 from coengage.log.cut import open_cut
+from tests.support.clocks import shift_clock
 from tests.support.event_log import LEADER_KEY, read_cut
 from tests.support.waiting import wait_until_async
 
@@ -48,6 +51,17 @@ async def test_history_window_never_starts_after_the_published_cut(log):
         config = override_config(log.config, build={"history_window": window})
         async with open_cut(config, log.etcd, log.fence, published_offset) as cut:
             assert await read_cut(cut) == log.get_expected_rows(after_offset=after_offset)
+
+
+async def test_controller_with_its_clock_ahead_expires_nothing(log, monkeypatch):
+    config = override_config(log.config, build={"history_window": "1h"}, log={"retention": "1h"})
+    log.compactor = Compactor(config, log.etcd, log.fence, log.clock)
+    offset, time_ms = await log.append_events(10), 1000 * time.time()
+    shift_clock(monkeypatch, 36_000)
+    await log.compact_log(offset)
+    async with open_cut(config, log.etcd, log.fence, offset) as cut:
+        assert await read_cut(cut) == log.get_expected_rows()
+        assert cut.cut_time_ms == pytest.approx(time_ms, abs=60_000)
 
 
 async def test_former_leader_can_neither_cut_nor_compact(log):

@@ -78,7 +78,7 @@ async def test_deleted_users_are_removed_from_the_files(log):
 async def test_retention_keeps_what_is_still_needed(log, retention, history_window, pool_window, is_expired):
     sections = {"build": {"history_window": history_window}, "serving": {"pool_window": pool_window}}
     config = override_config(log.config, log={"retention": retention}, **sections)
-    log.compactor = Compactor(config, log.etcd, log.fence)
+    log.compactor = Compactor(config, log.etcd, log.fence, log.clock)
     await log.writer.append_directives(Action.HIDE_ITEM, ["item"])
     published_offset = await log.append_events(10)
     await log.append_events(10)

@@ -7,14 +7,15 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coengage.cli.node_files import override_config
+from coengage.cluster.clock import ClusterClock, ClusterTime
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.slots import get_shard_slots
-from coengage.log import committer
 from coengage.log import tailer as tailer_module
 from coengage.log.relay_channel import RelayChannel
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
+from tests.support.clocks import shift_clock
 from tests.support.event_log import ALL_SLOTS, convert_to_tuples, open_log, run_in_background
 from tests.support.waiting import wait_until_async
 
@@ -178,16 +179,23 @@ async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(stora
             await wait_until_async(is_relayed, "a read through the next node's relay")
 
 
-@pytest.mark.parametrize("is_wrong_since_start", [False, True])
-async def test_replay_keeps_the_recent_events_of_a_writer_with_a_slow_clock(
-    log, tailer, monkeypatch, is_wrong_since_start
-):
-    start_time_ms = 1000 * (time.time() - 1)
-    monkeypatch.setattr(committer, "get_time_ms", lambda: 1)
-    if is_wrong_since_start:
-        monkeypatch.setattr(committer, "convert_monotonic_time", lambda _: 1)
-        async with run_consumer(tailer) as previous_consumer:
-            await previous_consumer.wait_for_rows()
-    async with run_consumer(tailer, log_offset=await log.append_events(5)) as consumer:
+@pytest.mark.parametrize(("writer_error", "reader_error"), [(-36_000, 0), (36_000, 0), (0, -36_000), (0, 36_000)])
+async def test_replay_keeps_recent_events_despite_a_wrong_clock(log, tailer, monkeypatch, writer_error, reader_error):
+    with monkeypatch.context() as patch:
+        shift_clock(patch, writer_error)
+        log_offset = await log.append_events(5)
+    shift_clock(monkeypatch, reader_error)
+    async with run_consumer(tailer, log_offset=log_offset) as consumer:
         assert await consumer.wait_for_rows() == log.get_expected_rows()
-    assert min(consumer.times_ms) > start_time_ms
+    assert consumer.times_ms == pytest.approx([1000 * time.time()] * 5, abs=30_000)
+
+
+async def test_running_server_replays_recent_events_that_a_wrong_majority_has_stamped(log, tailer, monkeypatch):
+    async with run_consumer(tailer) as previous_consumer:
+        await previous_consumer.wait_for_rows()
+    with monkeypatch.context() as patch:
+        patch.setattr(ClusterClock, "read_time", AsyncMock(return_value=ClusterTime(1, 1, 1)))
+        log_offset = await log.append_events(5)
+    async with run_consumer(tailer, log_offset=log_offset) as consumer:
+        assert await consumer.wait_for_rows() == log.get_expected_rows()
+    assert consumer.times_ms == pytest.approx([1000 * time.time()] * 5, abs=30_000)

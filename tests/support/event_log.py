@@ -7,6 +7,7 @@ import random
 
 import pyarrow as pa
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import Compare, EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.core.event_validation import normalize_events
@@ -53,7 +54,8 @@ class RecordedLog:
         self.config, self.etcd, self.files, self.writer = config, etcd, files, writer
         self.addresses = config.cluster.storage_nodes
         self.fence = Compare(LEADER_KEY, "value", "==", b"leader")
-        self.compactor = Compactor(config, etcd, self.fence)
+        self.clock = ClusterClock(config, files)
+        self.compactor = Compactor(config, etcd, self.fence, self.clock)
         self._rows = []  # (user_id, item_id, event_type, timestamp, offset, backfill)
         self._deletion_offsets = {}
         self._generator = random.Random(0)

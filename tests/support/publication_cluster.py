@@ -6,6 +6,7 @@ import itertools
 import time
 from dataclasses import replace
 
+from coengage.cluster.clock import ClockService, ClusterClock
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
@@ -70,15 +71,21 @@ class PublicationCluster(contextlib.AsyncExitStack):
     def __init__(self, config, etcd, directory, first_port):
         super().__init__()
         self.config, self.etcd, self.directory = config, etcd, directory
+        self.clock_service = ClockService()
         self.ports = itertools.count(first_port)
         self.worker_config = create_node_config(config, directory, "worker", next(self.ports))
 
     async def __aenter__(self):
         self.files = await self.enter_async_context(FileClient(self.config))
         await self.enter_async_context(FileService(self.worker_config, self.directory / "worker"))
+        storage_port = int(self.config.cluster.storage_nodes[0].rpartition(":")[2])
+        storage_config = create_node_config(self.config, self.directory, "storage", storage_port)
+        storage_service = FileService(storage_config, self.directory / "storage")
+        storage_service.application.add_routes([self.clock_service.route])
+        await self.enter_async_context(storage_service)
         leadership = await self.enter_async_context(acquire_leadership(self.etcd, "controller"))
         self.push_async_callback(cancel_task, asyncio.create_task(leadership.renew_lease()))
-        self.loop = PublicationLoop(leadership)
+        self.loop = PublicationLoop(leadership, ClusterClock(self.config, self.files))
         self.push_async_callback(cancel_task, task := asyncio.create_task(self.loop.run()))
         self.controller_task = task
         return self

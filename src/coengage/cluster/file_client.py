@@ -103,6 +103,10 @@ class FileClient:
     async def delete(self, address: str, names: Iterable[str] = (), *, prefix: str | None = None) -> None:
         await self._call("DELETE", address, "files", data=msgspec.msgpack.encode((list(names), prefix)))
 
+    async def read_clock(self, address: str) -> list[float]:
+        """Return a storage node's `ClockService.report_time`."""
+        return await self._call("GET", address, "clock")
+
     async def get(self, file: FileReference) -> memoryview:
         """Return the verified content of `file`."""
 

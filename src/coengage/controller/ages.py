@@ -2,6 +2,7 @@
 
 import time
 
+from coengage.cluster.clock import ClusterClock
 from coengage.controller.records import Publication
 
 # On Linux, only CLOCK_BOOTTIME advances during a system suspend. On macOS, CLOCK_MONOTONIC does.
@@ -13,17 +14,19 @@ def read_clock() -> float:
     return time.clock_gettime(_CLOCK_ID)
 
 
-def estimate_cut_times(
-    known: dict[str, float], publication: Publication, now: float, unix_time: float
+async def estimate_cut_times(
+    known: dict[str, float], publication: Publication, clock: ClusterClock
 ) -> dict[str, float]:
     """Return the `read_clock` time of each retained graph's cut, by build ID.
 
-    The wall clock counts only for a graph that is not in `known`. After that, a cut time moves only
+    `clock` is read only for a graph that is not in `known`. After that, a cut time moves only
     backward, when the controller has measured a greater age.
     """
-    cut_times = {}
+    cut_times, received_at = {}, read_clock()
     for record in publication.get_records():
         build_id = record.graph.build_id
-        local_estimate = known.get(build_id, now - (unix_time - record.graph.cut_time_ms / 1000))
-        cut_times[build_id] = min(local_estimate, now - publication.ages.get(build_id, 0.0))
+        if (cut_time := known.get(build_id)) is None:
+            age = ((await clock.read_time()).latest_ms - record.graph.cut_time_ms) / 1000
+            cut_time = read_clock() - age
+        cut_times[build_id] = min(cut_time, received_at - publication.ages.get(build_id, 0.0))
     return cut_times

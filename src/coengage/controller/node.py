@@ -5,6 +5,7 @@ import asyncio
 import structlog
 
 from coengage.build.dask_executor import start_scheduler
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.membership import Registration
@@ -33,7 +34,7 @@ async def run_node(config: Config) -> None:
 
 
 async def _run_term(config: Config, leadership: Leadership, files: FileClient) -> None:
-    publication_loop = PublicationLoop(leadership)
+    publication_loop = PublicationLoop(leadership, ClusterClock(config, files))
 
     def get_retained_offset() -> int:
         return min((graph.log_offset for graph in publication_loop.get_published_graphs()), default=0)

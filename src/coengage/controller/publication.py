@@ -1,7 +1,6 @@
 """Runs the Publisher state machine against etcd."""
 
 import asyncio
-import time
 import uuid
 from collections.abc import Callable
 from dataclasses import replace
@@ -10,6 +9,7 @@ from typing import NoReturn
 import structlog
 
 from coengage.build.progress import BuildError
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import Compare, Delete, Put
 from coengage.cluster.membership import list_nodes
 from coengage.controller.ages import estimate_cut_times, read_clock
@@ -29,10 +29,11 @@ logger = structlog.get_logger(__name__)
 
 
 class PublicationLoop:
-    def __init__(self, leadership: Leadership) -> None:
+    def __init__(self, leadership: Leadership, clock: ClusterClock) -> None:
         self.publisher = Publisher()
         self.publication = Publication()
         self._leadership = leadership
+        self._clock = clock
         self._reader = SnapshotReader(leadership.etcd, timeout=5.0)
         self._proposal: Proposal | None = None
         self._members: set[str] = set()
@@ -91,9 +92,10 @@ class PublicationLoop:
             self._members = {node.name for node in await list_nodes(self._leadership.etcd, "server")}
             self._members_read_at = read_clock()
         snapshot = await self._reader.read_snapshot()
+        known_times = self._new_cut_times | self._cut_times
+        self._cut_times = await estimate_cut_times(known_times, snapshot.publication, self._clock)
         now = read_clock()
         self.publication = snapshot.publication
-        self._cut_times = estimate_cut_times(self._new_cut_times | self._cut_times, self.publication, now, time.time())
         change = self.publisher.decide_change(snapshot, self._members, self._proposal, now)
         self._snapshot_read.set()
         if change is None and self.publication.current and now - self._written_at >= AGE_WRITE_INTERVAL:

@@ -8,12 +8,11 @@ from typing import Literal
 import msgspec
 import pyarrow as pa
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient, Put
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
-from coengage.core.timestamps import get_time_ms
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
-from coengage.log.commit_times import convert_monotonic_time
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.quorum import QuorumUploader
 from coengage.log.segment import (
@@ -57,8 +56,11 @@ def encode_segment(
 class Committer:
     """Saves one segment at a time."""
 
-    def __init__(self, etcd: EtcdClient, uploader: QuorumUploader, storage_nodes: Sequence[str]) -> None:
+    def __init__(
+        self, etcd: EtcdClient, uploader: QuorumUploader, storage_nodes: Sequence[str], clock: ClusterClock
+    ) -> None:
         self._etcd, self._uploader, self._storage_nodes = etcd, uploader, storage_nodes
+        self._clock = clock
         self._epoch: Epoch | None = None
         self._is_epoch_usable = False
         self._commit_count = 0
@@ -81,7 +83,7 @@ class Committer:
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(unnamed_segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
-        acknowledged_at = max(get_time_ms(), convert_monotonic_time(time.monotonic()))
+        acknowledged_at = (await self._clock.read_time()).latest_ms
         segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
         operations = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]

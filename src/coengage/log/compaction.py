@@ -9,10 +9,10 @@ from collections.abc import Sequence
 
 import structlog
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import Compare, Delete, EtcdClient, Put
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.timestamps import get_time_ms
 from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
 from coengage.log.compaction_plan import MAX_INPUT_COUNT, plan_merges
 from coengage.log.epoch import end_epoch, start_epoch
@@ -30,8 +30,8 @@ logger = structlog.get_logger(__name__)
 
 
 class Compactor:
-    def __init__(self, config: Config, etcd: EtcdClient, fence: Compare) -> None:
-        self._config, self._etcd, self._fence = config, etcd, fence
+    def __init__(self, config: Config, etcd: EtcdClient, fence: Compare, clock: ClusterClock) -> None:
+        self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
         self._purged_offset = 0
         self._next_purge_time = 0.0
         self._purge_target = 0  # The running purge applies the deletions up to this offset.
@@ -83,7 +83,8 @@ class Compactor:
         if retention is None or history_window is None:
             return catalog
         max_age = max(retention, history_window, self._config.serving.pool_window)
-        retained = Window(retained_offset, get_time_ms() - max_age * 1000).select_segments(catalog.event_segments)
+        start_time_ms = (await self._clock.read_time()).expiry_ms - max_age * 1000
+        retained = Window(retained_offset, start_time_ms).select_segments(catalog.event_segments)
         deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in set(catalog.event_segments) - set(retained)]
         for start in range(0, len(deletions), MAX_INPUT_COUNT):
             await self._etcd.txn([self._fence], deletions[start : start + MAX_INPUT_COUNT], idempotent=True)

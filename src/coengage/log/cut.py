@@ -8,12 +8,12 @@ from typing import ClassVar
 
 import pyarrow as pa
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import Compare, Delete, EtcdClient, Put, Range
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
-from coengage.core.timestamps import get_time_ms
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.directives import remove_deleted
 from coengage.log.reader import SegmentReader, Window
@@ -79,14 +79,15 @@ async def open_cut(
     # All files are pinned first, so that none is collected between reading the catalog and pinning its names.
     pin_revision = await _replace_pin(etcd, fence, previous_pin.mod_revision if previous_pin else 0, [])
     try:
-        cut_time_ms = get_time_ms()
+        async with FileClient(config) as files:
+            now = await ClusterClock(config, files).read_time()
         catalog = await read_catalog(etcd)
         window = Window(0)
         if config.build.history_window:
-            window = Window(published_log_offset, cut_time_ms - config.build.history_window * 1000)
+            window = Window(published_log_offset, now.expiry_ms - config.build.history_window * 1000)
         event_segments = window.select_segments(catalog.event_segments)
         pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + catalog.directive_segments)
-        yield LogCut(config, catalog.revision, cut_time_ms, window, event_segments, catalog.directive_segments)
+        yield LogCut(config, catalog.revision, now.earliest_ms, window, event_segments, catalog.directive_segments)
     finally:
         with contextlib.suppress(UnavailableError):
             is_own_pin = Compare(PIN_KEY, "mod_revision", "==", pin_revision)

@@ -8,6 +8,7 @@ from typing import NoReturn
 import msgspec
 import structlog
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import Compare, EtcdClient, Put
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
@@ -58,7 +59,7 @@ class _Maintenance:
         self._etcd, self._files, self._fence, self._tasks = etcd, files, fence, tasks
         self._addresses = config.cluster.storage_nodes
         self._collector = GarbageCollector(etcd, files)
-        self._compactor = Compactor(config, etcd, fence)
+        self._compactor = Compactor(config, etcd, fence, ClusterClock(config, files))
         self._repairers = {address: NodeRepairer(files, self._addresses, address) for address in self._addresses}
         self._repair_tasks: dict[str, asyncio.Task[None]] = {}
         self._compaction_task: asyncio.Task[None] | None = None

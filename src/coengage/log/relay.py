@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_store import FileStore
 from coengage.core.config import Config
@@ -31,9 +32,9 @@ _MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from th
 
 
 class AppendRelay:
-    def __init__(self, config: Config, etcd: EtcdClient, uploader: QuorumUploader) -> None:
+    def __init__(self, config: Config, etcd: EtcdClient, uploader: QuorumUploader, clock: ClusterClock) -> None:
         self._interval = config.log.commit_interval
-        self._committer = Committer(etcd, uploader, config.cluster.storage_nodes)
+        self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
         # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.

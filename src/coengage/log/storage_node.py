@@ -2,6 +2,7 @@
 
 import asyncio
 
+from coengage.cluster.clock import ClockService
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.etcd_member import EtcdMember
 from coengage.cluster.file_client import FileClient
@@ -18,7 +19,7 @@ async def run_node(config: Config) -> None:
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         member = EtcdMember(config, etcd)
         service = FileService(config, config.node.data_directory / "files", mounts)
-        service.application.add_routes(member.routes)
+        service.application.add_routes([*member.routes, ClockService().route])
         add_log_routes(service, config, etcd, files)
         async with service, asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())

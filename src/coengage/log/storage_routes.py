@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
@@ -50,7 +51,8 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
         return await handler(request)
 
     service.application.middlewares.append(reserve_merge_space)
-    append_relay, tail_relay = AppendRelay(config, etcd, uploader), TailRelay(config, etcd, service.store)
+    append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files))
+    tail_relay = TailRelay(config, etcd, service.store)
     service.application.on_cleanup.extend([lambda _: uploader.close(), lambda _: tail_relay.close()])
     service.application.add_routes(
         [

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import structlog
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
@@ -18,7 +19,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.events import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.commit_times import PollHistory, convert_monotonic_time
+from coengage.log.commit_times import PollHistory
 from coengage.log.directives import decode_directives, remove_deleted, select_deletions
 from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.reader import SegmentReader, Window
@@ -50,7 +51,7 @@ class LogTailer:
         self._polls = SharedPolls(self._read_poll)
         self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
         self._prefetched: RangeContents = {}
-        self._history = PollHistory(config.serving.pool_window)
+        self._history = PollHistory(config.serving.pool_window, ClusterClock(config, files))
 
     async def __aenter__(self) -> Self:
         return self
@@ -61,13 +62,11 @@ class LogTailer:
 
     def subscribe(self, slots: range, log_offset: int) -> "Subscription":
         """Subscribe to the events above `log_offset` or within the pool window."""
-        start_time_ms = convert_monotonic_time(time.monotonic() - self._config.serving.pool_window)
-        window = Window(self._history.limit_offset(log_offset), start_time_ms)
         storage_nodes = self._config.cluster.storage_nodes
         event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched)
         directive_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
         wait_for_segments = functools.partial(self._wait_for_segments, slots)
-        return Subscription(wait_for_segments, event_reader, directive_reader, window, self._history)
+        return Subscription(wait_for_segments, event_reader, directive_reader, log_offset, self._history)
 
     async def _wait_for_segments(self, slots: range, after_revision: int) -> Poll:
         self._slot_ranges.add((slots.start, slots.stop))
@@ -95,12 +94,13 @@ class Subscription:
         wait_for_segments: Callable[[int], Awaitable[Poll]],
         event_reader: SegmentReader,
         directive_reader: SegmentReader,
-        window: Window,
+        log_offset: int,
         history: PollHistory,
     ) -> None:
         self.applied_at = -math.inf  # The monotonic start time of the last read that was fully applied.
         self.caught_up = asyncio.Event()
-        self._wait_for_segments, self._window, self._history = wait_for_segments, window, history
+        self._wait_for_segments, self._history = wait_for_segments, history
+        self._window = Window(log_offset)
         self._event_reader, self._directive_reader = event_reader, directive_reader
         self._event_offset = self._directive_offset = 0  # Everything up to these offsets is applied.
         self._deletions = _NO_DIRECTIVES  # The applied deletions above `_event_offset`, newest first.
@@ -109,6 +109,8 @@ class Subscription:
         """Pass the log to `apply` until cancelled. A failed read is repeated, because it may have met compaction."""
         while True:
             try:
+                if not self._event_offset:
+                    self._window = await self._history.create_window(self._window.after_offset)
                 poll = await self._wait_for_segments(self._event_offset)
                 await self._apply_directives(poll.catalog, apply)
                 await self._apply_events(poll.catalog, apply)

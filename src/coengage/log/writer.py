@@ -10,6 +10,7 @@ from typing import NoReturn, Self, get_args
 import pyarrow as pa
 import structlog
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
@@ -49,8 +50,9 @@ class LogWriter:
         self._uploader = QuorumUploader(files)
         self._backpressure = Backpressure(etcd)
         self._relay = RelayChannel(config, APPEND_PATH, AppendResponse)
+        storage_nodes, clock = config.cluster.storage_nodes, ClusterClock(config, files)
         self._queues = {
-            kind: _CommitQueue(kind, config, Committer(etcd, self._uploader, config.cluster.storage_nodes), self._relay)
+            kind: _CommitQueue(kind, config, Committer(etcd, self._uploader, storage_nodes, clock), self._relay)
             for kind in get_args(SegmentKind)
         }
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 import uuid
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -10,6 +9,7 @@ from typing import Protocol
 
 import structlog
 
+from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient, Put
 from coengage.cluster.file_client import FileClient
 from coengage.controller.ages import estimate_cut_times, read_clock
@@ -77,6 +77,7 @@ class VersionAgent:
         shared: SharedServingState,
     ) -> None:
         self._etcd = etcd
+        self._clock = ClusterClock(config, files)
         self._host = host
         self._shared = shared
         self._files = VersionFiles(directory, files)
@@ -127,6 +128,7 @@ class VersionAgent:
             waiters = self._lease.start_read(read_clock())
             try:
                 snapshot = await reader.read_snapshot()
+                self._cut_times = await estimate_cut_times(self._cut_times, snapshot.publication, self._clock)
             except UnavailableError as error:
                 if self._is_connected:
                     logger.warning("cannot confirm the current version", cause=str(error))
@@ -153,7 +155,6 @@ class VersionAgent:
         self._lease.finish_read(snapshot)
         if snapshot is not self._snapshot:
             self._snapshot, self._changed_at = snapshot, read_clock()
-            self._cut_times = estimate_cut_times(self._cut_times, snapshot.publication, read_clock(), time.time())
             self._start_assigned_versions()
             self._update_routes()
         self._publish_state()

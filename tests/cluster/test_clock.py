@@ -1,0 +1,60 @@
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from coengage.cluster import clock
+from coengage.cluster.clock import ClockService, ClusterClock
+from coengage.core.config import parse_config
+from coengage.core.errors import UnavailableError
+
+
+async def read_errors(node_errors):
+    """Return the error in seconds of each field of the cluster's time. A node is "down", "paused" or has an error."""
+    errors = {f"127.0.0.1:{1000 + 10 * index}": error for index, error in enumerate(node_errors)}
+
+    async def read_clock(address):
+        if errors[address] == "down":
+            raise UnavailableError("connection refused")
+        if errors[address] == "paused":
+            await asyncio.Event().wait()
+        return time.time() + errors[address], 0
+
+    config = parse_config({"cluster": {"storage_nodes": list(errors)}})
+    cluster_time = await ClusterClock(config, SimpleNamespace(read_clock=read_clock)).read_time()
+    return [time_ms / 1000 - time.time() for time_ms in cluster_time]
+
+
+@pytest.mark.parametrize(
+    ("node_errors", "earliest", "latest"),
+    [
+        ([9000, 0, 0], 0, 0),
+        ([0, -9000, 0], 0, 0),
+        ([9000, 9000, 0, 0, 0], 0, 0),
+        (["paused", 0, 0], 0, 0),
+        (["paused", -9000, 0], -9000, 0),
+        ([9000, 0, "down"], 0, 9000),
+    ],
+)
+async def test_bounds_contain_the_true_time(node_errors, earliest, latest):
+    assert await read_errors(node_errors) == pytest.approx([earliest, latest, earliest], abs=3)
+
+
+async def test_a_minority_gives_no_time():
+    with pytest.raises(UnavailableError, match="no majority"):
+        await read_errors([0, "down", "down"])
+
+
+def test_forward_step_is_reported_for_two_minutes(monkeypatch):
+    service, clocks = ClockService(), SimpleNamespace()
+    monkeypatch.setattr(clock, "time", clocks)
+    for now, offset, expected_step in [
+        (0, 1000, 0),
+        (10, 400, 0),
+        (20, 1000, 600),
+        (129, 1500, 1100),
+        (131, 1500, 500),
+    ]:
+        clocks.monotonic, clocks.time = iter([now]).__next__, iter([now + offset]).__next__
+        assert service.report_time() == (now + offset, expected_step)
