@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 from coengage.build.executor import encode_output
-from coengage.build.remote_store import FileExchange, RemoteStore
+from coengage.build.file_exchange import FileExchange
+from coengage.build.remote_store import RemoteStore
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.file_store import FileStore
@@ -22,7 +23,7 @@ async def test_row_files_are_cached_only_within_the_limit(tmp_path, first_port, 
     file = replace(file, addresses=(config.node.address,))
     async with FileClient(Config()) as client:
         exchange = FileExchange(client, FileStore(tmp_path / "reader", 0, {}), None, file.size - missing_bytes)
-        store = RemoteStore(exchange, "build", file.addresses)
+        store = RemoteStore(exchange, "build")
         async with FileService(config, tmp_path / "holder"):
             await client.put(config.node.address, file, chunks, sync=False)
             await asyncio.to_thread(store.cache_files, [file])

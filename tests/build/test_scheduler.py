@@ -1,6 +1,6 @@
 from unittest import mock
 
-from coengage.build.dask_executor import start_scheduler
+from coengage.build.dask_scheduler import start_scheduler
 from coengage.core.config import parse_config
 
 

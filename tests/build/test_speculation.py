@@ -34,19 +34,29 @@ def test_unstarted_tasks_precede_duplicates():
     assert plan([0, 1], [Attempt(0, "a", 0)], {"a": 0, "b": 1}, [1], now=100) == [(1, "b")]
 
 
-def test_worker_of_a_straggler_is_quarantined_for_a_limited_time():
+def test_worker_of_a_straggler_is_quarantined_until_it_finishes_a_task_in_time():
     quarantine, running = Quarantine(), [Attempt(0, "a", 0), Attempt(1, "b", 5)]
     quarantine.observe_attempts(running, [], now=9)
-    assert quarantine.select_healthy("abc", now=9) == ["a", "b", "c"]
+    assert quarantine.select_healthy("abc") == ["a", "b", "c"]
     quarantine.observe_attempts(running, [2], now=9)
-    assert quarantine.select_healthy("abc", now=9) == ["b", "c"]
-    assert quarantine.select_healthy("abc", now=70) == ["a", "b", "c"]
+    quarantine.observe_result(running[0], [2], now=20)
+    assert quarantine.select_healthy("abc") == ["b", "c"]
+    quarantine.observe_result(Attempt(2, "a", 20), [2], now=22)
+    assert quarantine.select_healthy("abc") == ["a", "b", "c"]
 
 
-def test_quarantine_takes_only_the_slowest_worker_and_leaves_two():
+def test_worker_is_quarantined_if_a_third_of_the_workers_report_it():
     quarantine = Quarantine()
-    for index, worker in enumerate("abbc"):
-        quarantine.add_straggler(Attempt(index, worker, 0), now=0)
-    assert quarantine.select_healthy("abcd", now=0) == ["a", "c", "d"]
-    assert quarantine.select_healthy("ab", now=0) == ["a", "b"]
-    assert quarantine.select_healthy("b", now=0) == ["b"]
+    quarantine.observe_reports([["a"]] * 2 + [[]] * 7)
+    assert len(quarantine.select_healthy("abcdefghi")) == 9
+    quarantine.observe_reports([["a"]] * 3 + [[]] * 6)
+    assert quarantine.select_healthy("abcdefghi") == list("bcdefghi")
+
+
+def test_quarantine_takes_only_the_most_suspected_worker_and_leaves_two():
+    quarantine = Quarantine()
+    for worker in "abbc":
+        quarantine.add_suspicion(worker)
+    assert quarantine.select_healthy("abcd") == ["a", "c", "d"]
+    assert quarantine.select_healthy("ab") == ["a", "b"]
+    assert quarantine.select_healthy("b") == ["b"]

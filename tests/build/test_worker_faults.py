@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,17 +64,33 @@ def test_cluster_and_local_builds_are_identical(cluster, expected_checksums):
     assert asyncio.run(read_published_checksums(cluster.config)) == expected_checksums
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
-def test_worker_fault_changes_no_output(cluster, expected_checksums, signal_number):
-    def has_reached_join():
-        build = client.get_status()["build"]
-        return build["state"] == "building" and "item-edges" in [stage["name"] for stage in build["stages"]]
+def build_with_fault(cluster, workers, signal_number):
+    """Return the ID of the build in which `workers` got the signal, and that of the published build."""
 
-    with Client(cluster.url) as client, ThreadPoolExecutor() as pool:
+    def get_joining_build():
+        build = client.get_status()["build"]
+        return build["state"] == "building" and "item-edges" in [stage["name"] for stage in build["stages"]] and build
+
+    with Client(cluster.url) as client, ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
         build = pool.submit(client.build)
-        wait_until(has_reached_join, "the item-edges stage", 300)
-        cluster.signal_node("worker-0", signal_number)
+        first_build_id = wait_until(get_joining_build, "the item-edges stage", 300)["build_id"]
+        for worker in workers:
+            cluster.signal_node(worker, signal_number)
+            if signal_number == signal.SIGSTOP:
+                stack.callback(cluster.signal_node, worker, signal.SIGCONT)
         build.result()
-    if signal_number == signal.SIGSTOP:
-        cluster.signal_node("worker-0", signal.SIGCONT)
+        return first_build_id, client.get_status()["build"]["build_id"]
+
+
+def test_build_restarts_after_losing_both_copies_of_its_files(cluster, expected_checksums):
+    first_build_id, published_build_id = build_with_fault(cluster, ["worker-0", "worker-1"], signal.SIGSTOP)
+    assert first_build_id != published_build_id
+    assert asyncio.run(read_published_checksums(cluster.config)) == expected_checksums
+    assert not list(cluster.data_directory.glob(f"worker-2/files/{first_build_id}/*/*"))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_fault_of_one_worker_changes_no_output_and_needs_no_restart(cluster, expected_checksums, signal_number):
+    first_build_id, published_build_id = build_with_fault(cluster, ["worker-0"], signal_number)
+    assert first_build_id == published_build_id
     assert asyncio.run(read_published_checksums(cluster.config)) == expected_checksums

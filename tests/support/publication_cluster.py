@@ -83,7 +83,7 @@ class PublicationCluster(contextlib.AsyncExitStack):
         storage_service = FileService(storage_config, self.directory / "storage")
         storage_service.application.add_routes([self.clock_service.route])
         await self.enter_async_context(storage_service)
-        leadership = await self.enter_async_context(acquire_leadership(self.etcd, "controller"))
+        self.leadership = leadership = await self.enter_async_context(acquire_leadership(self.etcd, "controller"))
         self.push_async_callback(cancel_task, asyncio.create_task(leadership.renew_lease()))
         self.loop = PublicationLoop(leadership, ClusterClock(self.config, self.files))
         self.push_async_callback(cancel_task, task := asyncio.create_task(self.loop.run()))

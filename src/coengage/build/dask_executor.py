@@ -1,207 +1,193 @@
 """Runs build stages on Dask workers, with retries and speculative duplicates."""
 
 import asyncio
-import contextlib
 import pickle
 import random
-import shutil
 import statistics
 import time
-import uuid
+import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 import structlog
-from distributed import Client, Scheduler
-from distributed.core import Server
-from distributed.scheduler import heartbeat_interval
 
-from coengage.build.dask_settings import SCHEDULER_KEY, configure_dask
+from coengage.build.dask_scheduler import POLL_INTERVAL, AttemptTask, BuildScheduler, Stage
+from coengage.build.dask_settings import SPARE_THREAD_COUNT
 from coengage.build.executor import Executor, Inputs, Result, Store
+from coengage.build.file_exchange import UnreadableFileError
 from coengage.build.progress import BuildError, StageProgress
-from coengage.build.remote_store import COPY_COUNT, FileExchange, RemoteStore
+from coengage.build.remote_store import COPY_COUNT, RemoteStore
 from coengage.build.speculation import Attempt, Quarantine, plan_attempts
-from coengage.build.worker_node import TaskOutcome, execute_task
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.cluster.file_store import FileStore
-from coengage.cluster.membership import list_nodes
-from coengage.core.config import Config
-from coengage.core.errors import UnavailableError
+from coengage.build.worker_node import TaskOutcome
 from coengage.core.files import FileReference
 
-_POLL_INTERVAL = 0.2
-_MISSED_HEARTBEATS = 3  # After these, a worker's tasks are duplicated and it gets no new ones.
 _MAX_TASK_FAILURES = 5
 _MIN_BROADCAST_GAIN = 1.3  # In bytes. Unlike row reads, a broadcast does not overlap with computation.
-_WORKER_WAIT_SECONDS = 5.0  # For registered workers to connect before a build starts without them.
 _NO_WORKER_TIMEOUT = 60.0
+# The wait for a holder of a file to return is a share of the build's time so far, which a restart would repeat.
+_HOLDER_TIMEOUT_SHARE = 0.25
+_MIN_HOLDER_TIMEOUT = 3.0
 
 logger = structlog.get_logger(__name__)
 
 
+class FilesLostError(BuildError):
+    """All copies of a file are lost. The inputs of its task may be deleted, so all stages must run again."""
+
+
 @dataclass
-class BuildScheduler:
-    """The leading controller's Dask scheduler. A worker's name is the address of its file service."""
+class _StageRun:
+    stage: Stage
+    progress: StageProgress
+    outcomes: dict[int, TaskOutcome] = field(default_factory=dict)
+    durations: list[float] = field(default_factory=list)  # Of the attempts in `outcomes`, dispatch included.
+    running: dict[AttemptTask, Attempt] = field(default_factory=dict)
+    failures: list[Attempt] = field(default_factory=list)
+    start_time: float = field(default_factory=time.monotonic)
 
-    scheduler: Scheduler
-    client: Client
-    etcd: EtcdClient
-    exchange: FileExchange
-    # Includes attempts whose result is no longer needed: they occupy a thread until they end.
-    attempts: dict[asyncio.Task[TaskOutcome | Exception], Attempt] = field(default_factory=dict)
-
-    async def run_build(
-        self, build_id: str, build: Callable[[Executor], Result], on_progress: Callable[[StageProgress], None]
-    ) -> Result:
-        """Call `build` in a thread. Cancellation makes its current and later stages fail."""
-        await self.announce_address()
-        registered = {node.address for node in await list_nodes(self.etcd, "worker")}
-        deadline = time.monotonic() + _WORKER_WAIT_SECONDS
-        while registered - self.get_free_threads().keys() and time.monotonic() < deadline:
-            await asyncio.sleep(_POLL_INTERVAL)
-        executor = DaskExecutor(self, RemoteStore(self.exchange, build_id, list(self.get_free_threads())), on_progress)
-        try:
-            return await asyncio.to_thread(build, executor)
-        finally:
-            executor.is_closed = True
-            self.exchange.disk.delete(prefix=f"{build_id}/")
-
-    async def announce_address(self) -> None:
-        """Point the workers at this scheduler, unless they already are."""
-        current = await self.etcd.get(SCHEDULER_KEY)
-        if current is None or current.value.decode() != self.scheduler.address:
-            await self.etcd.put(SCHEDULER_KEY, self.scheduler.address.encode())
-
-    async def delete_builds(self, keep: Collection[str]) -> None:
-        """Remove the files of all builds but those in `keep` from the responsive workers."""
-
-        async def clean_worker(address: str) -> None:
-            with contextlib.suppress(UnavailableError):
-                names = await self.exchange.client.list_files(address)
-                for build_id in {name.partition("/")[0] for name in names} - set(keep):
-                    await self.exchange.client.delete(address, prefix=f"{build_id}/")
-
-        await asyncio.gather(*map(clean_worker, self.get_free_threads()))
-
-    def get_free_threads(self) -> dict[str, int]:
-        """Return the number of idle threads of each responsive worker."""
-        workers = self.scheduler.workers.values()
-        # Relative to the newest heartbeat, so that a pause or clock jump of this process suspects nobody.
-        newest_heartbeat = max((worker.last_seen for worker in workers), default=0)
-        timeout = _MISSED_HEARTBEATS * heartbeat_interval(len(workers))
-        busy_threads = Counter(attempt.worker for task, attempt in self.attempts.items() if not task.done())
+    def get_usable_threads(self, free_threads: Mapping[str, int], healthy: Collection[str]) -> dict[str, int]:
+        """Add a spare thread where only other stages run, and remove the threads of workers with more failures."""
+        own_workers = {attempt.worker for attempt in self.running.values()}
+        failure_counts = Counter(attempt.worker for attempt in self.failures)
+        # One extra failure is tolerated, since a peer may have caused it.
+        max_failure_count = min(failure_counts[worker] for worker in healthy) + 1
         return {
-            str(worker.name): worker.nthreads - busy_threads[str(worker.name)]
-            for worker in workers
-            if newest_heartbeat - worker.last_seen < timeout
+            worker: (count if count or worker in own_workers else SPARE_THREAD_COUNT)
+            * (failure_counts[worker] <= max_failure_count)
+            for worker, count in free_threads.items()
         }
 
-    def start_attempt(
-        self, attempt: Attempt, pickled_stage: bytes, store: RemoteStore
-    ) -> asyncio.Task[TaskOutcome | Exception]:
-        task = asyncio.create_task(self._run_attempt(attempt, pickled_stage, store))
-        self.attempts[task] = attempt
-        task.add_done_callback(self.attempts.pop)
-        return task
 
-    async def _run_attempt(self, attempt: Attempt, pickled_stage: bytes, store: RemoteStore) -> TaskOutcome | Exception:
-        arguments = pickled_stage, attempt.index, store.build_id, store.peers
-        future = self.client.submit(execute_task, *arguments, key=f"task-{uuid.uuid4().hex}", workers=attempt.worker)
-        outcome = asyncio.ensure_future(future)
-        try:
-            while attempt.worker in self.scheduler.aliases:
-                if (await asyncio.wait([outcome], timeout=1))[0]:
-                    return outcome.result()
-            return UnavailableError(f"worker {attempt.worker} disconnected")
-        except Exception as error:
-            return error
-        finally:
-            outcome.cancel()
-            future.release()
-
-
-@dataclass
 class DaskExecutor:
-    scheduler: BuildScheduler
-    store: RemoteStore
-    on_progress: Callable[[StageProgress], None]
-    is_closed: bool = False
-    _quarantine: Quarantine = field(default_factory=Quarantine)
-    _home_workers: list[str] = field(default_factory=list)  # Fixed for the whole build.
-    _penalties: Counter[str] = field(default_factory=Counter)  # Consecutive failed or overtaken attempts.
+    def __init__(self, scheduler: BuildScheduler, build_id: str, on_progress: Callable[[StageProgress], None]) -> None:
+        self.store = RemoteStore(scheduler.exchange, build_id)
+        self._scheduler = scheduler
+        self._on_progress = on_progress
+        self._start_time = time.monotonic()
+        self._is_closed = False
+        self._quarantine = Quarantine()
+        self._home_workers: list[str] = []  # Fixed for the whole build.
+        self._penalties: Counter[str] = Counter()  # Consecutive failed or overtaken attempts.
+        self._covering_workers: set[str] = set()  # Every file in `store.files` has a holder among them.
+
+    async def run_build(self, build: Callable[[Executor], Result]) -> Result:
+        """Call `build` in a thread. Cancellation makes its current and later stages fail."""
+        try:
+            return await asyncio.to_thread(build, self)
+        finally:
+            self._is_closed = True
+            self.store.exchange.disk.delete(prefix=f"{self.store.build_id}/")
 
     def run_stage(
         self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
     ) -> list[Result]:
-        stage = self._run_stage(StageProgress(name, task_count, time.time()), pickle.dumps((task, inputs)))
-        outcomes = asyncio.run_coroutine_threadsafe(stage, self.scheduler.exchange.loop).result()
-        return [pickle.loads(outcomes[index].pickled_result) for index in range(task_count)]
+        stage = Stage(self.store.build_id, zlib.compress(pickle.dumps((task, inputs)), level=1))
+        run = _StageRun(stage, StageProgress(name, task_count, time.time()))
+        asyncio.run_coroutine_threadsafe(self._run_stage(run), self.store.exchange.loop).result()
+        return [pickle.loads(run.outcomes[index].pickled_result) for index in range(task_count)]
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
         if COPY_COUNT < len(self._home_workers) < reads_per_row / _MIN_BROADCAST_GAIN:
             self.run_stage("broadcast", _cache_files, files, len(self._home_workers))
 
-    async def _run_stage(self, progress: StageProgress, pickled_stage: bytes) -> dict[int, TaskOutcome]:
-        outcomes: dict[int, TaskOutcome] = {}
-        running: dict[asyncio.Task[TaskOutcome | Exception], Attempt] = {}
-        failures: list[Attempt] = []
+    async def _run_stage(self, run: _StageRun) -> None:
+        self._on_progress(run.progress)
+        try:
+            free_threads = await self._wait_for_holders(run.progress.name)
+            while len(run.outcomes) < run.progress.task_count:
+                self._start_attempts(run, free_threads)
+                tasks = {*run.running, *self._scheduler.attempts}
+                await asyncio.wait(tasks, timeout=POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in run.running if task.done()]:
+                    attempt, outcome = run.running.pop(task), task.result()
+                    if isinstance(outcome, TaskOutcome):
+                        self._record_outcome(run, attempt, outcome)
+                    elif attempt.index not in run.outcomes:
+                        self._record_failure(run, attempt, outcome)
+                free_threads = await self._wait_for_holders(run.progress.name)
+        finally:
+            self._scheduler.remove_stage(run.stage)
+
+    async def _wait_for_holders(self, stage: str) -> dict[str, int]:
+        """Return the free threads by responsive worker, once there is a worker and every file is on one."""
         start_time = time.monotonic()
-        self.on_progress(progress)
-        while unfinished := set(range(progress.task_count)) - outcomes.keys():
-            # A single task queues on a busy worker, so that a concurrent stage can't starve it.
-            min_threads = int(progress.task_count == 1 and not running)
-            free_threads = await self._wait_for_workers(progress.name, failures, min_threads)
-            durations = [outcome.seconds for outcome in outcomes.values()]
-            now = time.monotonic()
-            self._quarantine.observe_attempts(running.values(), durations, now)
-            task_store = replace(self.store, peers=list(free_threads))
-            self._home_workers = self._home_workers or sorted(free_threads)
-            for attempt in plan_attempts(
-                unfinished, running.values(), free_threads, durations, self._penalties, now, self._home_workers
-            ):
-                running[self.scheduler.start_attempt(attempt, pickled_stage, task_store)] = attempt
-            tasks = {*running, *self.scheduler.attempts}
-            finished, _ = await asyncio.wait(tasks, timeout=_POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
-            for task in finished & running.keys():
-                attempt, outcome = running.pop(task), task.result()
-                if isinstance(outcome, Exception):
-                    if attempt.index not in outcomes:
-                        self._record_failure(progress.name, attempt, outcome, failures)
-                elif outcomes.setdefault(attempt.index, outcome) is outcome:
-                    del self._penalties[attempt.worker]
-                    for other in running.values():
-                        if other.index == attempt.index and other.started_at < attempt.started_at:
-                            self._penalties[other.worker] += 1
-                            self._quarantine.add_straggler(other, now)
-                    self.on_progress(_summarize_stage(progress, outcomes.values(), time.monotonic() - start_time))
-        return outcomes
+        holder_timeout = max(_HOLDER_TIMEOUT_SHARE * (start_time - self._start_time), _MIN_HOLDER_TIMEOUT)
+        while not self._is_closed:
+            free_threads, seconds = self._scheduler.get_free_threads(), time.monotonic() - start_time
+            if file := self._find_lost_file(set(free_threads)):
+                if seconds > min(holder_timeout, _NO_WORKER_TIMEOUT):
+                    raise FilesLostError(stage, f"workers {file.addresses}, which hold {file.name}, are unresponsive")
+            elif free_threads:
+                return free_threads
+            elif seconds > _NO_WORKER_TIMEOUT:
+                raise BuildError(stage, f"no worker connected within timeout={_NO_WORKER_TIMEOUT:g} s")
+            await asyncio.sleep(POLL_INTERVAL)
+        raise BuildError(stage, "the build was cancelled")
 
-    async def _wait_for_workers(self, stage: str, failures: Collection[Attempt], min_threads: int) -> dict[str, int]:
-        """Return the free threads by healthy worker. Only the workers with the fewest `failures` have any."""
-        for _ in range(int(_NO_WORKER_TIMEOUT / _POLL_INTERVAL)):
-            if self.is_closed:
-                raise BuildError(stage, "the build was cancelled")
-            if free_threads := self.scheduler.get_free_threads():
-                self.store.peers = list(free_threads)
-                healthy_workers = self._quarantine.select_healthy(free_threads, time.monotonic())
-                free_threads = {worker: free_threads[worker] for worker in healthy_workers}
-                if max(free_threads.values()) < min_threads:
-                    free_threads = dict.fromkeys(free_threads, min_threads)
-                counts = Counter(attempt.worker for attempt in failures)
-                min_count = min(counts[worker] for worker in free_threads)
-                # One extra failure is tolerated, since a peer may have caused it.
-                return {worker: count * (counts[worker] <= min_count + 1) for worker, count in free_threads.items()}
-            await asyncio.sleep(_POLL_INTERVAL)
-        raise BuildError(stage, f"no worker connected within timeout={_NO_WORKER_TIMEOUT:g} s")
+    def _find_lost_file(self, workers: set[str]) -> FileReference | None:
+        if not workers >= self._covering_workers:
+            for file in self.store.files.copy().values():  # The build's threads delete files concurrently.
+                if workers.isdisjoint(file.addresses):
+                    return file
+            self._covering_workers = workers
+        return None
 
-    def _record_failure(self, stage: str, attempt: Attempt, error: Exception, failures: list[Attempt]) -> None:
+    def _start_attempts(self, run: _StageRun, free_threads: Mapping[str, int]) -> None:
+        now, running = time.monotonic(), run.running.values()
+        self._quarantine.observe_attempts(running, run.durations, now)
+        self._quarantine.observe_reports(self._scheduler.get_metric("slow_peers").values())
+        healthy = self._quarantine.select_healthy(free_threads)
+        if excluded := self.store.exchange.peers.healthy.difference(healthy):
+            logger.info("avoiding slow or unresponsive workers", stage=run.progress.name, workers=sorted(excluded))
+        self._scheduler.announce_peers(healthy)
+        self._home_workers = self._home_workers or sorted(free_threads)
+        usable_threads = run.get_usable_threads(free_threads, healthy)
+        indexes = set(range(run.progress.task_count)) - run.outcomes.keys()
+        # Quarantined workers get the tasks that still wait, so that they can show that they have recovered.
+        for workers in healthy, free_threads.keys() - healthy:
+            threads = {worker: usable_threads[worker] for worker in workers}
+            if max(threads.values(), default=0) > 0:
+                for attempt in plan_attempts(
+                    indexes, running, threads, run.durations, self._penalties, now, self._home_workers
+                ):
+                    run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
+            indexes -= {attempt.index for attempt in running}
+
+    def _record_outcome(self, run: _StageRun, attempt: Attempt, outcome: TaskOutcome) -> None:
+        now, is_used = time.monotonic(), run.outcomes.setdefault(attempt.index, outcome) is outcome
+        logger.debug(
+            "attempt finished",
+            stage=run.progress.name,
+            index=attempt.index,
+            worker=attempt.worker,
+            start_seconds=round(attempt.started_at - self._start_time, 3),
+            seconds=round(outcome.seconds, 3),
+            cpu_seconds=round(outcome.cpu_seconds, 3),
+            network_bytes=outcome.network_bytes,
+            is_used=is_used,
+        )
+        self._quarantine.observe_result(attempt, run.durations, now)
+        if not is_used:
+            return
+        run.durations.append(now - attempt.started_at)
+        self.store.files.update(outcome.files)
+        self._covering_workers.add(attempt.worker)
+        del self._penalties[attempt.worker]
+        for other in run.running.values():
+            if other.index == attempt.index and other.started_at < attempt.started_at:
+                self._penalties[other.worker] += 1
+                self._quarantine.add_suspicion(other.worker)
+        self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), now - run.start_time))
+
+    def _record_failure(self, run: _StageRun, attempt: Attempt, error: Exception) -> None:
+        stage = run.progress.name
         logger.warning("task failed", stage=stage, index=attempt.index, worker=attempt.worker, exc_info=error)
-        failures.append(attempt)
+        run.failures.append(attempt)
         self._penalties[attempt.worker] += 1
-        if sum(failure.index == attempt.index for failure in failures) >= _MAX_TASK_FAILURES:
-            raise BuildError(stage, f"task {attempt.index}: {type(error).__name__}: {error}") from error
+        if sum(failure.index == attempt.index for failure in run.failures) >= _MAX_TASK_FAILURES:
+            error_type = FilesLostError if isinstance(error, UnreadableFileError) else BuildError
+            raise error_type(stage, f"task {attempt.index}: {type(error).__name__}: {error}") from error
 
 
 def _cache_files(store: Store, files: Sequence[FileReference], index: int) -> None:
@@ -219,30 +205,3 @@ def _summarize_stage(progress: StageProgress, outcomes: Collection[TaskOutcome],
         max_task_seconds=max(outcome.seconds for outcome in outcomes),
         network_bytes=sum(outcome.network_bytes for outcome in outcomes),
     )
-
-
-@contextlib.asynccontextmanager
-async def _run_dask_scheduler(scheduler: Scheduler) -> AsyncIterator[Scheduler]:
-    await scheduler.start()
-    try:
-        yield scheduler
-    finally:
-        try:
-            await scheduler.close()
-        except RuntimeError:  # Dask cancelled a pending connection twice, and still holds its port.
-            await Server.close(scheduler)
-
-
-@contextlib.asynccontextmanager
-async def start_scheduler(config: Config, etcd: EtcdClient, files: FileClient) -> AsyncIterator[BuildScheduler]:
-    options = configure_dask(config)
-    directory = config.node.data_directory / "downloads"
-    shutil.rmtree(directory, ignore_errors=True)
-    disk = FileStore(directory, config.node.reserved_disk_mib << 20, {})
-    async with (
-        _run_dask_scheduler(Scheduler(**options)) as scheduler,
-        Client(scheduler.address, security=options["security"], asynchronous=True, set_as_default=False) as client,
-    ):
-        build_scheduler = BuildScheduler(scheduler, client, etcd, FileExchange(files, disk, None))
-        await build_scheduler.announce_address()
-        yield build_scheduler

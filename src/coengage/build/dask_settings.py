@@ -10,6 +10,7 @@ from coengage.cluster.security import get_tls_files
 from coengage.core.config import Config
 
 SCHEDULER_KEY = "/build/v1/scheduler"  # Holds the address of the leading controller's scheduler.
+SPARE_THREAD_COUNT = 1  # For a stage that starts while concurrent stages occupy all of a worker's threads.
 
 
 def configure_dask(config: Config) -> dict[str, Any]:

@@ -11,7 +11,8 @@ _GRACE_SECONDS = 0.5
 _SLOW_SECONDS_WITHOUT_MEDIAN = 20.0
 _MAX_CONCURRENT_ATTEMPTS = 2
 _STRAGGLER_FACTOR = 4  # Like _SLOW_FACTOR, for quarantining the attempt's worker.
-_QUARANTINE_SECONDS = 60.0  # For each straggling attempt of the worker in this build.
+_MIN_REPORT_SHARE = 1 / 3  # Of the workers, which must report a peer as slow for its quarantine.
+_MIN_REPORT_COUNT = 2
 _WORKERS_PER_QUARANTINED = 16
 _MIN_HEALTHY_WORKERS = 2
 
@@ -25,30 +26,34 @@ class Attempt:
 
 @dataclass
 class Quarantine:
-    """Tracks slow workers. They get no tasks or copies and are read last, because every task would wait for them."""
+    """Tracks slow workers. They get no copies, are read last, and no stage waits for their attempts."""
 
-    _stragglers: dict[str, dict[Attempt, float]] = field(default_factory=lambda: defaultdict(dict))
+    _suspicions: Counter[str] = field(default_factory=Counter)
 
-    def add_straggler(self, attempt: Attempt, now: float) -> None:
-        self._stragglers[attempt.worker].setdefault(attempt, now)
+    def add_suspicion(self, worker: str) -> None:
+        self._suspicions[worker] += 1
 
     def observe_attempts(self, running: Collection[Attempt], durations: Sequence[float], now: float) -> None:
         max_seconds = _STRAGGLER_FACTOR * statistics.median(durations or [math.inf]) + _GRACE_SECONDS
-        for attempt in running:
-            if now - attempt.started_at > max_seconds:
-                self.add_straggler(attempt, now)
+        self._suspicions.update(attempt.worker for attempt in running if now - attempt.started_at > max_seconds)
 
-    def select_healthy(self, workers: Collection[str], now: float) -> list[str]:
-        """Return `workers` without the slowest few, so that a wrong suspicion costs little."""
-        counts = Counter(
-            {
-                worker: len(times)
-                for worker, times in self._stragglers.items()
-                if worker in workers and now < max(times.values()) + _QUARANTINE_SECONDS * len(times)
-            }
-        )
+    def observe_reports(self, slow_peers: Collection[Collection[str]]) -> None:
+        """`slow_peers` holds each worker's report. A slow peer delays all tasks, so its own may not stand out."""
+        counts = Counter(peer for report in slow_peers for peer in report)
+        min_count = max(_MIN_REPORT_SHARE * len(slow_peers), _MIN_REPORT_COUNT)
+        self._suspicions.update({peer: count for peer, count in counts.items() if count >= min_count})
+
+    def observe_result(self, attempt: Attempt, durations: Sequence[float], now: float) -> None:
+        """Release the worker of a finished attempt that was not slow."""
+        if durations and now - attempt.started_at <= _SLOW_FACTOR * statistics.median(durations):
+            del self._suspicions[attempt.worker]
+
+    def select_healthy(self, workers: Collection[str]) -> list[str]:
+        """Return `workers` without the most suspected few, so that a wrong suspicion costs little."""
+        counts = Counter({worker: count for worker, count in self._suspicions.items() if worker in workers})
         limit = math.ceil((len(workers) - _MIN_HEALTHY_WORKERS) / _WORKERS_PER_QUARANTINED)
-        return [worker for worker in workers if worker not in dict(counts.most_common(limit))]
+        quarantined = dict(counts.most_common(limit))
+        return [worker for worker in workers if worker not in quarantined]
 
 
 def plan_attempts(

@@ -6,24 +6,27 @@ import ctypes
 import os
 import pickle
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass
+import zlib
+from concurrent.futures import Future
+from dataclasses import dataclass, field
 
 import pyarrow as pa
 import structlog
 from distributed import Status, Worker, get_worker
 
-from coengage.build.dask_settings import SCHEDULER_KEY, configure_dask
-from coengage.build.remote_store import FileExchange, RemoteStore
+from coengage.build.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
+from coengage.build.file_exchange import FileExchange
+from coengage.build.remote_store import RemoteStore
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference
 from coengage.log.cut import LogCut
 
-_EXCHANGE_EXTENSION = "coengage"
+_CONTEXT_EXTENSION = "coengage"
 _POLL_INTERVAL = 1.0
 _CONNECT_TIMEOUT = 10.0
 _IDLE_POLLS_BEFORE_TRIM = 30
@@ -39,19 +42,70 @@ class TaskOutcome:
     seconds: float
     cpu_seconds: float
     network_bytes: int
+    files: dict[str, FileReference]  # The written files, by name.
 
 
-def execute_task(pickled_stage: bytes, index: int, build_id: str, peers: Sequence[str]) -> TaskOutcome:
+@dataclass
+class _TaskContext:
+    """What the tasks of one scheduler connection share."""
+
+    exchange: FileExchange
+    # By stage ID: the compressed pickle of the function and its inputs, and the cancellation of its attempts.
+    stages: dict[str, tuple[bytes, Future[None]]] = field(default_factory=dict)
+
+    def add_stage(self, stage_id: str, compressed_stage: bytes) -> None:
+        self.stages[stage_id] = compressed_stage, Future()
+
+    def remove_stage(self, stage_id: str) -> None:
+        if stage_id in self.stages:
+            self.stages.pop(stage_id)[1].set_result(None)
+
+    def close(self) -> None:
+        """Dask calls this when the worker closes."""
+        for stage_id in list(self.stages):
+            self.remove_stage(stage_id)
+
+
+def execute_task(stage_id: str, index: int, build_id: str) -> TaskOutcome | Exception:
     """Run one attempt in a Dask worker thread. Pickling keeps Dask from traversing inputs and results."""
     start_time, start_cpu_time = time.monotonic(), time.thread_time()
-    task, inputs = pickle.loads(pickled_stage)
-    store = RemoteStore(get_worker().extensions[_EXCHANGE_EXTENSION], build_id, peers)
-    result = pickle.dumps(task(store, inputs, index))
-    return TaskOutcome(result, time.monotonic() - start_time, time.thread_time() - start_cpu_time, store.network_bytes)
+    context = get_worker().extensions[_CONTEXT_EXTENSION]
+    try:
+        compressed_stage, cancellation = context.stages[stage_id]
+        task, inputs = pickle.loads(zlib.decompress(compressed_stage))
+        store = RemoteStore(context.exchange, build_id, cancellation)
+        result = pickle.dumps(task(store, inputs, index))
+    except Exception as error:
+        if stage_id in context.stages:
+            raise
+        return error  # The stage has ended, so Dask must not log a failure.
+    seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time
+    return TaskOutcome(result, seconds, cpu_seconds, store.network_bytes, store.files)
 
 
 def _get_thread_count(config: Config) -> int:
     return config.node.threads or len(os.sched_getaffinity(0))
+
+
+def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange) -> Worker:
+    worker = Worker(
+        scheduler_address,
+        name=config.node.address,
+        nthreads=_get_thread_count(config) + SPARE_THREAD_COUNT,
+        local_directory=str(config.node.data_directory),
+        memory_limit=0,  # Dask holds no data that it could spill.
+        heartbeat_interval="500ms",
+        metrics={
+            "slow_peers": lambda _: exchange.peers.report_slow_peers(),
+            "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
+        },
+        **configure_dask(config),
+    )
+    worker.extensions[_CONTEXT_EXTENSION] = context = _TaskContext(exchange)
+    worker.stream_handlers.update(
+        add_stage=context.add_stage, remove_stage=context.remove_stage, set_peers=exchange.peers.set_peers
+    )
+    return worker
 
 
 async def _run_worker(worker: Worker) -> None:
@@ -70,16 +124,7 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
     scheduler = await etcd.get(SCHEDULER_KEY)
     if scheduler is None:
         return
-    worker = Worker(
-        scheduler.value.decode(),
-        name=config.node.address,
-        nthreads=_get_thread_count(config),
-        local_directory=str(config.node.data_directory),
-        memory_limit=0,  # Dask holds no data that it could spill.
-        heartbeat_interval="500ms",
-        **configure_dask(config),
-    )
-    worker.extensions[_EXCHANGE_EXTENSION] = exchange
+    worker = _create_worker(config, scheduler.value.decode(), exchange)
     task = asyncio.create_task(_run_worker(worker))
     try:
         # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.

@@ -45,11 +45,14 @@ class FileStore:
         mount, _, remainder = name.partition("/")
         return self._mounts[mount] / remainder if mount in self._mounts else self._directory / name
 
+    def get_free_bytes(self, name: str = "") -> int:
+        """Return the space beyond the reserved space, on the disk that would hold `name`."""
+        return shutil.disk_usage(self._mounts.get(name.partition("/")[0], self._directory)).free - self._reserved_bytes
+
     def check_free_space(self, name: str, size: int) -> None:
         """Raise UnavailableError if a file of `size` bytes would use the reserved space."""
-        free_bytes = shutil.disk_usage(self._mounts.get(name.partition("/")[0], self._directory)).free
-        if free_bytes - size < self._reserved_bytes:
-            raise UnavailableError(f"disk is full: {size=}, {free_bytes=}, reserved_bytes={self._reserved_bytes}")
+        if (free_bytes := self.get_free_bytes(name)) < size:
+            raise UnavailableError(f"disk is full: {size=}, {free_bytes=} beyond reserved_bytes={self._reserved_bytes}")
 
     def write(self, name: str, chunks: Sequence[Buffer], *, sync: bool) -> None:
         self.check_free_space(name, sum(map(len, chunks)))

@@ -1,6 +1,7 @@
 """One build, from the log cut to publication, and the removal of its files once it is superseded."""
 
 import asyncio
+import contextlib
 import time
 import uuid
 from dataclasses import fields, replace
@@ -8,17 +9,18 @@ from functools import partial
 
 import structlog
 
-from coengage.build.dask_executor import BuildScheduler
+from coengage.build.dask_executor import DaskExecutor, FilesLostError
+from coengage.build.dask_scheduler import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.progress import BuildError, StageProgress
-from coengage.cluster.etcd import Delete
 from coengage.controller.ages import read_clock
 from coengage.controller.deadline import BuildBudget
 from coengage.controller.leadership import Leadership
 from coengage.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.controller.records import BuildFailure, BuildStatus, GraphSummary
-from coengage.controller.store import BUILD_REQUEST_KEY, MANIFESTS_PREFIX, encode_manifest
+from coengage.controller.store import BUILD_REQUEST_KEY, encode_manifest
 from coengage.controller.tuning_cache import CachedTuning
+from coengage.controller.worker_cleanup import WorkerCleanup
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
@@ -27,6 +29,8 @@ from coengage.log.cut import LogCut, open_cut, read_newest_offset
 CUT_STAGE = "cut"
 PROJECTION_INTERVAL = 0.5
 PROGRESS_TIMEOUT = 1800.0
+MAX_RESTARTS = 2  # Of one build, after all copies of one of its files were lost.
+DISK_CHECK_INTERVAL = 5.0  # Longer than the interval of the heartbeats that report the workers' free space.
 
 logger = structlog.get_logger(__name__)
 
@@ -59,23 +63,24 @@ class BuildRunner:
         self._etcd = leadership.etcd
         self._scheduler = scheduler
         self._publication_loop = publication_loop
+        self._cleanup = WorkerCleanup(leadership, scheduler.exchange.client, publication_loop)
 
     async def run_build(self, reason: str, request_id: int) -> None:
         """Build and publish a graph, and record the outcome in `status`."""
-        build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
-        logger.info("build started", build_id=build_id, reason=reason)
-        self.status = replace(self.status, state="building", build_id=build_id, started_at=time.time())
-        self._reset_progress()
         try:
-            graph = await self._build_and_publish(build_id)
+            graph = await self._build_with_restarts(reason)
         except Exception as error:
             if not isinstance(error, BuildError):
                 error = BuildError(self.status.stage or CUT_STAGE, f"{type(error).__name__}: {error}")
-            logger.exception("build failed", build_id=build_id, stage=error.stage, cause=error.cause)
+            logger.exception("build failed", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
             failure = BuildFailure(error.stage, error.cause[:2000], time.time(), request_id)
             self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
         else:
-            logger.info("build published", build_id=build_id, version=self._publication_loop.publication.last_version)
+            logger.info(
+                "build published",
+                build_id=self.status.build_id,
+                version=self._publication_loop.publication.last_version,
+            )
             request_id = max(request_id, await self._find_fulfilled_request(graph))
             self.status = replace(self.status, completed_request_id=request_id, failure_count=0, last_error=None)
         finally:
@@ -83,14 +88,22 @@ class BuildRunner:
 
     async def delete_unused_builds(self) -> None:
         """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
-        keep = {record.graph.build_id for record in self._publication_loop.publication.get_records()}
-        chunks = await self._etcd.range(MANIFESTS_PREFIX, prefix=True, keys_only=True)
-        unused = {item.key.removeprefix(MANIFESTS_PREFIX).partition("/")[0] for item in chunks.items} - keep
-        # The workers don't check the fence, so this write, even if it is empty, checks it for them.
-        if await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused]):
-            await self._scheduler.delete_builds(keep)
+        await self._cleanup.delete_unused_builds(self._scheduler.get_free_threads(), None)
 
-    async def _build_and_publish(self, build_id: str) -> GraphSummary:
+    async def _build_with_restarts(self, reason: str) -> GraphSummary:
+        for _ in range(MAX_RESTARTS):
+            try:
+                return await self._build_and_publish(reason)
+            except FilesLostError as error:
+                logger.warning("build files lost", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
+                reason = "lost files"
+        return await self._build_and_publish(reason)
+
+    async def _build_and_publish(self, reason: str) -> GraphSummary:
+        build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
+        logger.info("build started", build_id=build_id, reason=reason)
+        self.status = replace(self.status, state="building", build_id=build_id, started_at=time.time())
+        self._reset_progress()
         graphs = self._publication_loop.get_published_graphs()
         published_offset = graphs[-1].log_offset if graphs else 0
         if not graphs and await read_newest_offset(self._etcd) == 0:
@@ -131,7 +144,10 @@ class BuildRunner:
             shard_count=self._config.serving.shards,
             budget_scale=budget.scale,
         )
-        task = asyncio.create_task(self._scheduler.run_build(attempt_id, build, lambda stage: record_stage(stage)))
+        clean_workers = await self._prepare_workers()
+        executor = DaskExecutor(self._scheduler, attempt_id, lambda stage: record_stage(stage))
+        task = asyncio.create_task(executor.run_build(build))
+        disk_monitor = asyncio.create_task(self._monitor_disks(attempt_id, clean_workers))
 
         def record_stage(stage: StageProgress) -> None:
             if not task.cancelling():
@@ -147,10 +163,35 @@ class BuildRunner:
                     return None
         finally:
             task.cancel()
+            disk_monitor.cancel()
         manifest = task.result()
         if ranking is None:
             self._tuning = CachedTuning(manifest.ranking, cut.row_count, cut.cut_time_ms)
         return manifest
+
+    async def _prepare_workers(self) -> set[str]:
+        """Delete the files of interrupted builds before the next one writes. Return the cleaned workers."""
+        await self._scheduler.wait_for_workers()
+        free_bytes = self._scheduler.get_metric("free_disk_bytes")
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(DISK_CHECK_INTERVAL):
+                await self._cleanup.delete_unused_builds(free_bytes, None)
+                if self.status.failure_count:  # A full disk can fail a build before its first disk check.
+                    await self._cleanup.evict_export_files(free_bytes)
+                return set(free_bytes)
+        return set()
+
+    async def _monitor_disks(self, build_id: str, clean_workers: set[str]) -> None:
+        """Clean the workers that return during the build, and free space on those with little of it."""
+        while True:
+            await asyncio.sleep(DISK_CHECK_INTERVAL)
+            free_bytes = self._scheduler.get_metric("free_disk_bytes")
+            clean_workers &= free_bytes.keys()
+            with contextlib.suppress(UnavailableError):
+                await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in clean_workers})
+                if new_workers := free_bytes.keys() - clean_workers:
+                    await self._cleanup.delete_unused_builds(new_workers, build_id)
+                    clean_workers |= new_workers
 
     def _reset_progress(self) -> None:
         self._progress_time = read_clock()

@@ -4,7 +4,7 @@ import asyncio
 
 import structlog
 
-from coengage.build.dask_executor import start_scheduler
+from coengage.build.dask_scheduler import start_scheduler
 from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient

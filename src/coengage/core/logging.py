@@ -1,12 +1,13 @@
 """Structured logs: one JSON object per line on stderr."""
 
 import logging
+import os
 
 import structlog
 
 
 def configure_logging(node_name: str) -> None:
-    """Format the records of structlog (from INFO) and of libraries (from WARNING) alike."""
+    """Format the records of structlog (from COENGAGE_LOG_LEVEL) and of libraries (from WARNING) alike."""
     structlog.contextvars.bind_contextvars(node=node_name)
     processors: list[structlog.typing.Processor] = [
         structlog.contextvars.merge_contextvars,
@@ -19,5 +20,5 @@ def configure_logging(node_name: str) -> None:
     handler.setFormatter(formatter(processor=structlog.processors.JSONRenderer(), foreign_pre_chain=processors))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.captureWarnings(True)
-    logging.getLogger("coengage").setLevel(logging.INFO)
+    logging.getLogger("coengage").setLevel(os.environ.get("COENGAGE_LOG_LEVEL", "INFO").upper())
     structlog.configure([*processors, formatter.wrap_for_formatter], logger_factory=structlog.stdlib.LoggerFactory())

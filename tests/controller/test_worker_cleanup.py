@@ -1,0 +1,70 @@
+import asyncio
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from coengage.cluster.etcd import Compare
+from coengage.controller.store import LEADER_KEY
+from coengage.controller.worker_cleanup import WorkerCleanup
+from coengage.core.files import describe_file
+from tests.support.publication_cluster import PublicationCluster, cancel_task
+
+CHUNKS = [bytes(1000)]
+
+
+async def write_file(cluster, name):
+    file = replace(describe_file(name, CHUNKS), addresses=(cluster.worker,))
+    await cluster.files.put(cluster.worker, file, CHUNKS, sync=False)
+    return file
+
+
+async def list_names(cluster):
+    return set(await cluster.files.list_files(cluster.worker))
+
+
+async def publish_graph(cluster, build_id):
+    update = {"export_files": [await write_file(cluster, f"{build_id}/edges")]}
+    await cluster.publish_graph(build_id, shard_count=1, edit_manifest=lambda value: value.model_copy(update=update))
+
+
+@pytest.fixture
+async def cluster(etcd_config, etcd, tmp_path, first_port):
+    async with PublicationCluster(etcd_config, etcd, tmp_path, first_port) as cluster:
+        cluster.worker, cluster.server = cluster.worker_config.node.address, cluster.start_server("server")
+        for build_id in "previous", "current":
+            await publish_graph(cluster, build_id)
+        yield cluster
+
+
+async def test_only_the_leader_deletes_and_only_files_that_no_manifest_or_running_build_needs(cluster):
+    expected = await list_names(cluster) | {"running/part"}
+    for name in "running/part", "interrupted/part", "current/downloaded-copy":
+        await write_file(cluster, name)
+    deposed = replace(cluster.leadership, fence=Compare(LEADER_KEY, "create_revision", "==", 0))
+    await WorkerCleanup(deposed, cluster.files, cluster.loop).delete_unused_builds([cluster.worker], "running")
+    assert len(await list_names(cluster)) == len(expected) + 2
+    cleanup = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop)
+    await cleanup.delete_unused_builds([cluster.worker], "running")
+    assert await list_names(cluster) == expected
+
+
+async def test_full_disk_loses_export_files_oldest_first_and_never_serving_files(cluster):
+    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop), await list_names(cluster)
+    await cleanup.delete_unused_builds([cluster.worker], None)
+    for free_bytes, deleted in (500, set()), (499, {"previous/edges"}), (0, {"current/edges"}), (0, set()):
+        await cleanup.evict_export_files({cluster.worker: free_bytes})
+        names -= deleted
+        assert await list_names(cluster) == names
+
+
+async def test_version_without_worker_copies_loads_from_a_server_or_else_counts_as_lost(cluster):
+    shutil.rmtree(cluster.directory / "worker" / "current")
+    async with asyncio.timeout(60):
+        second = cluster.start_server("second")
+        await cluster.loop.wait_until(lambda publication: publication.current.version in second.host.shards)
+        assert not cluster.loop.publisher.is_shard_lost
+        for server in cluster.server, second:
+            await cancel_task(server.task)
+        cluster.start_server("third")
+        await cluster.loop.wait_until(lambda _: cluster.loop.publisher.is_shard_lost)
