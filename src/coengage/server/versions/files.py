@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import shutil
+from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -37,14 +38,17 @@ class VersionFiles:
 
     async def fetch_files(self, files: Sequence[FileReference], peers: Sequence[str]) -> None:
         """Verify the local copy of each of `files`, and download the missing and corrupt ones."""
+        pending_counts: Counter[str] = Counter()  # By holder, so that a slow one does not get all downloads.
 
         async def fetch_file(file: FileReference) -> None:
             path = self.directory / file.name
             async with self._file_locks.setdefault(file.name, asyncio.Lock()):
                 if await asyncio.to_thread(_is_intact, path, file):
                     return
-                holders = random.sample(file.addresses, len(file.addresses))
+                holders = sorted(random.sample(file.addresses, len(file.addresses)), key=pending_counts.__getitem__)
+                pending_counts.update(holders[:1])
                 await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
+                pending_counts.subtract(holders[:1])
 
         # In a random order, so that all servers don't read from the same worker at once.
         await map_concurrently(fetch_file, random.sample(files, len(files)), CONCURRENT_DOWNLOADS)
