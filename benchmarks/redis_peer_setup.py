@@ -1,6 +1,5 @@
 """Starts the Redis peer with a cluster's own lists, and measures it."""
 
-import asyncio
 import contextlib
 import os
 import socket
@@ -12,23 +11,24 @@ import pyarrow.parquet as pq
 from redis import Redis
 
 from benchmarks.cluster_setup import list_processes
-from benchmarks.redis_peer import LIST_LENGTH, NEIGHBOR_DTYPE, SEED_COUNT
+from benchmarks.redis_peer import HISTORY_LENGTH, LIST_LENGTH, NEIGHBOR_DTYPE, SEED_COUNT
 from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad
 from coengage import AsyncClient
 from coengage.core.tasks import map_concurrently
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 
-INITIAL_RATE = 400
-RATE_STEP = 1.25
-SECONDS_PER_RATE = 4
+WARMUP_RATE = 500
+UTILIZATIONS = (0.5, 0.7, 0.8, 0.9, 1.0, 1.1)  # Of one core, by the best efficiency so far. Redis has its own core.
+SECONDS_PER_RATE = 3
+UVICORN_OPTIONS = "--no-access-log --no-proxy-headers --no-server-header --no-date-header --log-level=warning"
 
 
 async def copy_lists(endpoints, log_directory, users):
     """Return the Redis values that requests for `users` read. The smaller working set favors the peer."""
     events = pq.read_table(log_directory, filters=[("user_id", "in", set(users.tolist()))]).to_pandas()
     histories = events.sort_values("timestamp", ascending=False).groupby("user_id")["item_id"].unique()
-    values = {f"user:{user}": items[:1000].astype(np.uint64).tobytes() for user, items in histories.items()}
+    values = {f"user:{user}": items[:HISTORY_LENGTH].astype(np.uint64).tobytes() for user, items in histories.items()}
 
     async def copy_list(item):
         similar = await client.get_similar_items(item, LIST_LENGTH)
@@ -56,10 +56,9 @@ def start_server(command, port, **options):
             process.terminate()
 
 
-def measure_peer(endpoints, log_directory, users):
-    """Raise the rate on one application process until p99 passes the limit, and return the most efficient run."""
-    values = asyncio.run(copy_lists(endpoints, log_directory, users))
-    uvicorn = [sys.executable, "-m", "uvicorn", "benchmarks.redis_peer:app", "--no-access-log", "--log-level=warning"]
+def measure_peer(values, users):
+    """Load one application process up to saturation, and return its most efficient run within the latency limit."""
+    uvicorn = [sys.executable, "-m", "uvicorn", "benchmarks.redis_peer:app", *UVICORN_OPTIONS.split()]
     with (
         reserve_ports() as port,
         start_server(["redis-server", "--bind", "127.0.0.1", "--save", ""], port + 1) as store,
@@ -75,7 +74,8 @@ def measure_peer(endpoints, log_directory, users):
             return summary | {"rate": round(rate), "responses_per_cpu_second": round(summary["correct"] / cpu_seconds)}
 
         redis.mset(values)
-        runs = [measure_rate(INITIAL_RATE)]
-        while (run := measure_rate(runs[-1]["rate"] * RATE_STEP))["p99_ms"] <= LATENCY_LIMIT_MS:
-            runs.append(run)
-    return max(runs, key=lambda run: run["responses_per_cpu_second"])
+        runs = [measure_rate(WARMUP_RATE)]
+        for utilization in UTILIZATIONS:
+            runs.append(measure_rate(utilization * max(run["responses_per_cpu_second"] for run in runs)))
+    best_run = max(runs, key=lambda run: (run["p99_ms"] <= LATENCY_LIMIT_MS, run["responses_per_cpu_second"]))
+    return best_run | {"runs": [[run["rate"], run["p99_ms"], run["responses_per_cpu_second"]] for run in runs]}

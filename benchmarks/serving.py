@@ -16,7 +16,7 @@ import uvloop
 
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.ingest import send_batches
-from benchmarks.redis_peer_setup import measure_peer
+from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
 from benchmarks.request_load import RequestLoad, sample_user_ids, sample_users
 from coengage.api.synthetic import MIXED_TRAFFIC, Population
@@ -94,7 +94,8 @@ def main(nodes, shards, replicas, processes, rates, seconds, string_ids, peer):
         print("responses equal to the reference:", check_against_reference(cluster, population, rates[0]))
         if peer:
             users = sample_users(population.user_count, PEER_REQUEST_COUNT, seed=0)
-            print("peer", json.dumps(measure_peer(cluster.endpoints, log_directory, users)), flush=True)
+            values = uvloop.run(copy_lists(cluster.endpoints, log_directory, users))
+            print("peer", json.dumps(measure_peer(values, users)), flush=True)
         for seed, rate in enumerate(rates):
             result = measure_serving(cluster, Workload(population, rate, seconds, seed))
             print("coengage", json.dumps(result), flush=True)
