@@ -193,8 +193,13 @@ def test_rolling_restart_fails_no_request(cluster):
 def test_loss_of_every_copy_starts_a_build(cluster, client):
     version = client.build()["version"]
     build_id = json.loads(client.send_request("GET", "/v1/export"))["build_id"]
+    server_names = [node["name"] for node in cluster.get_nodes("server")]
+    for name in server_names:  # A running server would restore its files from memory.
+        cluster.signal_node(name, signal.SIGSTOP)
     for directory in cluster.data_directory.glob(f"*/*/{build_id}"):
         shutil.rmtree(directory)
+    for name in server_names:
+        cluster.signal_node(name, signal.SIGKILL)
     for endpoint in cluster.endpoints:
         assert wait_for_response(endpoint, min_version=version + 1)["items"]
 

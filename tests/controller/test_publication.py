@@ -126,11 +126,31 @@ async def test_server_restores_its_files_from_a_peer(cluster, tmp_path, fault):
     await wait_for_version([server], 1)
 
 
+@pytest.mark.parametrize("fault", ["overwritten", "truncated", "deleted"])
+async def test_damage_to_the_only_files_changes_no_served_byte(cluster, tmp_path, fault):
+    def read_served_bytes():
+        return [array.tobytes() for arrays in server.host.files[1].files for array in arrays.values()]
+
+    (server,) = await start_servers(cluster, "a", shard_count=1)
+    shutil.rmtree(tmp_path / "worker/first")
+    path = server.directory / "first/common"
+    expected_bytes, content = read_served_bytes(), path.read_bytes()
+    if fault == "deleted":
+        path.unlink()
+    else:
+        path.write_bytes(bytes(len(content) if fault == "overwritten" else 0))
+    assert read_served_bytes() == expected_bytes
+    await wait_for(lambda: path.exists() and path.read_bytes() == content, "the restored file")
+    assert server.shared.read().version == 1
+
+
 async def test_lost_shard_is_reported(cluster, tmp_path):
     server, _ = await start_servers(cluster, "ab")
     assert not cluster.loop.publisher.is_shard_lost
     shutil.rmtree(tmp_path / "worker/first")
+    await cancel_task(server.task)  # Its memory is a copy too.
     shutil.rmtree(server.directory / "first")
+    server = cluster.start_server("a")
     await wait_for(lambda: cluster.loop.publisher.is_shard_lost, "the lost shard")
     await wait_for_version([server], await cluster.publish_graph("second"))
     assert not cluster.loop.publisher.is_shard_lost

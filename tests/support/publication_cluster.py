@@ -14,6 +14,7 @@ from coengage.controller.leadership import acquire_leadership
 from coengage.controller.publication import PublicationLoop
 from coengage.controller.store import encode_manifest
 from coengage.core.config.cluster import NodeConfig
+from coengage.retrieval.shard_files import ShardFiles
 from coengage.server.versions.agent import VersionAgent
 from coengage.server.versions.state import SharedServingState
 from tests.support.publication_simulation import create_graph
@@ -28,11 +29,12 @@ class RecordingHost:
     """A VersionHost that records what is loaded, and whose replay can be delayed."""
 
     def __init__(self):
-        self.shards, self.routes = {}, {}
+        self.shards, self.routes, self.files = {}, {}, {}
         self.replay_allowed = asyncio.Event()
         self.replay_allowed.set()
 
-    async def load(self, version, manifest, shard, directory):
+    async def load(self, version, manifest, shard, image_path):
+        self.files[version] = ShardFiles(manifest, shard, image_path)
         self.shards[version] = shard
 
     async def replay(self, version):

@@ -1,12 +1,21 @@
 """Memory that kernels access by address."""
 
+import ctypes
 import mmap
+import os
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 CACHE_LINE_SIZE = 64
+HUGE_PAGE_SIZE = 2 << 20
+_MAP_FIXED, _MAP_NORESERVE, _MADV_COLLAPSE = 0x10, 0x4000, 25
+_LIBC = ctypes.CDLL(None, use_errno=True)  # The mmap module takes no address, and holds the GIL during madvise.
+_LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
+_LIBC.mmap.restype = ctypes.c_void_p
+_LIBC.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 
 
 def define_struct(*integer_fields: str, **typed_fields: DTypeLike) -> np.dtype[np.void]:
@@ -17,6 +26,25 @@ def define_struct(*integer_fields: str, **typed_fields: DTypeLike) -> np.dtype[n
 def map_private_memory(size: int) -> mmap.mmap:
     """Return zeroed memory whose pages are allocated on first use."""
     return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+
+
+def map_aligned_file(path: Path, *, writable: bool) -> NDArray[np.uint8]:
+    """Map all of `path`, shared, at a multiple of HUGE_PAGE_SIZE. Only such a mapping can use the file's huge pages."""
+    protection = mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0)
+    with path.open("r+b" if writable else "rb") as file:
+        size = os.fstat(file.fileno()).st_size
+        reservation = mmap.mmap(-1, size + HUGE_PAGE_SIZE, mmap.MAP_PRIVATE | _MAP_NORESERVE, protection)
+        memory = np.frombuffer(reservation, np.uint8)  # Its release also unmaps the file.
+        memory = memory[-memory.ctypes.data % HUGE_PAGE_SIZE :][:size]
+        address = memory.ctypes.data
+        if _LIBC.mmap(address, size, protection, mmap.MAP_SHARED | _MAP_FIXED, file.fileno(), 0) != address:
+            raise OSError(ctypes.get_errno(), f"cannot map {size} bytes of {path}")
+    return memory
+
+
+def collapse_pages(memory: NDArray[np.uint8]) -> None:
+    """Ask Linux 6.1 or later for huge pages. Each aligned HUGE_PAGE_SIZE of `memory` needs one written byte."""
+    _LIBC.madvise(memory.ctypes.data, len(memory), _MADV_COLLAPSE)
 
 
 class Allocator:

@@ -1,12 +1,16 @@
 """One shard's memory-mapped serving files, grouped by table."""
 
+import itertools
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from coengage.core.array_file import Arrays, map_arrays
+from coengage.core.array_file import Arrays, decode_arrays, map_file
 from coengage.core.errors import CorruptFileError
+from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.retrieval.formats import FORMAT_VERSION, TABLE_NAMES
+from coengage.retrieval.memory import CACHE_LINE_SIZE, map_aligned_file
 
 
 class Part(NamedTuple):
@@ -16,8 +20,10 @@ class Part(NamedTuple):
 
 
 class ShardFiles:
-    def __init__(self, manifest: Manifest, shard: int, directory: Path) -> None:
-        self.files = [_map_file(directory / reference.name) for reference in manifest.get_serving_files(shard)]
+    def __init__(self, manifest: Manifest, shard: int, files_path: Path) -> None:
+        """`files_path` is the directory of the files, or their image."""
+        references = manifest.get_serving_files(shard)
+        self.files = list(map(_decode_file, references, map_files(references, files_path)))
         common_files = [arrays for arrays in self.files if "cluster_shape" in arrays]
         if len(common_files) != 1:
             raise CorruptFileError(f"expected 1 file with the common arrays, got {len(common_files)}")
@@ -48,9 +54,21 @@ class ShardFiles:
         return self.common["item_boundaries" if name.startswith("item") else "user_boundaries"].tolist()
 
 
-def _map_file(path: Path) -> Arrays:
-    arrays = map_arrays(path)
+def compute_image_offsets(files: Sequence[FileReference]) -> list[int]:
+    """Return the offset of each of `files` in their image, which is their concatenation, and then its size."""
+    return [0, *itertools.accumulate(file.size + -file.size % CACHE_LINE_SIZE for file in files)]
+
+
+def map_files(files: Sequence[FileReference], files_path: Path) -> list[memoryview]:
+    if files_path.is_dir():
+        return [map_file(files_path / file.name) for file in files]
+    image, offsets = map_aligned_file(files_path, writable=False).data, compute_image_offsets(files)
+    return [image[offset : offset + file.size] for file, offset in zip(files, offsets, strict=False)]
+
+
+def _decode_file(file: FileReference, content: memoryview) -> Arrays:
+    arrays = decode_arrays(content)
     format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
     if format_version != [FORMAT_VERSION]:
-        raise CorruptFileError(f"serving file {path} has format_version={format_version}, expected {FORMAT_VERSION}")
+        raise CorruptFileError(f"serving file {file.name} has {format_version=}, expected {FORMAT_VERSION}")
     return arrays

@@ -14,12 +14,12 @@ class SharedFile:
     """A file in memory. The other processes of the node can open `path` until `close` is called."""
 
     def __init__(self, name: str, size: int = 0) -> None:
-        self._descriptor = os.memfd_create(f"coengage-{name}")
-        os.ftruncate(self._descriptor, size)
-        self.path = get_descriptor_path(self._descriptor)
+        self.descriptor = os.memfd_create(f"coengage-{name}", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        os.ftruncate(self.descriptor, size)
+        self.path = get_descriptor_path(self.descriptor)
 
     def close(self) -> None:
-        os.close(self._descriptor)
+        os.close(self.descriptor)
 
 
 def map_shared_file(path: Path) -> memoryview:

@@ -22,6 +22,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.tasks import wait_for_event
 from coengage.retrieval.validation import validate_shard
 from coengage.server.versions.files import VersionFiles
+from coengage.server.versions.image import create_image
 from coengage.server.versions.lease import VersionLease
 from coengage.server.versions.prefetch import Prefetcher
 from coengage.server.versions.routes import ShardRoute, update_routes
@@ -38,8 +39,8 @@ logger = structlog.get_logger(__name__)
 class VersionHost(Protocol):
     """The part of a server that answers from versions."""
 
-    async def load(self, version: int, manifest: Manifest, shard: int, directory: Path) -> None:
-        """Map the verified files, without needing a peer. Peers may then read graph rows."""
+    async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
+        """Map the shard's image, without needing a peer. Peers may then read graph rows."""
 
     async def replay(self, version: int) -> None:
         """Rebuild the live state, and return when requests can be answered."""
@@ -234,7 +235,7 @@ class VersionAgent:
         # A failure that coincides with the cancellation replaces the CancelledError.
         while not held.holding.malformed and not held.task.cancelling():
             try:
-                await self._serve_version(held, await self._fetch_version(held))
+                await self._load_version(held)
             except Exception as error:
                 cause = f"{type(error).__name__}: {error}"
                 logger.warning(
@@ -245,27 +246,31 @@ class VersionAgent:
             await asyncio.sleep(retry_delay)
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
 
-    async def _fetch_version(self, held: _HeldVersion) -> Manifest:
+    async def _load_version(self, held: _HeldVersion) -> None:
         shard = held.holding.shard
         manifest = await read_manifest(self._etcd, held.graph.build_id)
-        await self._files.fetch_files(manifest.get_serving_files(shard), self._find_peers(held.graph, shard))
-        try:
-            await asyncio.to_thread(validate_shard, manifest, shard, self._files.directory)
-        except CorruptFileError as error:
-            raise MalformedGraphError(error) from error
-        return manifest
+        files = manifest.get_serving_files(shard)
+        await self._files.fetch_files(files, self._find_peers(held.graph, shard))
+        async with create_image(files, self._files.directory) as image_path:
+            try:
+                await asyncio.to_thread(validate_shard, manifest, shard, image_path)
+            except CorruptFileError as error:
+                raise MalformedGraphError(error) from error
+            await self._serve_version(held, manifest, image_path)
 
-    async def _serve_version(self, held: _HeldVersion, manifest: Manifest) -> None:
+    async def _serve_version(self, held: _HeldVersion, manifest: Manifest, image_path: Path) -> None:
         shard = held.holding.shard
+        restoration = asyncio.create_task(self._files.restore_files(manifest.get_serving_files(shard), image_path))
         try:
-            await self._host.load(held.version, manifest, shard, self._files.directory)
+            await self._host.load(held.version, manifest, shard, image_path)
             self._set_holding(held, replace(held.holding, phase="mapped"))
             await held.all_shards_mapped.wait()
             await self._host.replay(held.version)
             self._set_holding(held, Holding(shard, "ready"))
             logger.info("version is ready", version=held.version, shard=shard)
-            await self._files.monitor_files(manifest.get_serving_files(shard))
+            await restoration
         finally:
+            restoration.cancel()
             self._set_holding(held, replace(held.holding, phase="loading"))
             await self._host.unload(held.version)
 

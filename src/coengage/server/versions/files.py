@@ -12,23 +12,27 @@ from typing import NoReturn
 from weakref import WeakValueDictionary
 
 import msgspec
+import structlog
 
 from coengage.cluster.file_client import FileClient
 from coengage.controller.store import decode_record, encode_record
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
 from coengage.core.tasks import map_concurrently
+from coengage.retrieval.shard_files import map_files
 
 CONCURRENT_DOWNLOADS = 8
 MODIFICATION_CHECK_INTERVAL = 2.0
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+logger = structlog.get_logger(__name__)
 
 
 class VersionFiles:
     def __init__(self, directory: Path, client: FileClient) -> None:
         self.directory = directory
         self._client = client
-        # A prefetch must not replace a file that publication has already fetched and mapped.
+        # A prefetch and a publication must not download the same file twice.
         self._file_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._cut_times_path = directory / "cut-times.json"
         self._boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
@@ -53,14 +57,24 @@ class VersionFiles:
         # In a random order, so that all servers don't read from the same worker at once.
         await map_concurrently(fetch_file, random.sample(files, len(files)), CONCURRENT_DOWNLOADS)
 
-    async def monitor_files(self, files: Sequence[FileReference]) -> NoReturn:
-        """Raise once one of `files` is deleted or modified. A write would show through its memory map."""
-        modification_times = {file: (self.directory / file.name).stat().st_mtime_ns for file in files}
+    async def restore_files(self, files: Sequence[FileReference], image_path: Path) -> NoReturn:
+        """Rewrite each of `files` from their image whenever it is deleted or modified, for peers and restarts."""
+        modification_times = {file: _get_modification_time(self.directory / file.name) for file in files}
+
+        def restore_modified_files() -> None:
+            for index, file in enumerate(files):
+                path = self.directory / file.name
+                modification_time = _get_modification_time(path)
+                if not modification_time or modification_time != modification_times[file]:
+                    if not _is_intact(path, file):  # Another version may have the same files.
+                        write_atomically(path, [map_files(files, image_path)[index]])
+                        logger.warning("restored a corrupt file", name=file.name)
+                    modification_times[file] = modification_time
+
         while True:
             await asyncio.sleep(MODIFICATION_CHECK_INTERVAL)
-            for file, modification_time in modification_times.items():
-                if (self.directory / file.name).stat().st_mtime_ns != modification_time:
-                    raise CorruptFileError(f"file {file.name} was modified while it was mapped")
+            with contextlib.suppress(OSError):  # A full disk must not stop serving.
+                await asyncio.to_thread(restore_modified_files)
 
     def delete_builds(self, keep: Collection[str]) -> None:
         """Start to remove the files of all builds but those in `keep`."""
@@ -79,6 +93,10 @@ class VersionFiles:
     def save_cut_times(self, cut_times: dict[str, float]) -> None:
         with contextlib.suppress(OSError):  # A full disk must not stop serving.
             write_atomically(self._cut_times_path, [encode_record({self._boot_id: cut_times})], sync=False)
+
+
+def _get_modification_time(path: Path) -> int:
+    return path.stat().st_mtime_ns if path.exists() else 0
 
 
 def _is_intact(path: Path, file: FileReference) -> bool:

@@ -42,7 +42,7 @@ class GraphHost:
         self._feeds: dict[int, LiveFeed] = {}
         self._cleanups: dict[int, AsyncExitStack] = {}
 
-    async def load(self, version: int, manifest: Manifest, shard: int, directory: Path) -> None:
+    async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
         cleanup = self._cleanups[version] = AsyncExitStack()
         live_file, freshness_file = SharedFile(f"live-{version}"), SharedFile(f"freshness-{version}", 8)
         cleanup.callback(freshness_file.close)
@@ -50,7 +50,7 @@ class GraphHost:
         cleanup.push_async_callback(release_version, self._feeds, version)
         cleanup.push_async_callback(release_version, self.versions, version)
         cleanup.push_async_callback(self._pool.unload_version, version)
-        files = VersionLocation(version, manifest, shard, directory, live_file.path, freshness_file.path)
+        files = VersionLocation(version, manifest, shard, image_path, live_file.path, freshness_file.path)
         # This process goes first, so that the request processes find the kernels in the disk cache.
         writable = await open_version(files, self._config)
         self._feeds[version] = await asyncio.to_thread(LiveFeed, writable, self._shards, self._clock)

@@ -22,7 +22,7 @@ class VersionLocation(NamedTuple):
     version: int
     manifest: Manifest
     shard: int
-    directory: Path
+    files_path: Path
     live_path: Path
     freshness_path: Path  # One float64: `time.monotonic` at the start of the last applied log read, or 0.
 
@@ -35,7 +35,7 @@ class LoadedVersion:
         self.engine = Engine(
             files.manifest,
             files.shard,
-            files.directory,
+            files.files_path,
             files.live_path,
             pool_window=config.pool_window,
             live_bytes=config.live_memory,

@@ -1,0 +1,63 @@
+"""A verified copy of a shard's files in sealed shared memory, which nothing can modify. See journal/shard-image.md."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+from collections.abc import AsyncIterator, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.files import FileReference, compute_checksum
+from coengage.retrieval.memory import HUGE_PAGE_SIZE, collapse_pages, map_aligned_file
+from coengage.retrieval.shard_files import compute_image_offsets
+from coengage.server.shared_memory import SharedFile
+
+_THREAD_COUNT = 4
+_CHUNK_SIZE = 1 << 20
+_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW
+
+
+@contextlib.asynccontextmanager
+async def create_image(files: Sequence[FileReference], directory: Path) -> AsyncIterator[Path]:
+    """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
+    size = compute_image_offsets(files)[-1]
+    if size > (available_size := psutil.virtual_memory().available):
+        raise UnavailableError(f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available")
+    image = SharedFile(Path(files[0].name).parts[0], size)
+    copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory))
+    try:
+        await asyncio.shield(copy)
+        yield image.path
+    finally:
+        await asyncio.gather(copy, return_exceptions=True)  # Its threads must not write to a reused descriptor.
+        await asyncio.to_thread(image.close)
+
+
+def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path) -> None:
+    memory = map_aligned_file(image.path, writable=False)
+
+    def allocate_huge_page(offset: int) -> None:
+        os.pwrite(image.descriptor, b"\0", offset)
+        collapse_pages(memory[offset : offset + HUGE_PAGE_SIZE])
+
+    def copy_file(file: FileReference, offset: int) -> None:
+        if compute_checksum(_copy_chunks(directory / file.name, image.descriptor, offset)) != file.checksum:
+            raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
+
+    with ThreadPoolExecutor(_THREAD_COUNT, "shard-image") as executor:
+        list(executor.map(allocate_huge_page, range(0, len(memory) - HUGE_PAGE_SIZE + 1, HUGE_PAGE_SIZE)))
+        list(executor.map(copy_file, files, compute_image_offsets(files)))
+    fcntl.fcntl(image.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+
+
+def _copy_chunks(path: Path, descriptor: int, offset: int) -> Iterator[bytes]:
+    """Copy `path` to `offset` in `descriptor`, and yield the bytes that were written."""
+    with path.open("rb", buffering=0) as source:
+        while chunk := source.read(_CHUNK_SIZE):
+            yield chunk[: os.pwrite(descriptor, chunk, offset)]
+            offset += len(chunk)
+        os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
