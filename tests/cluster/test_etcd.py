@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 
 import pytest
 
@@ -13,6 +14,7 @@ from coengage.cluster.etcd import (
     Range,
     UnknownOutcomeError,
 )
+from coengage.cluster.etcd_connector import MAX_CONNECTIONS, MAX_CONNECTIONS_PER_SECOND
 from coengage.cluster.membership import NODES_PREFIX, Registration, list_nodes
 from coengage.core.errors import UnavailableError
 from tests.support.waiting import wait_until_async
@@ -108,3 +110,19 @@ async def test_call_opens_at_most_two_connections_to_a_silent_member(etcd_config
         for writer in writers:
             writer.close()
     assert len(writers) == 2
+
+
+async def test_calls_that_time_out_open_connections_at_a_limited_rate(etcd_config, first_port):
+    writers, start_time = [], time.monotonic()
+    server = await asyncio.start_server(lambda _, writer: writers.append(writer), "127.0.0.1", first_port + 1)
+    async with server, EtcdClient(etcd_config, [f"127.0.0.1:{first_port}"]) as client:
+        calls = [client.get("/key", timeout=index / 100) for index in range(200)]
+        errors = await asyncio.gather(*calls, return_exceptions=True)
+        for writer in writers:
+            writer.close()
+    assert set(map(type, errors)) == {UnavailableError}
+    assert 0 < len(writers) <= MAX_CONNECTIONS + 1 + MAX_CONNECTIONS_PER_SECOND * (time.monotonic() - start_time)
+
+
+async def test_concurrent_calls_share_the_connections(etcd):
+    assert await asyncio.gather(*(etcd.get("/key", timeout=60) for _ in range(300))) == [None] * 300

@@ -1,5 +1,5 @@
 from coengage.core.events import Action
-from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 
 
 def test_hidden_items_are_absent_from_every_route_until_unhidden(deploy):
@@ -17,6 +17,14 @@ def test_hidden_items_are_absent_from_every_route_until_unhidden(deploy):
     assert deployment.engine.find_similar_items(b"other-seed", 10).ids == []
     deployment.send_directives(Action.UNHIDE_ITEM, [*hidden, "never-hidden"])
     assert deployment.recommend("reader") == expected
+
+
+def test_explanation_names_no_hidden_item(deploy):
+    deployment = deploy()
+    deployment.send_directives(Action.HIDE_ITEM, ["seed"])
+    explanation = deployment.engine.explain(Request(b"reader", seed_items=[b"other-seed"]), 0)
+    assert explanation["seeds"] == ["other-seed"]
+    assert set().union(*explanation["reasons"]) == {"other-seed"}
 
 
 def test_item_can_be_hidden_before_its_first_event(deploy):

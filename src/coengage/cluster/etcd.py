@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 
 from coengage.cluster.addresses import ETCD_CLIENT_PORT_OFFSET, get_etcd_url
+from coengage.cluster.etcd_connector import EtcdConnector
 from coengage.cluster.etcd_messages import (
     Compare,
     Delete,
@@ -31,7 +32,6 @@ from coengage.cluster.etcd_messages import (
 )
 from coengage.cluster.hedging import PeerError, Progress, run_hedged
 from coengage.cluster.peer_session import create_peer_session
-from coengage.cluster.security import create_tls_context, get_tls_files
 from coengage.core.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import cancel_tasks
@@ -49,8 +49,7 @@ _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
 # A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
 _UNHEDGED_TIMEOUT = 2.0
 _REPORT_INTERVAL = 1.0
-# Each pending attempt has its own connection. Without a limit, TLS handshakes overload a member that has no quorum.
-_MAX_PENDING_ATTEMPTS_PER_MEMBER = 2
+_MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
 _REFUSAL_CODES = (3, 5, 9, 11)
 
@@ -95,9 +94,8 @@ class EtcdClient:
         ]
         if not self._urls:
             raise InvalidInputError("cluster.storage_nodes is empty: `coengage init` writes a node's configuration")
-        files = get_tls_files(config)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_tls_context(files, is_server=False) if files else True, limit=0),
+            connector=EtcdConnector(config),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),

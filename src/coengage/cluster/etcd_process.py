@@ -37,7 +37,7 @@ _FIXED_FLAGS = {
 }
 ETCD_ENVIRONMENT = {
     # These bound the Raft log in memory. etcd 3.6 deprecates them, and it ignores an unknown variable, unlike a flag.
-    "ETCD_SNAPSHOT_COUNT": "5000",
+    "ETCD_SNAPSHOT_COUNT": "1000",
     "ETCD_MAX_SNAPSHOTS": "2",
     "ETCD_UNSUPPORTED_ARCH": "arm64",  # Without it, etcd 3.4 exits on that architecture.
 }

@@ -55,7 +55,10 @@ def create_directory(directory: Path) -> None:
 
 def write_atomically(path: Path, chunks: Iterable[Buffer], *, sync: bool = True) -> None:
     """Replace `path` with a complete file of mode 0600. With `sync`, it survives a power loss."""
-    create_directory(path.parent)
+    if sync:
+        create_directory(path.parent)
+    else:
+        path.parent.mkdir(parents=True, exist_ok=True)
     descriptor, temporary_name = tempfile.mkstemp(TEMPORARY_SUFFIX, dir=path.parent)
     try:
         with os.fdopen(descriptor, "wb") as file:

@@ -37,6 +37,7 @@ def explain(
             for profile, header in zip(profiles, headers, strict=True)
         ]
     )
+    seeds = seeds[~shard.live_state.read_bits("hidden_items", seeds["index"])]
     seed_ids = yield from shard.read_ids(ITEM_IDS, seeds["index"])
     seed_lists = yield from shard.read_lists(ITEM_LISTS, seeds["index"])
     seed_weights = seeds["level"] * engine.rank_weights[seeds["newer_count"]]
