@@ -5,9 +5,14 @@ import pytest
 from coengage import Recommender
 from coengage.api.synthetic import Population
 from coengage.build.tuning import search_grids
-from coengage.build.tuning_sample import hold_out_items
+from coengage.build.tuning_graph import get_budgets, plan_item_lists, prepare_join
+from coengage.build.tuning_sample import cluster_users, hold_out_items
 from coengage.core.config.ranking import RankingConfig
-from tests.support.graph_reference import aggregate_table, create_events
+from coengage.graph.lists import concatenate_lists, scale_rows
+from coengage.graph.pagerank import NodeType, compute_transition_factors
+from coengage.graph.single_block import build_typed_graph
+from coengage.graph.weights import compute_item_statistics
+from tests.support.graph_reference import aggregate_table, convert_to_rows, create_events, create_topic_events
 
 START_TIME_MS = 1_700_000_000_000
 DAY_MS = 86_400_000
@@ -22,13 +27,56 @@ def generate_news_log():
     return pa.table({"user_id": generator.integers(2000, size=len(days)), "item_id": items, "timestamp": timestamps})
 
 
-def test_search_finds_the_maximum_of_interacting_parameters():
+def test_search_recovers_when_simultaneous_moves_overshoot():
     def score(_, rankings):
         return {r: -abs(r.user_exponent + r.cluster_weight - 1.55) - abs(r.cluster_weight - 0.3) / 4 for r in rankings}
 
-    grids = {"user_exponent": (0.5, 0.75, 1.0, 1.25), "cluster_weight": (0.1, 0.3, 0.8)}
-    best = search_grids(RankingConfig(user_exponent=0.75, cluster_weight=0.3), grids, score, round_count=4)
+    grids = {"user_exponent": (0.5, 0.75, 1.0, 1.25), "cluster_weight": (0.1, 0.3, 0.6)}
+    [best] = search_grids(RankingConfig(user_exponent=1.0, cluster_weight=0.3), grids, score, round_count=4)
     assert (best.user_exponent, best.cluster_weight) == (1.25, 0.3)
+
+
+def test_search_takes_double_steps_and_returns_its_last_combined_move():
+    def score(_, rankings):
+        return {ranking: 2 * ranking.seed_rank_limit - ranking.cluster_weight for ranking in rankings}
+
+    grids = {"seed_rank_limit": range(1, 20), "cluster_weight": range(1, 20)}
+    rankings = search_grids(RankingConfig(seed_rank_limit=10, cluster_weight=10), grids, score, round_count=3)
+    assert [(ranking.seed_rank_limit, ranking.cluster_weight) for ranking in rankings] == [(15, 7), (15, 5)]
+
+
+@pytest.mark.parametrize("uses_pagerank", [False, True])
+def test_trial_lists_match_those_of_a_separately_built_graph(uses_pagerank):
+    sample = hold_out_items(aggregate_table(create_topic_events(3000, 200, 6000)))
+    histories, join = sample.histories, prepare_join(sample)._replace(uses_pagerank=np.array([uses_pagerank]))
+    values = {"user_exponent": 1.5, "popularity_exponent": 0.6, "proximity_exponent": 1, "backward_weight": 0.2}
+    rankings = [RankingConfig(edge_exponent=exponent, half_life="6h", **values) for exponent in (0.75, 2)]
+    statistics = compute_item_statistics(histories, histories.timestamps.max(), rankings[0])
+    blocks = [block.compute_lists() for block in plan_item_lists(sample, join, statistics, rankings)]
+    tolerance = 0.1 if uses_pagerank else 0.03  # Adjacent weight codes of a PageRank operand differ by 9%.
+    for ranking, parts in zip(rankings, zip(*blocks, strict=True), strict=True):
+        graph = build_typed_graph(histories, ranking, *get_budgets(sample))
+        items = graph.nodes[NodeType.ITEM]
+        first_hops = scale_rows(items.edges[NodeType.ITEM], compute_transition_factors(items)[NodeType.ITEM])
+        expected_rows = convert_to_rows(graph.compute_neighbors(items, NodeType.ITEM) if uses_pagerank else first_hops)
+        rows = convert_to_rows(concatenate_lists(parts))
+        for item, (row, expected_row) in enumerate(zip(rows, expected_rows, strict=True)):
+            expected = dict(expected_row) if item in sample.user_histories.items else {}
+            assert dict(row) == pytest.approx(expected, rel=tolerance)
+
+
+@pytest.mark.parametrize("items_per_group", [3, 100])
+def test_sample_clusters_separate_disjoint_user_groups(items_per_group):
+    generator = np.random.default_rng(0)
+    users = np.repeat(np.arange(600), 20)
+    items = users % 3 * items_per_group + generator.integers(items_per_group, size=len(users))
+    events = create_events(users, items)
+    aggregate = aggregate_table(events)
+    groups = dict(zip(events["user_id"].cast(pa.binary()).to_pylist(), users % 3, strict=True))
+    codes = cluster_users(aggregate.histories)[:, 0]
+    counts = np.zeros((codes.max() + 1, 3), int)
+    np.add.at(counts, (codes, [groups[user_id] for user_id in aggregate.users.ids.to_arrow().to_pylist()]), 1)
+    assert counts.max(axis=1).sum() > 0.8 * len(codes)
 
 
 def test_newest_items_are_held_out_of_the_training_histories():

@@ -6,17 +6,18 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
-from coengage.build.tables import write_columns
 from coengage.core.config import Config
 from coengage.core.events import LOGGED_EVENT_SCHEMA, EventSource
-from coengage.core.files import FileReference
 from coengage.core.ranking_metrics import ItemLists
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
 from coengage.graph.lists import get_entry_positions, repeat_rows
+from coengage.graph.sampling import truncate_histories
 from coengage.graph.weights import find_trusted_users
+from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors
+from coengage.model.encoder import DIMENSION, normalize_rows
+from coengage.model.quantizer import assign_user_codes, train_quantizer
 
 MAX_SAMPLE_EVENTS = 3_000_000
 MIN_VALIDATION_USERS = 300
@@ -24,6 +25,8 @@ MAX_VALIDATION_USERS = 8000
 HELD_OUT_SHARE = 0.2
 # A sample of users thins out every item's engagers. Below this median degree it no longer resembles the graph.
 MIN_SAMPLED_DEGREE = 16
+_ITERATION_COUNT = 4
+_MIN_VARIANCE_RATIO = 1e-5  # The U-I matrix can have a rank below DIMENSION.
 
 
 class ValidationSample(NamedTuple):
@@ -33,11 +36,6 @@ class ValidationSample(NamedTuple):
     user_ids: Rows
     user_histories: Histories
     held_out: ItemLists  # An item that is in no history has the index `item_ids.row_count`.
-
-
-class SampleSummary(NamedTuple):
-    file: FileReference
-    time_span: float  # Seconds between the 5th and the 95th percentile of the known times.
 
 
 def _select_entries(histories: Histories, is_selected: NDArray[np.bool_]) -> Histories:
@@ -70,16 +68,33 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
     )
 
 
-def write_validation_sample(store: Store, inputs: tuple[EventSource, Config], task: int) -> SampleSummary | None:
+def read_validation_sample(source: EventSource, config: Config) -> ValidationSample | None:
     """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
-    source, config = inputs
     slot_count = min(SLOT_COUNT * MAX_SAMPLE_EVENTS // source.row_count, SLOT_COUNT)
     events = pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *source.read_events(range(slot_count))])
     sample = hold_out_items(aggregate_events(events, config.events.weights))
     if len(sample.users) < MIN_VALIDATION_USERS:
         return None
-    items, times = sample.histories.items, sample.histories.timestamps
-    if slot_count < SLOT_COUNT and np.median(np.bincount(items)[items]) < MIN_SAMPLED_DEGREE:
-        return None
-    time_span = np.ptp(np.quantile(times[times > 0], [0.05, 0.95])) / 1000 if times.any() else 0
-    return SampleSummary(write_columns(store, "validation-sample", task, sample), float(time_span))
+    items = sample.histories.items
+    return None if slot_count < SLOT_COUNT and np.median(np.bincount(items)[items]) < MIN_SAMPLED_DEGREE else sample
+
+
+def compute_time_span(histories: Histories) -> float:
+    """Return the seconds between the 5th and the 95th percentile of the known times."""
+    times = histories.timestamps
+    return float(np.ptp(np.quantile(times[times > 0], [0.05, 0.95])) / 1000) if times.any() else 0.0
+
+
+def cluster_users(histories: Histories) -> NDArray[np.uint32]:
+    """Return the users' codes. Subspace iteration on the U-I matrix replaces the encoder, at a tenth of its cost."""
+    degrees = np.bincount(histories.items).astype(np.float32)
+    offsets, items, *_ = truncate_histories(histories, MAX_NEIGHBORS)
+    edges, users = NeighborLists(offsets, items, (degrees**-0.5)[items]), np.arange(len(offsets) - 1, dtype=np.uint32)
+    vectors = np.random.default_rng(0).standard_normal((len(users), DIMENSION), np.float32)
+    for _ in range(_ITERATION_COUNT):
+        item_vectors = np.zeros((len(degrees), DIMENSION), np.float32)
+        scatter_vectors(edges, users, vectors, np.ones_like(degrees), item_vectors)
+        vectors, _ = normalize_rows(gather_vectors(edges, users, item_vectors))
+        variances, axes = np.linalg.eigh(vectors.T @ vectors)
+        vectors, _ = normalize_rows(vectors @ (axes / np.sqrt(variances.clip(variances[-1] * _MIN_VARIANCE_RATIO))))
+    return assign_user_codes(train_quantizer(vectors, len(users), 0), vectors, users.astype(np.uint64))

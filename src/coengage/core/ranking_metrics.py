@@ -3,9 +3,9 @@
 from typing import Any, NamedTuple
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
+
+from coengage.core.intrinsics import compile_entry
 
 CUTOFFS = 20, 200
 HEAD_SHARE = 0.01
@@ -16,10 +16,6 @@ class ItemLists(NamedTuple):
 
     offsets: NDArray[np.integer[Any]]
     items: NDArray[np.integer[Any]]
-
-    def get_keys(self) -> NDArray[np.int64]:
-        """Return `query << 32 | item` for each entry."""
-        return np.repeat(np.arange(len(self.offsets) - 1) << 32, np.diff(self.offsets)) | self.items
 
 
 class Hits(NamedTuple):
@@ -43,10 +39,28 @@ class Hits(NamedTuple):
         return float(np.sum(gains / ideal_gains[ideal_counts - 1]) / self.query_count)
 
 
+@compile_entry
+def _mark_hits(
+    candidates: ItemLists, relevant: ItemLists, last_queries: NDArray[np.int32], is_hit: NDArray[np.bool_]
+) -> None:
+    for query in range(len(candidates.offsets) - 1):
+        for entry in range(relevant.offsets[query], relevant.offsets[query + 1]):
+            last_queries[relevant.items[entry]] = query
+        for entry in range(candidates.offsets[query], candidates.offsets[query + 1]):
+            is_hit[entry] = last_queries[candidates.items[entry]] == query
+
+
 def find_hits(candidates: ItemLists, relevant: ItemLists) -> Hits:
-    keys = candidates.get_keys()
-    positions = np.flatnonzero(pc.is_in(keys, pa.array(relevant.get_keys())))
-    queries = keys[positions] >> 32
+    """Both arguments must have the same queries."""
+    candidates, relevant = (
+        ItemLists(np.require(offsets, np.int64, ["C", "W"]), np.require(items, np.uint32, ["C", "W"]))
+        for offsets, items in (candidates, relevant)
+    )
+    item_count = int(max(candidates.items.max(initial=0), relevant.items.max(initial=0))) + 1
+    is_hit = np.zeros(len(candidates.items), np.bool_)
+    _mark_hits(candidates, relevant, np.full(item_count, -1, np.int32), is_hit)
+    positions = np.flatnonzero(is_hit)
+    queries = np.searchsorted(candidates.offsets, positions, "right") - 1
     return Hits(queries, positions - candidates.offsets[queries], np.diff(relevant.offsets))
 
 

@@ -77,11 +77,15 @@ def truncate_histories(histories: Histories, max_length: int) -> Histories:
     return Histories(offsets, histories.items[is_kept], histories.weights[is_kept], histories.timestamps[is_kept])
 
 
-def _split_segments(offsets: NDArray[np.int64], max_length: int) -> NDArray[np.int64]:
-    """Return the offsets that split each row into the fewest equal parts of at most `max_length` entries."""
+def split_segments(
+    offsets: NDArray[np.int64], times: NDArray[np.int64], max_length: int
+) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
+    """Split each history into the fewest equal parts of at most `max_length`. Return their offsets and time steps."""
     lengths = repeat_rows(np.diff(offsets), offsets)
     parts = get_entry_positions(offsets) * ((lengths - 1) // max_length + 1) // lengths
-    return np.append(np.flatnonzero(mark_run_starts(get_entry_rows(offsets), parts)), offsets[-1])
+    starts, time_steps = np.flatnonzero(mark_run_starts(get_entry_rows(offsets), parts)), compute_time_steps(times)
+    time_steps[starts] = 0
+    return np.append(starts, offsets[-1]), time_steps
 
 
 def _select_windows(
@@ -111,9 +115,7 @@ def sample_users(
     items = ItemFeatures._make(np.take(column, feature_rows) for column in features)
     users = (get_entry_rows(offsets) + first_user).astype(np.uint32)
 
-    segment_offsets = _split_segments(offsets, budget.segment_length)
-    time_steps = compute_time_steps(times)
-    time_steps[segment_offsets[:-1]] = 0
+    segment_offsets, time_steps = split_segments(offsets, times, budget.segment_length)
     distances = np.cumsum(time_steps, dtype=np.int64)
     time_positions = (distances - repeat_rows(distances[segment_offsets[:-1]], segment_offsets)).astype(np.uint16)
     segments = pack_operand(NeighborLists(segment_offsets, items.indexes, items.target_factors), time_steps)

@@ -5,18 +5,19 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.row_gather import locate_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget
-from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
+from coengage.graph.coengagement import ItemSample, compute_item_edges, compute_user_edges, group_engagements
 from coengage.graph.lists import take_rows
 from coengage.graph.packing import concatenate_rows
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import NO_INDEX, Operand
-from coengage.graph.sampling import ItemFeatures, count_windows, sample_users
+from coengage.graph.sampling import ItemFeatures, UserSample, count_windows, sample_users
 from coengage.graph.sorting import Integers
 from coengage.graph.weights import compute_item_statistics, compute_target_factors
 
@@ -51,21 +52,25 @@ class TypedGraph:
         return compute_pagerank(sources, target_type, transitions, user_count, restart_probability, self.budget)
 
 
+def sample_graph(
+    histories: Histories, ranking: RankingConfig, sampling: SamplingBudget, edge_cap: int, seed: int = 0
+) -> tuple[NDArray[np.uint32], UserSample, ItemSample]:
+    """Return the item degrees and the operands of both joins."""
+    statistics = compute_item_statistics(histories, histories.timestamps.max(initial=0), ranking)
+    degrees, target_factors = statistics.degrees, compute_target_factors(statistics, len(histories.items), ranking)
+    first_windows = compute_offsets(count_windows(degrees, sampling))[:-1]
+    features = ItemFeatures(np.arange(len(degrees), dtype=np.uint32), degrees, target_factors, first_windows)
+    users = sample_users(histories, 0, features, sampling, edge_cap, seed)
+    return degrees, users, group_engagements(users.engagements, 0, degrees, ranking, sampling, edge_cap, seed)
+
+
 def build_typed_graph(
     histories: Histories, ranking: RankingConfig, sampling: SamplingBudget, budget: ListBudget, seed: int = 0
 ) -> TypedGraph:
     """Build all edges. Every user and every item index below the largest must occur in `histories`."""
-    statistics = compute_item_statistics(histories, histories.timestamps.max(initial=0), ranking)
-    user_degrees, item_degrees = np.diff(histories.offsets).astype(np.uint32), statistics.degrees
+    item_degrees, user_sample, item_sample = sample_graph(histories, ranking, sampling, budget.cross_type_edges, seed)
+    user_degrees = np.diff(histories.offsets).astype(np.uint32)
     users, items = (np.arange(len(degrees), dtype=np.uint32) for degrees in (user_degrees, item_degrees))
-    target_factors = compute_target_factors(statistics, len(histories.items), ranking)
-    first_windows = compute_offsets(count_windows(item_degrees, sampling))[:-1]
-    features = ItemFeatures(items, item_degrees, target_factors, first_windows)
-
-    user_sample = sample_users(histories, 0, features, sampling, budget.cross_type_edges, seed)
-    item_sample = group_engagements(
-        user_sample.engagements, 0, item_degrees, ranking, sampling, budget.cross_type_edges, seed
-    )
     segments, windows = (
         create_operand(user_sample.segments, len(items)),
         create_operand(item_sample.windows, len(users)),
