@@ -19,6 +19,7 @@ from benchmarks.build_stages import describe_lists
 from coengage.api.synthetic import LOG_DURATION_MS, Population
 from coengage.cli.options import pass_client
 from coengage.core.array_file import decode_arrays
+from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.core.timestamps import get_time_ms
 
@@ -76,7 +77,10 @@ def measure_build(client, label):
 @pass_client
 def inject_fault(client, fault, pid):
     def wait_for_stage(stage):
-        while client.get_status()["build"]["stage"] != stage:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if client.get_status()["build"]["stage"] == stage:
+                    return
             time.sleep(0.5)
 
     wait_for_stage(FAULT_STAGE)
