@@ -64,7 +64,7 @@ async def read_log_hashes(config: Config) -> np.ndarray:
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         segments = (await read_catalog(etcd)).event_segments
         reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
-        hashes = [hash_events(await reader.read_group(group)) for group in reader.group_segments(segments)]
+        hashes = [hash_events(rows) async for _, rows in reader.read_groups(segments)]
     for label, is_merged in (("merged", True), ("unmerged", False)):
         selected = [segment for segment in segments if segment.is_merged == is_merged]
         if row_count := sum(segment.row_count for segment in selected):

@@ -30,6 +30,7 @@ class ScriptedServer:
         self.requests = []
         self.batches = []
         self.build = {}
+        self.health_delay = 0
 
     @property
     def url(self):
@@ -37,7 +38,7 @@ class ScriptedServer:
 
     async def handle_request(self, request):
         if request.path == "/healthz":
-            return web.json_response({})
+            return await asyncio.sleep(self.health_delay, web.json_response({}))
         self.requests.append(request)
         if request.path == "/v1/events":
             events = decode_events(await request.content.read(), request.content_type, None, -1)
@@ -47,6 +48,8 @@ class ScriptedServer:
                 await asyncio.Event().wait()
             case "slow":
                 await asyncio.sleep(0.03)
+            case float(delay):
+                await asyncio.sleep(delay)
             case "reset":
                 request.transport.abort()
             case "garbage":
@@ -194,6 +197,19 @@ async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, m
     share_faults(servers, ["hang"])
     assert (await client.send_events([EVENT], backfill=True)).accepted == 1
     assert count_requests(servers) >= 2
+
+
+@pytest.mark.parametrize(("fault", "health_delay", "expected_count"), [(1.5, 0, 1), ("hang", 1000, 2)])
+async def test_large_backfill_batch_is_hedged_only_if_probes_fail(
+    client, servers, monkeypatch, fault, health_delay, expected_count
+):
+    monkeypatch.setattr("coengage.api.async_client.PROBE_INTERVAL_SECONDS", 0.3)
+    monkeypatch.setattr("coengage.api.async_client.MIN_BULK_BYTES", 0)
+    share_faults(servers, [fault])
+    for server in servers:
+        server.health_delay = health_delay
+    assert (await client.send_events([EVENT], backfill=True)).accepted == 1
+    assert count_requests(servers) == expected_count
 
 
 async def test_writes_stop_hedging_when_all_servers_are_slow(servers, monkeypatch):

@@ -12,6 +12,7 @@ from coengage.log.catalog import read_catalog
 from coengage.log.compaction import PURGED_KEY, Compactor
 from coengage.log.reader import SegmentReader
 from coengage.log.status import read_log_status
+from coengage.log.storage_routes import request_merge
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
 from tests.support.waiting import wait_until_async
@@ -136,6 +137,17 @@ async def test_corrupt_copies_are_never_read_and_are_repaired(log):
 
     async with start_maintenance(log):
         await wait_until_async(are_copies_intact, "the repair")
+
+
+async def test_paused_node_does_not_stop_compaction(storage_cluster):
+    async with open_log(storage_cluster.config) as log:
+        await log.append_events(100)
+        storage_cluster.pause_node(1)
+        catalog = await read_catalog(log.etcd)
+        request = merge.MergeRequest("merged/file", catalog.segments, [])
+        with pytest.raises(UnavailableError, match="SocketTimeoutError"):
+            await asyncio.wait_for(request_merge(log.config, log.addresses[1], request), 14)
+        assert (await request_merge(log.config, log.addresses[2], request)).row_count == 100
 
 
 async def test_log_survives_the_loss_of_each_disk_in_turn(storage_cluster):

@@ -4,7 +4,11 @@ import copy
 import msgspec
 import pytest
 
+from coengage.cluster.clock import ClusterClock
 from coengage.log.commit_pacing import CommitPacer
+from coengage.log.epoch import start_epoch
+from coengage.log.quorum import QuorumUploader
+from coengage.log.relay import AppendRelay
 from coengage.log.relay_channel import APPEND_PATH, AppendResponse, RelayChannel
 from coengage.log.writer import LogWriter
 from tests.support.waiting import wait_until_async
@@ -30,10 +34,67 @@ async def test_servers_share_a_paced_or_slow_commit(log, monkeypatch, is_paced):
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
+async def wait_for_relay(log, monkeypatch, writer=None):
+    """Append until a commit uses the relay. Return its request."""
+    send_request, requests = RelayChannel.send_request, []
+
+    async def record_request(channel, request):
+        requests.append(msgspec.structs.replace(request, epoch=copy.copy(request.epoch)))
+        return await send_request(channel, request)
+
+    async def append_events():
+        await log.append_events(1, writer=writer)
+        return requests
+
+    with monkeypatch.context() as patch:
+        patch.setattr(RelayChannel, "send_request", record_request)
+        return (await wait_until_async(append_events, "a request to the relay"))[0]
+
+
+async def test_group_is_saved_once_if_the_relay_answers_too_late(log, monkeypatch):
+    await wait_for_relay(log, monkeypatch)
+    send_request, relay_offsets = RelayChannel.send_request, []
+
+    async def lose_response(channel, request):
+        relay_offsets.append((await send_request(channel, request))[0].offset)
+
+    monkeypatch.setattr(RelayChannel, "send_request", lose_response)
+    assert [await log.append_events(10) for _ in range(2)] == relay_offsets
+    assert await log.read_all_rows() == log.get_expected_rows()
+    await wait_until_async(log.has_only_committed_files, "removal of the server's own copies")
+
+
+async def test_relayed_commit_of_a_failed_group_does_not_acknowledge_the_next(log, monkeypatch):
+    await wait_for_relay(log, monkeypatch)
+    send_request = RelayChannel.send_request
+
+    async def fail_after_commit(channel, request):
+        assert await send_request(channel, request)
+        raise MemoryError
+
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr(RelayChannel, "send_request", fail_after_commit)
+        await log.append_events(10)
+    await log.append_events(10)
+    assert set(await log.read_all_rows()) > set(log.get_expected_rows())
+
+
+async def test_obsolete_request_does_not_fail_the_others_of_its_commit(log, monkeypatch):
+    obsolete_request = await wait_for_relay(log, monkeypatch)
+    current_request = msgspec.structs.replace(obsolete_request, epoch=await start_epoch(log.etcd))
+    uploader = QuorumUploader(log.files)
+    relay = AppendRelay(log.config, log.etcd, uploader, ClusterClock(log.config, log.files))
+    requests = map(relay.handle_request, (obsolete_request, current_request))
+    refusal, response = await asyncio.gather(*requests)
+    await uploader.close()
+    assert refusal.offset is None
+    assert [row[4] for row in set(await log.read_all_rows()) - set(log.get_expected_rows())] == [response.offset]
+
+
 async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):
     delayed_requests = []
 
-    async def delay_request(_channel, request, _timeout):
+    async def delay_request(_channel, request):
         delayed_requests.append(msgspec.structs.replace(request, epoch=copy.copy(request.epoch)))
 
     async def append_until_relayed():
@@ -41,7 +102,7 @@ async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):
         return delayed_requests
 
     async def is_connected():
-        return channel.ensure_connection()
+        return channel.is_connected()
 
     with monkeypatch.context() as patch:
         patch.setattr(RelayChannel, "send_request", delay_request)
@@ -50,7 +111,7 @@ async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):
     await log.delete_user("user")
     channel = RelayChannel(log.config, APPEND_PATH, AppendResponse)
     await wait_until_async(is_connected, "a connection")
-    response = await channel.send_request(delayed_requests[0], 30)
+    response, _ = await channel.send_request(delayed_requests[0])
     await channel.close()
-    assert response is None
+    assert response.offset is None
     assert await log.read_all_rows() == []

@@ -12,7 +12,6 @@ from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.slots import get_shard_slots
 from coengage.log import tailer as tailer_module
-from coengage.log.relay_channel import RelayChannel
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
 from tests.support.clocks import shift_clock
@@ -59,11 +58,6 @@ async def tailer(log, monkeypatch):
     monkeypatch.setattr(tailer_module, "MAX_CHUNK_ROWS", 500)
     async with LogTailer(log.config, log.etcd, log.files) as log_tailer:
         yield log_tailer
-
-
-@pytest.fixture
-def disable_relay(monkeypatch):
-    monkeypatch.setattr(RelayChannel, "ensure_connection", lambda _: False)
 
 
 @pytest.mark.parametrize("uses_relay", [False, True])
@@ -175,7 +169,6 @@ async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(stora
         async with run_consumer(tailer) as consumer:
             await wait_until_async(is_relayed, "a read through the relay")
             storage_cluster.pause_node(0)
-            assert not await is_relayed()
             await wait_until_async(is_relayed, "a read through the next node's relay")
 
 

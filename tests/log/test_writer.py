@@ -28,6 +28,7 @@ async def test_newest_offset_counts_only_commits_that_change_a_graph(log):
     assert await log.writer.append_directives(Action.DELETE_USER, ["user"]) == await read_newest_offset(log.etcd)
 
 
+@pytest.mark.usefixtures("disable_relay")
 async def test_retried_commit_returns_its_first_offset(log, monkeypatch):
     await log.append_events(1)
     send_transaction, first_revisions = log.etcd.txn, []
@@ -44,6 +45,7 @@ async def test_retried_commit_returns_its_first_offset(log, monkeypatch):
 
 
 @pytest.mark.parametrize("is_epoch_ended", [False, True])
+@pytest.mark.usefixtures("disable_relay")
 async def test_writer_paused_across_garbage_collection(log, monkeypatch, is_epoch_ended):
     await log.append_events(1)
     send_transaction = log.etcd.txn
@@ -78,6 +80,7 @@ async def test_delayed_commit_cannot_follow_a_later_acknowledgement(log, monkeyp
     assert not (await log.etcd.txn(*delayed_arguments)).succeeded
 
 
+@pytest.mark.usefixtures("disable_relay")
 async def test_a_minority_of_copies_is_never_committed(log, monkeypatch):
     put_file = log.files.put
 
@@ -146,6 +149,7 @@ def test_pacer_groups_independent_clients():
     assert commit_count <= 60 / 0.15 + 20
 
 
+@pytest.mark.usefixtures("disable_relay")
 async def test_writer_stalled_past_the_deadline_does_not_commit(log, monkeypatch):
     await log.append_events(1)
     put_file = log.files.put

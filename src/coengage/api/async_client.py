@@ -35,6 +35,7 @@ EVENT_TYPE_CACHE_SECONDS = 60.0  # A status costs etcd more than a batch of even
 READ_HEDGE_SECONDS = 0.015
 WRITE_HEDGE_SECONDS = 0.4  # With BUSY_HEDGE_FACTOR, a server that answers only reads delays a write by 4 s.
 BULK_HEDGE_SECONDS = 3.0
+PROBE_INTERVAL_SECONDS = 0.8
 MIN_BULK_BYTES = 64 << 10
 MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
@@ -178,7 +179,7 @@ class AsyncClient:
 
         async def send_batch(request: Request) -> bytes:
             if backfill and len(request.body) >= MIN_BULK_BYTES:
-                return await self._send(request, BULK_HEDGE_SECONDS, timeout)
+                return await self._send(request._replace(is_bulk=True), PROBE_INTERVAL_SECONDS, timeout)
             # All servers share the log, so hedging while the log is slow only multiplies its load.
             hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
             body, attempt = await self._pool.send(request, timeout, hedge_delay)

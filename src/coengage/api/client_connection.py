@@ -26,6 +26,7 @@ class Request(NamedTuple):
     target: str
     body: bytes = b""
     content_type: str = "application/json"
+    is_bulk: bool = False  # It may take long on a healthy server, so it is hedged only if probes get no response.
 
 
 class Response(NamedTuple):
@@ -178,6 +179,7 @@ class Endpoint:
         # By event loop, so that a forked process or a second `asyncio.run` opens its own connections.
         self._pools: dict[asyncio.AbstractEventLoop, ConnectionPool] = defaultdict(lambda: ConnectionPool(self))
         self.received_at = 0.0
+        self.probe_answered_at = 0.0
         self.avoided_until = 0.0
         self._avoid_seconds = MIN_AVOID_SECONDS
 
@@ -187,6 +189,17 @@ class Endpoint:
         if request.method != "GET":
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
         return self._pools[asyncio.get_running_loop()].send(f"{head}\r\n".encode() + request.body)
+
+    def send_probe(self, timeout: float) -> None:
+        """Set `probe_answered_at` if the server's main process, which handles writes, answers within `timeout`."""
+
+        def record_response(probe: asyncio.Future[Response]) -> None:
+            if not probe.cancelled() and not probe.exception() and probe.result().status == 200:
+                self.probe_answered_at = time.monotonic()
+
+        probe = self.send(Request("GET", "/healthz"))
+        probe.add_done_callback(record_response)
+        asyncio.get_running_loop().call_later(timeout, probe.cancel)
 
     def record_failure(self) -> None:
         """Avoid this endpoint, at first briefly: a stall of several servers must not send all load to one."""

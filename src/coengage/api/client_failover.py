@@ -20,6 +20,7 @@ INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
 BUSY_HEDGE_FACTOR = 10
+SILENT_PROBE_INTERVALS = 3
 
 
 class Attempt(NamedTuple):
@@ -113,7 +114,7 @@ class EndpointPool:
                 if not next_attempt_at <= now < deadline:
                     continue
                 if attempts:
-                    next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay)
+                    next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay, request.is_bulk)
                     if now < next_attempt_at:
                         continue
                     for attempt in attempts.values():
@@ -152,7 +153,13 @@ class EndpointPool:
         return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
 
 
-def get_hedge_time(attempt: Attempt, hedge_delay: float) -> float:
+def get_hedge_time(attempt: Attempt, hedge_delay: float, is_bulk: bool) -> float:
+    """Return a past time if `attempt` should be hedged now, or else the time of the next check."""
+    if is_bulk:
+        timeout = SILENT_PROBE_INTERVALS * hedge_delay
+        attempt.endpoint.send_probe(timeout)
+        silent_since = max(attempt.started_at, attempt.endpoint.probe_answered_at)
+        return min(silent_since + timeout, time.monotonic() + hedge_delay)
     silent_since = max(attempt.started_at, attempt.endpoint.received_at)
     return min(silent_since + hedge_delay, attempt.started_at + BUSY_HEDGE_FACTOR * hedge_delay)
 

@@ -28,6 +28,7 @@ Result = TypeVar("Result")
 _Fetch: TypeAlias = Callable[[str, list[int], Progress], Awaitable[list[Result]]]
 
 _MAX_INLINE_BYTES = 1 << 20  # aiohttp expects larger request bodies as streams.
+_BULK_HEDGE_DELAY = 1.0
 _SLOW_PEER_SECONDS = 5.0  # How long a slow or failed peer is tried last.
 _MIN_BYTES_PER_SECOND = 5e6  # Extends the timeout of requests that are silent while the peer processes a whole file.
 
@@ -134,12 +135,17 @@ class FileClient:
         self,
         requests: Sequence[tuple[FileReference, int, int]],
         verify: Callable[[int, memoryview], None] | None = None,
+        is_bulk: bool = False,
     ) -> list[memoryview]:
-        """Read each (file, start, end). If `verify(request_index, data)` raises CorruptFileError, try another copy."""
+        """Read each (file, start, end). If `verify(request_index, data)` raises CorruptFileError, try another copy.
+
+        With `is_bulk`, the response has a lower priority than the sender's other traffic.
+        """
+        route = "ranges?bulk" if is_bulk else "ranges"
         queries = [(file.name, int(start), int(end)) for file, start, end in requests]
 
         async def fetch(address: str, indexes: list[int], progress: Progress) -> list[memoryview]:
-            body = await self._read_body("POST", address, "ranges", progress, [queries[index] for index in indexes])
+            body = await self._read_body("POST", address, route, progress, [queries[index] for index in indexes])
             results = []
             for index in indexes:
                 _, start, end = queries[index]
@@ -149,7 +155,7 @@ class FileClient:
                 results.append(data)
             return results
 
-        return await self._fetch_all([file for file, _, _ in requests], fetch)
+        return await self._fetch_all([file for file, _, _ in requests], fetch, _BULK_HEDGE_DELAY if is_bulk else None)
 
     async def read_rows(self, requests: Sequence[tuple[FileReference, NDArray[np.integer[Any]]]]) -> list[RowRanges]:
         """Return the given rows of each row file."""
@@ -161,7 +167,9 @@ class FileClient:
 
         return await self._fetch_all([file for file, _ in requests], fetch)
 
-    async def _fetch_all(self, files: Sequence[FileReference], fetch: _Fetch[Result]) -> list[Result]:
+    async def _fetch_all(
+        self, files: Sequence[FileReference], fetch: _Fetch[Result], hedge_delay: float | None = None
+    ) -> list[Result]:
         """Send one request per preferred address. The files of a slow or failed request are regrouped without it."""
 
         async def fetch_groups(indexes: Iterable[int], excluded: frozenset[str]) -> dict[int, Result]:
@@ -189,7 +197,9 @@ class FileClient:
                 return await fetch_groups(indexes, excluded | {address})
 
             try:
-                return await run_hedged([fetch_preferred, fetch_others], self._hedge_delay, _combine_errors)
+                return await run_hedged(
+                    [fetch_preferred, fetch_others], hedge_delay or self._hedge_delay, _combine_errors
+                )
             except _CopyError:
                 if len(indexes) == 1 or excluded:
                     raise

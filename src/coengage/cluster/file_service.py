@@ -18,6 +18,7 @@ from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_protocol import BLOCK_SIZE, RangeQuery, RowQuery, iterate_chunks, receive_file
 from coengage.cluster.file_store import FileStore
 from coengage.cluster.peer_transport import PeerTransport
+from coengage.cluster.send_window import ByteRate, SendWindow
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_file_checksum
@@ -34,6 +35,8 @@ class FileService:
     def __init__(self, config: Config, directory: Path, mounts: Mapping[str, Path] | None = None) -> None:
         self._config = config
         self.store = FileStore(directory, config.node.reserved_disk_mib << 20, mounts or {})
+        self.priority_traffic = ByteRate()
+        self._bulk_window = SendWindow(self.priority_traffic)
         self.application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_QUERY_BYTES)
         self.application.add_routes(
             [
@@ -92,14 +95,22 @@ class FileService:
         path = self.store.get_path(request.match_info["name"])
         return _encode_response(await asyncio.to_thread(compute_file_checksum, path))
 
-    async def _read_ranges(self, request: web.Request) -> web.Response:
+    async def _read_ranges(self, request: web.Request) -> web.StreamResponse:
         queries = await _decode_request(request, list[RangeQuery])
 
         def read_body() -> bytes:
             # A request that its client has cancelled has no transport.
             return b"".join(self.store.read_range(*query) for query in queries if request.transport)
 
-        return web.Response(body=await asyncio.get_running_loop().run_in_executor(self._range_executor, read_body))
+        body = await asyncio.get_running_loop().run_in_executor(self._range_executor, read_body)
+        if "bulk" not in request.query or (transport := request.transport) is None:
+            return web.Response(body=body)
+        response = web.StreamResponse()
+        response.content_length = len(body)
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            await self._bulk_window.send_body(transport, response.write, memoryview(body))
+        return response
 
     async def _read_rows(self, request: web.Request) -> web.StreamResponse:
         queries = await _decode_request(request, list[RowQuery])

@@ -21,6 +21,10 @@ class CommitPacer:
     def get_delay(self, now: float) -> float:
         return 0.0 if self._immediate_count else max(0.0, self._last_commit_time + self._interval - now)
 
+    def get_aligned_delay(self, now: float) -> float:
+        """Return the delay that keeps the phase of the last commit, which other servers share."""
+        return (self._last_commit_time - now) % self._interval
+
     def advance_schedule(self, seconds: float) -> None:
         self._last_commit_time -= seconds
 

@@ -70,14 +70,23 @@ class Committer:
         """Return the epoch if the last commit succeeded within `max_age` seconds. The next commit changes it."""
         return self._epoch if self._is_epoch_usable and time.monotonic() - self._commit_time < max_age else None
 
-    async def save_segment(self, segment: Segment, blocks: list[Buffer], senders: Sequence[Epoch] = ()) -> int:
-        """Return the offset. The commit requires that the epochs in `senders` are unchanged."""
-        try:
-            return await self._attempt_save(segment, blocks, senders)
-        except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
-            return await self._attempt_save(segment, blocks, senders)
+    def record_relayed_commit(self, offset: int) -> None:
+        assert self._epoch is not None
+        self._epoch.revision, self._commit_time = offset, time.monotonic()
 
-    async def _attempt_save(self, unnamed_segment: Segment, blocks: list[Buffer], senders: Sequence[Epoch]) -> int:
+    def discard_epoch(self) -> None:
+        """Start a new epoch at the next commit, so that no relay's commit of other content is mistaken for it."""
+        self._is_epoch_usable = False
+
+    async def save_segment(self, segment: Segment, blocks: list[Buffer]) -> int:
+        """Return the offset, which is a relay's if that has committed the same events for this epoch."""
+        try:
+            return await self.attempt_save(segment, blocks)
+        except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
+            return await self.attempt_save(segment, blocks)
+
+    async def attempt_save(self, unnamed_segment: Segment, blocks: list[Buffer], senders: Sequence[Epoch] = ()) -> int:
+        """Return the offset. The commit requires that the epochs in `senders` are unchanged, and advances them."""
         if self._epoch is None or not self._is_epoch_usable:
             self._epoch = await start_epoch(self._etcd, self._epoch)
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
@@ -89,6 +98,7 @@ class Committer:
         operations = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
         if not segment.holds_directives or segment.holds_deletions:
             operations.append(Put(NEWEST_KEY, b""))
+        operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [sender.unchanged_condition for sender in senders]
         offset = await self._epoch.commit_segment(self._etcd, segment, operations, conditions)
         self._is_epoch_usable = True

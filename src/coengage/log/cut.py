@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -19,7 +19,6 @@ from coengage.log.directives import remove_deleted
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.segment import Segment
 
-_HEDGE_DELAY = 1.0
 _UNPIN_TIMEOUT = 1.0
 
 
@@ -42,20 +41,25 @@ class LogCut:
         return sum(segment.row_count for segment in self.event_segments)
 
     def read_events(self, slots: range) -> Iterator[pa.Table]:
-        with contextlib.closing(asyncio.new_event_loop()) as loop:
-            files = loop.run_until_complete(self._create_client())
-            try:
-                reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
-                deletions = loop.run_until_complete(reader.read_deletions(self.directive_segments))
-                for group in reader.group_segments(self.event_segments):
-                    rows = self.window.select_rows(loop.run_until_complete(reader.read_group(group)))
-                    if events := remove_deleted(rows, deletions).drop_columns("slot"):
-                        yield events
-            finally:
-                loop.run_until_complete(files.close())
+        async def read_next_table() -> pa.Table | None:
+            return await anext(tables, None)
 
-    async def _create_client(self) -> FileClient:
-        return FileClient(self.process_config or self.config, hedge_delay=_HEDGE_DELAY)
+        tables = self._read_tables(slots)
+        with contextlib.closing(asyncio.new_event_loop()) as loop:
+            try:
+                while table := loop.run_until_complete(read_next_table()):
+                    yield table
+            finally:
+                loop.run_until_complete(tables.aclose())
+
+    async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
+        async with FileClient(self.process_config or self.config) as files:
+            reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
+            deletions = await reader.read_deletions(self.directive_segments)
+            async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
+                async for _, rows in groups:
+                    if events := remove_deleted(self.window.select_rows(rows), deletions).drop_columns("slot"):
+                        yield events
 
 
 async def read_newest_offset(etcd: EtcdClient) -> int:

@@ -3,6 +3,7 @@
 A file name contains its epoch's ID and the mod_revision of the epoch's key. The file can be committed
 only while the key has that revision, and the commit changes it. So a transaction applies at most once,
 and an uncommitted file can be deleted as soon as the key has changed or is gone.
+A relay's commit changes its senders' keys as their own commits would, so that only one of the two applies.
 """
 
 import secrets
@@ -14,7 +15,7 @@ import msgspec
 from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
-from coengage.log.segment import Segment
+from coengage.log.segment import WRITTEN_DIRECTORY, Segment
 
 _COMMIT_TIMEOUT = 4.0  # Outlasts an etcd election, and leaves a client time to fail over within 5 s.
 _RESTART_TIMEOUT = 1.0  # After a failed commit, so that an outage of etcd gives quick refusals.
@@ -44,6 +45,10 @@ class Epoch:
     @property
     def end_operations(self) -> list[Operation]:
         return [Delete(self.key), Delete(self.recent_prefix, prefix=True)]
+
+    @property
+    def relayed_commit_operation(self) -> Put:
+        return Put(self.key, self.get_next_name(WRITTEN_DIRECTORY).encode())
 
     def get_next_name(self, directory: str) -> str:
         return f"{directory}/{self.revision:012d}-{self.epoch_id}"

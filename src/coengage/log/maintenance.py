@@ -91,7 +91,8 @@ class _Maintenance:
 
     async def _list_segments(self, address: str) -> dict[str, int] | None:
         try:
-            sizes = await asyncio.wait_for(self._files.list_files(address), _LISTING_TIMEOUT)
+            async with asyncio.timeout(_LISTING_TIMEOUT):
+                sizes = await self._files.list_files(address)
         except (UnavailableError, TimeoutError):
             return None
         prefixes = (f"{WRITTEN_DIRECTORY}/", f"{MERGED_DIRECTORY}/")

@@ -3,8 +3,7 @@
 import asyncio
 import contextlib
 import math
-import random
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -12,6 +11,7 @@ import pyarrow as pa
 from coengage.cluster.file_client import FileClient
 from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT
+from coengage.core.tasks import cancel_tasks
 from coengage.log.directives import decode_directives, select_deletions
 from coengage.log.relay_channel import RangeContents
 from coengage.log.segment import ROW_SCHEMA, Block, Segment, decode_blocks
@@ -45,10 +45,10 @@ class SegmentReader:
         self, files: FileClient, storage_nodes: Sequence[str], slots: range, prefetched: RangeContents | None = None
     ) -> None:
         self._files, self._slots, self._prefetched = files, slots, prefetched
-        # Readers are spread over all nodes but the first, which runs the relay.
-        self._addresses = (*random.sample(storage_nodes[1:], len(storage_nodes) - 1), storage_nodes[0])
+        first_index = slots.start // len(slots) % len(storage_nodes)  # Spreads the readers of adjacent ranges evenly.
+        self._addresses = (*storage_nodes[first_index:], *storage_nodes[:first_index])
 
-    def group_segments(self, segments: Iterable[Segment]) -> Iterator[list[Segment]]:
+    def _group_segments(self, segments: Iterable[Segment]) -> Iterator[list[Segment]]:
         """Split `segments`, in order, into groups of one format. A group has a bounded size or a single segment."""
         group: list[Segment] = []
         group_size = 0
@@ -62,37 +62,59 @@ class SegmentReader:
         if group:
             yield group
 
-    async def read_group(self, group: Sequence[Segment]) -> pa.Table:
-        """Read a group with one hedged request. Return ROW_SCHEMA, with each user's rows in log order."""
-        runs = [run for segment in group if (run := segment.find_blocks(self._slots))]
-        responses = await self._fetch_runs(runs)
-        blocks = [block for run in runs for block in run]
-        contents = [content for run, data in zip(runs, responses, strict=True) for content in _split_run(run, data)]
-        if group[0].is_merged or sum(map(len, contents)) > _MAX_INLINE_BYTES:
-            return await asyncio.to_thread(decode_blocks, blocks, contents, self._slots)
-        return decode_blocks(blocks, contents, self._slots)
+    async def read_groups(
+        self, segments: Iterable[Segment], *, is_bulk: bool = False
+    ) -> AsyncGenerator[tuple[list[Segment], pa.Table], None]:
+        """Yield each group and its rows in ROW_SCHEMA, each user's in log order. The next is fetched meanwhile."""
+        groups = list(self._group_segments(segments))
+        next_fetch = None
+        try:
+            for index, group in enumerate(groups, 1):
+                blocks, contents = await (next_fetch or self._fetch_blocks(group, is_bulk))
+                if index < len(groups):
+                    next_fetch = asyncio.create_task(self._fetch_blocks(groups[index], is_bulk))
+                if group[0].is_merged or sum(map(len, contents)) > _MAX_INLINE_BYTES:
+                    yield group, await asyncio.to_thread(decode_blocks, blocks, contents, self._slots)
+                else:
+                    yield group, decode_blocks(blocks, contents, self._slots)
+        finally:
+            await cancel_tasks(next_fetch)
 
     async def read_rows(self, segments: Iterable[Segment]) -> pa.Table:
-        tables = [await self.read_group(group) for group in self.group_segments(segments)]
+        tables = [rows async for _, rows in self.read_groups(segments)]
         return pa.concat_tables(tables) if tables else ROW_SCHEMA.empty_table()
 
     async def read_deletions(self, directive_segments: Iterable[Segment]) -> pa.Table:
         rows = await self.read_rows(segment for segment in directive_segments if segment.holds_deletions)
         return select_deletions(decode_directives(rows))
 
-    async def _fetch_runs(self, runs: Sequence[Sequence[Block]]) -> list[memoryview]:
-        def verify_run(index: int, data: memoryview) -> None:
-            for block, content in zip(runs[index], _split_run(runs[index], data), strict=True):
-                block.verify(content)
+    async def _fetch_blocks(self, group: Sequence[Segment], is_bulk: bool) -> tuple[list[Block], list[memoryview]]:
+        """Return the blocks and their contents. Those that were not prefetched take one hedged request."""
+        runs = [run for segment in group if (run := segment.find_blocks(self._slots))]
+        prefetched = [self._get_prefetched(run) for run in runs]
+        missing_runs = [run for run, data in zip(runs, prefetched, strict=True) if data is None]
+        requests = [(run[0].segment.get_file(self._addresses), run[0].start, run[-1].end) for run in missing_runs]
 
-        if self._prefetched:
-            with contextlib.suppress(KeyError, CorruptFileError):
-                responses = [self._prefetched[run[0].segment.name, run[0].start, run[-1].end] for run in runs]
-                for index, data in enumerate(responses):
-                    verify_run(index, data)
-                return responses
-        requests = [(run[0].segment.get_file(self._addresses), run[0].start, run[-1].end) for run in runs]
-        return await self._files.read_ranges(requests, verify_run)
+        def verify_response(index: int, data: memoryview) -> None:
+            _verify_run(missing_runs[index], data)
+
+        responses = iter(await self._files.read_ranges(requests, verify_response, is_bulk) if requests else ())
+        contents = []
+        for run, data in zip(runs, prefetched, strict=True):
+            contents += _split_run(run, data or next(responses))
+        return [block for run in runs for block in run], contents
+
+    def _get_prefetched(self, run: Sequence[Block]) -> memoryview | None:
+        if self._prefetched and (data := self._prefetched.get((run[0].segment.name, run[0].start, run[-1].end))):
+            with contextlib.suppress(CorruptFileError):
+                _verify_run(run, data)
+                return data
+        return None
+
+
+def _verify_run(run: Sequence[Block], data: memoryview) -> None:
+    for block, content in zip(run, _split_run(run, data), strict=True):
+        block.verify(content)
 
 
 def _split_run(run: Sequence[Block], data: memoryview) -> list[memoryview]:

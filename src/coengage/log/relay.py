@@ -20,10 +20,11 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import Catalog
 from coengage.log.committer import Committer, encode_segment
+from coengage.log.epoch import CommitRejectedError, list_epochs
 from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
-from coengage.log.segment import Segment, decode_blocks
+from coengage.log.segment import WRITTEN_DIRECTORY, Segment, decode_blocks
 
 _GATHER_TIME = 0.02  # How long the first request of a commit waits for those of other servers.
 _POLL_HISTORY_LENGTH = 8
@@ -33,7 +34,7 @@ _MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from th
 
 class AppendRelay:
     def __init__(self, config: Config, etcd: EtcdClient, uploader: QuorumUploader, clock: ClusterClock) -> None:
-        self._interval = config.log.commit_interval
+        self._etcd, self._interval = etcd, config.log.commit_interval
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
@@ -46,15 +47,28 @@ class AppendRelay:
         if not self._requests:
             self._next_commit = asyncio.create_task(self._commit_requests())
         self._requests.append(request)
-        return AppendResponse(await asyncio.shield(self._next_commit), lateness)
+        offsets = await asyncio.shield(self._next_commit)
+        return AppendResponse(offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), lateness)
 
-    async def _commit_requests(self) -> int:
+    async def _commit_requests(self) -> dict[str, int]:
+        """Return the offset by the name that each committed request's sender would have used."""
         await asyncio.sleep(_GATHER_TIME)
         async with self._commit_lock:
             requests, self._requests = self._requests, []
-            segment, blocks = await asyncio.to_thread(_combine_segments, requests)
-            # A server that stops waiting commits by itself. That changes its epoch, and so rejects a late duplicate.
-            return await self._committer.save_segment(segment, blocks, [request.epoch for request in requests])
+            # A server that stops waiting commits by itself, which changes its epoch. Its request is then obsolete.
+            requests.sort(key=lambda request: request.epoch.revision)
+            requests = list({request.epoch.epoch_id: request for request in requests}.values())
+            with contextlib.suppress(CommitRejectedError):
+                return await self._save_requests(requests)
+            epochs = await list_epochs(self._etcd)
+            requests = [request for request in requests if request.epoch in epochs]
+            return await self._save_requests(requests) if requests else {}
+
+    async def _save_requests(self, requests: Sequence[AppendRequest]) -> dict[str, int]:
+        segment, blocks = await asyncio.to_thread(_combine_segments, requests)
+        senders = [request.epoch for request in requests]
+        offset = await self._committer.attempt_save(segment, blocks, senders)
+        return {sender.get_next_name(WRITTEN_DIRECTORY): offset for sender in senders}
 
 
 def _combine_segments(requests: Sequence[AppendRequest]) -> tuple[Segment, list[Buffer]]:
@@ -74,14 +88,21 @@ class TailRelay:
 
     async def handle_request(self, request: TailRequest) -> TailResponse:
         arrival_time = time.monotonic()
-        async with asyncio.timeout(_POLL_TIMEOUT):
-            await self._polls.wait_for_poll()
+        if not self._has_missed_poll(request.after_revision):
+            async with asyncio.timeout(_POLL_TIMEOUT):
+                await self._polls.wait_for_poll()
         poll = self._combine_polls(request.after_revision)
         contents = self._read_contents(poll.catalog, [range(*slots) for slots in request.slot_ranges])
         return TailResponse(poll._replace(started_at=poll.started_at - arrival_time), contents)
 
     async def close(self) -> None:
         await self._polls.close()
+
+    def _has_missed_poll(self, after_revision: int) -> bool:
+        """Return whether a server at `after_revision` can get a current poll without waiting for the next."""
+        if not self._history or self._history[-1].catalog.revision <= after_revision:
+            return False
+        return time.monotonic() - self._history[-1].started_at < self._poller.interval
 
     async def _record_poll(self, after_revision: int) -> Poll:
         self._history.append(await self._poller.read_poll(after_revision))

@@ -1,10 +1,11 @@
-"""A server's connection to a storage node's relay, and its messages. A server works without it, at more CPU."""
+"""A server's connections to the storage nodes' relays, and their messages. It works without them, at more CPU."""
 
 import asyncio
 import contextlib
-import math
+import random
 import time
-from typing import Generic, TypeAlias, TypeVar
+from types import GenericAlias
+from typing import Any, Generic, TypeAlias, TypeVar
 
 import aiohttp
 import msgspec
@@ -17,11 +18,17 @@ from coengage.log.epoch import Epoch
 from coengage.log.poller import Poll
 from coengage.log.segment import Segment
 
-APPEND_PATH, TAIL_PATH = "/v1/log/appends", "/v1/log/tail"
+APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
+# All servers use the first node's relay, which minimizes commits and polls, until it moves this many bytes per second.
+# Each then uses the node that its name selects, and returns when that is nearly idle.
+SPREAD_BYTE_RATE, REGROUP_BYTE_RATE = 24e6, 1e6
+# A relay sends empty messages while it works, so that an etcd election doesn't make all servers bypass it.
+HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
+_REQUEST_TIMEOUT = 3.0  # For all attempts.
+_MIN_BYTES_PER_SECOND = 10e6
 _CONNECT_TIMEOUT = 1.0
-_RECONNECT_DELAY = 0.2
 _RETRY_INTERVAL = 2.0
-_FALLBACK_LIFETIME = 10.0  # A connection to any but the first storage node is renewed, so that servers regroup.
+_AVOIDANCE_SECONDS = 10.0  # How long a relay that failed is tried last.
 
 Response = TypeVar("Response")
 RangeContents: TypeAlias = dict[tuple[str, int, int], memoryview]  # By file name, start and end.
@@ -36,7 +43,7 @@ class AppendRequest(msgspec.Struct, array_like=True):
 
 
 class AppendResponse(msgspec.Struct, array_like=True):
-    offset: int
+    offset: int | None  # None if the request's epoch has changed.
     lateness: float  # Seconds by which the next request should be earlier, to arrive with those of other servers.
 
 
@@ -50,56 +57,74 @@ class TailResponse(msgspec.Struct, array_like=True):
     contents: RangeContents
 
 
-class RelayChannel(Generic[Response]):
-    """A WebSocket to the first storage node that accepts one. It carries one request at a time."""
+class _Connection:
+    """A WebSocket that is opened in the background, and again after each failure."""
 
-    def __init__(self, config: Config, path: str, response_type: type[Response]) -> None:
-        self._addresses, self._path = config.cluster.storage_nodes, path
-        self._decoder = msgspec.msgpack.Decoder(response_type)
-        self._session = create_peer_session(config, _CONNECT_TIMEOUT)
-        self._socket: aiohttp.ClientWebSocketResponse | None = None
-        self._connect_task: asyncio.Task[None] | None = None
-        self._address = ""
-        self._renewal_time = math.inf
+    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+        self._session, self._url = session, url
+        self.socket: aiohttp.ClientWebSocketResponse | None = None
+        self.avoided_until = 0.0
+        self.connect_task = asyncio.create_task(self._replace_socket(None))
 
-    def ensure_connection(self) -> bool:
-        """Return whether a request can be sent now. Connecting runs in the background, and delays no caller."""
-        if self._connect_task is None or (self._socket is not None and time.monotonic() > self._renewal_time):
-            self._reconnect(failed_address=None)
-        return self._socket is not None
-
-    async def send_request(self, request: msgspec.Struct, timeout: float) -> Response | None:
-        """Call this after `ensure_connection` returned True. Return None on failure."""
-        assert self._socket is not None
+    async def send_message(self, message: bytes, deadline: float) -> bytes | None:
+        """Return the response, or None on failure."""
+        assert self.socket is not None
         try:
-            async with asyncio.timeout(timeout):
-                await self._socket.send_bytes(msgspec.msgpack.encode(request))
-                return self._decoder.decode(await self._socket.receive_bytes())
+            async with asyncio.timeout(deadline - time.monotonic()):
+                async with asyncio.timeout(_SILENCE_TIMEOUT + len(message) / _MIN_BYTES_PER_SECOND):
+                    await self.socket.send_bytes(message)
+                    response = await self.socket.receive_bytes()
+                while not response:
+                    response = await self.socket.receive_bytes(timeout=_SILENCE_TIMEOUT)
         except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError) as error:
-            logger.info("log relay failed", address=self._address, path=self._path, error=repr(error))
-            self._reconnect(failed_address=self._address)
+            logger.info("log relay failed", url=self._url, error=repr(error))
+            self.connect_task = asyncio.create_task(self._replace_socket(self.socket))
+            self.socket, self.avoided_until = None, time.monotonic() + _AVOIDANCE_SECONDS
             return None
+        return response
 
-    async def close(self) -> None:
-        await cancel_tasks(self._connect_task)
-        await self._session.close()
-
-    def _reconnect(self, failed_address: str | None) -> None:
-        self._connect_task = asyncio.create_task(self._replace_socket(self._socket, failed_address))
-        self._socket = None
-
-    async def _replace_socket(self, socket: aiohttp.ClientWebSocketResponse | None, failed_address: str | None) -> None:
+    async def _replace_socket(self, socket: aiohttp.ClientWebSocketResponse | None) -> None:
         if socket is not None:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(socket.close(), _CONNECT_TIMEOUT)
-        delay = _RECONNECT_DELAY if failed_address else 0.0
-        while True:
-            await asyncio.sleep(delay)
-            for address in sorted(self._addresses, key=lambda address: address == failed_address):
-                with contextlib.suppress(aiohttp.ClientError, OSError):
-                    self._socket = await self._session.ws_connect(f"http://{address}{self._path}", max_msg_size=0)
-                    self._address = address
-                    is_first = address == self._addresses[0]
-                    self._renewal_time = math.inf if is_first else time.monotonic() + _FALLBACK_LIFETIME
-                    return
-            delay = _RETRY_INTERVAL
+                async with asyncio.timeout(0):  # The peer's close frame is not awaited.
+                    await socket.close()
+        while self.socket is None:
+            try:
+                self.socket = await self._session.ws_connect(self._url, max_msg_size=0)
+            except (aiohttp.ClientError, OSError):
+                await asyncio.sleep(_RETRY_INTERVAL)
+
+
+class RelayChannel(Generic[Response]):
+    """Carries one request at a time. It stays connected to all storage nodes, so that a failover takes no time."""
+
+    def __init__(self, config: Config, path: str, response_type: type[Response]) -> None:
+        message_type: Any = GenericAlias(tuple, (response_type, float))  # With the relay's byte rate.
+        self._decoder = msgspec.msgpack.Decoder(message_type)
+        self._session = create_peer_session(config, _CONNECT_TIMEOUT)
+        self._connections = [
+            _Connection(self._session, f"http://{address}{path}") for address in config.cluster.storage_nodes
+        ]
+        self._spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
+        self.is_spread = False
+
+    def is_connected(self) -> bool:
+        return any(connection.socket is not None for connection in self._connections)
+
+    async def send_request(self, request: msgspec.Struct) -> tuple[Response, float] | None:
+        """Try the relays in turn. Return the response and the monotonic start time of its attempt, or None."""
+        message, now = msgspec.msgpack.encode(request), time.monotonic()
+        deadline = now + _REQUEST_TIMEOUT
+        connections = self._spread_order if self.is_spread else self._connections
+        for connection in sorted(connections, key=lambda candidate: max(candidate.avoided_until, now)):
+            if connection.socket is None or (send_time := time.monotonic()) >= deadline - _SILENCE_TIMEOUT:
+                continue
+            if data := await connection.send_message(message, deadline):
+                response, byte_rate = self._decoder.decode(data)
+                self.is_spread = byte_rate > (REGROUP_BYTE_RATE if self.is_spread else SPREAD_BYTE_RATE)
+                return response, send_time
+        return None
+
+    async def close(self) -> None:
+        await cancel_tasks(*(connection.connect_task for connection in self._connections))
+        await self._session.close()

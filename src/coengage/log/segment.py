@@ -111,7 +111,7 @@ class Block(NamedTuple):
 
 def choose_block_width(row_count: int) -> int:
     """Return the slots per block. Narrow blocks make range reads exact, but each block has a fixed cost."""
-    return SLOT_COUNT if row_count < 512 else 16 if row_count < 262_144 else 1
+    return SLOT_COUNT if row_count < 512 else 16 if row_count < 16_384 else 4 if row_count < 262_144 else 1
 
 
 def unite_event_types(name_lists: Iterable[Iterable[str]]) -> tuple[str, ...]:

@@ -1,6 +1,8 @@
 """The storage role: an etcd member, and a file service for the log's segments."""
 
 import asyncio
+import gc
+import sys
 
 from coengage.cluster.clock import ClockService
 from coengage.cluster.etcd import EtcdClient
@@ -14,6 +16,8 @@ from coengage.log.storage_routes import add_log_routes
 
 
 async def run_node(config: Config) -> None:
+    sys.setswitchinterval(0.001)  # The relay waits this long for a merge's GIL after each system call.
+    gc.freeze()
     merged_directory = config.log.merged_directory
     mounts = {MERGED_DIRECTORY: merged_directory / config.node.name} if merged_directory else {}
     async with EtcdClient(config) as etcd, FileClient(config) as files:

@@ -1,8 +1,9 @@
 """A storage node's routes for the log: merges for the controller, and the relay for the servers."""
 
+import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -14,32 +15,46 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.peer_session import create_peer_session
+from coengage.cluster.send_window import ByteRate
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.tasks import cancel_tasks
 from coengage.log.merge import MergeRequest, is_merge_needed, merge_segments
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay, TailRelay
-from coengage.log.relay_channel import APPEND_PATH, TAIL_PATH, AppendRequest, TailRequest
+from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment
 
 Request = TypeVar("Request")
+Result = TypeVar("Result")
 
-_MERGE_PATH = "/v1/log/merges"
-_BASE_TIMEOUT = 15.0
-_MIN_BYTES_PER_SECOND = 2e6
+_MERGE_PATH = "/v2/log/merges"
+# A running merge sends heartbeats, so that the controller soon gives up on a node that is paused or has lost power.
+_HEARTBEAT, _HEARTBEAT_TIMEOUT = b"\0", 4.0
+_MERGE_TIMEOUT = 120.0
 
 
 def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: FileClient) -> None:
     storage_nodes = config.cluster.storage_nodes
     uploader = QuorumUploader(files)
 
-    async def handle_merge(http_request: web.Request) -> web.Response:
-        request = msgspec.msgpack.decode(await http_request.read(), type=MergeRequest)
-        segment = None
-        if await is_merge_needed(files, storage_nodes, request):
+    async def run_merge(request: MergeRequest) -> Segment | str | None:
+        try:
+            if not await is_merge_needed(files, storage_nodes, request):
+                return None
             segment, blocks = await merge_segments(files, storage_nodes, request)
             await uploader.upload_file(segment.get_file(storage_nodes), blocks)
-        return web.Response(body=msgspec.msgpack.encode(segment))
+        except CoengageError as error:
+            return str(error)
+        return segment
+
+    async def handle_merge(http_request: web.Request) -> web.StreamResponse:
+        request, response = msgspec.msgpack.decode(await http_request.read(), type=MergeRequest), web.StreamResponse()
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(http_request)
+            result = await _run_with_heartbeats(run_merge(request), lambda: response.write(_HEARTBEAT))
+            await response.write(msgspec.msgpack.encode(result))
+        return response
 
     @web.middleware
     async def reserve_merge_space(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -57,14 +72,29 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
     service.application.add_routes(
         [
             web.post(_MERGE_PATH, handle_merge),
-            _create_relay_route(APPEND_PATH, AppendRequest, append_relay.handle_request),
-            _create_relay_route(TAIL_PATH, TailRequest, tail_relay.handle_request),
+            _create_relay_route(APPEND_PATH, AppendRequest, append_relay.handle_request, service.priority_traffic),
+            _create_relay_route(TAIL_PATH, TailRequest, tail_relay.handle_request, service.priority_traffic),
         ]
     )
 
 
+async def _run_with_heartbeats(
+    work: Coroutine[Any, Any, Result], send_heartbeat: Callable[[], Awaitable[None]]
+) -> Result:
+    task = asyncio.create_task(work)
+    try:
+        while not (await asyncio.wait([task], timeout=HEARTBEAT_INTERVAL))[0]:
+            await send_heartbeat()
+        return task.result()
+    finally:
+        await cancel_tasks(task)
+
+
 def _create_relay_route(
-    path: str, request_type: type[Request], handle_request: Callable[[Request], Awaitable[msgspec.Struct]]
+    path: str,
+    request_type: type[Request],
+    handle_request: Callable[[Request], Coroutine[Any, Any, msgspec.Struct]],
+    traffic: ByteRate,
 ) -> web.RouteDef:
     decoder = msgspec.msgpack.Decoder(request_type)
 
@@ -74,7 +104,11 @@ def _create_relay_route(
         with contextlib.suppress(CoengageError, OSError):
             await socket.prepare(http_request)
             async for message in socket:
-                await socket.send_bytes(msgspec.msgpack.encode(await handle_request(decoder.decode(message.data))))
+                work = handle_request(decoder.decode(message.data))
+                response = await _run_with_heartbeats(work, lambda: socket.send_bytes(b""))
+                data = msgspec.msgpack.encode((response, traffic.get_rate()))
+                traffic.record_bytes(len(message.data) + len(data))
+                await socket.send_bytes(data)
         return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
 
     return web.get(path, handle_connection)
@@ -82,14 +116,16 @@ def _create_relay_route(
 
 async def request_merge(config: Config, address: str, request: MergeRequest) -> Segment | None:
     """Return the merged segment, synced on a majority but not committed, or None if no merge was needed."""
-    timeout = _BASE_TIMEOUT + sum(segment.decoded_size for segment in request.inputs) / _MIN_BYTES_PER_SECOND
     try:
         async with (
-            create_peer_session(config, timeout) as session,
+            asyncio.timeout(_MERGE_TIMEOUT),
+            create_peer_session(config, _HEARTBEAT_TIMEOUT) as session,
             session.post(f"http://{address}{_MERGE_PATH}", data=msgspec.msgpack.encode(request)) as response,
         ):
-            if not response.ok:
-                raise UnavailableError(f"storage node {address} cannot merge: {await response.text()}")
-            return msgspec.msgpack.decode(await response.read(), type=Segment | None)
+            response.raise_for_status()
+            result = msgspec.msgpack.decode((await response.read()).lstrip(_HEARTBEAT), type=Segment | str | None)
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"storage node {address} cannot merge: {error!r}") from error
+    if isinstance(result, str):
+        raise UnavailableError(f"storage node {address} cannot merge: {result}")
+    return result

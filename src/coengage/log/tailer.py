@@ -1,6 +1,7 @@
 """Replay and tailing of the live events of a range of slots, and of all directives."""
 
 import asyncio
+import contextlib
 import functools
 import math
 import time
@@ -26,7 +27,7 @@ from coengage.log.reader import SegmentReader, Window
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 
 MAX_CHUNK_ROWS = 250_000
-_RELAY_TIMEOUT = 0.2  # Beyond the poll interval.
+_PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
 _NO_DIRECTIVES, _NO_EVENTS = DIRECTIVE_SCHEMA.empty_table(), LOGGED_EVENT_SCHEMA.empty_table()
 
 logger = structlog.get_logger(__name__)
@@ -79,9 +80,8 @@ class LogTailer:
     async def _read_poll(self, after_revision: int) -> Poll:
         request = TailRequest(after_revision, list(self._slot_ranges))
         self._slot_ranges.clear()
-        send_time = time.monotonic()
-        timeout = self._poller.interval + _RELAY_TIMEOUT
-        if self._relay.ensure_connection() and (response := await self._relay.send_request(request, timeout)):
+        if result := await self._relay.send_request(request):
+            response, send_time = result
             self._prefetched.clear()
             self._prefetched.update(response.contents)
             return response.poll._replace(started_at=min(send_time + response.poll.started_at, time.monotonic()))
@@ -99,6 +99,7 @@ class Subscription:
     ) -> None:
         self.applied_at = -math.inf  # The monotonic start time of the last read that was fully applied.
         self.caught_up = asyncio.Event()
+        self._has_priority = False
         self._wait_for_segments, self._history = wait_for_segments, history
         self._window = Window(log_offset)
         self._event_reader, self._directive_reader = event_reader, directive_reader
@@ -120,6 +121,7 @@ class Subscription:
             else:
                 self.applied_at = poll.started_at
                 self.caught_up.set()
+                self._has_priority |= time.monotonic() - poll.started_at < _PRIORITY_LAG
 
     async def _apply_directives(self, catalog: Catalog, apply: _Apply) -> None:
         unapplied = Window(self._directive_offset)
@@ -133,15 +135,17 @@ class Subscription:
 
     async def _apply_events(self, catalog: Catalog, apply: _Apply) -> None:
         segments = self._window.select_segments(Window(self._event_offset).select_segments(catalog.event_segments))
-        for group in self._event_reader.group_segments(segment for segment in segments if segment.holds_live_events):
-            rows = await self._event_reader.read_group(group)
-            if group[0].is_merged:
-                rows = await asyncio.to_thread(self._select_merged_rows, rows)
-            if not self.caught_up.is_set():
-                rows = self._history.correct_times(rows)
-            for chunk in _split_table(remove_deleted(rows, self._deletions).drop_columns("slot")):
-                await apply(LogChunk(_NO_DIRECTIVES, chunk, None))
-            self._event_offset = group[-1].last_offset
+        live_segments = [segment for segment in segments if segment.holds_live_events]
+        groups = self._event_reader.read_groups(live_segments, is_bulk=not self._has_priority)
+        async with contextlib.aclosing(groups):
+            async for group, rows in groups:
+                if group[0].is_merged:
+                    rows = await asyncio.to_thread(self._select_merged_rows, rows)
+                if not self.caught_up.is_set():
+                    rows = self._history.correct_times(rows)
+                for chunk in _split_table(remove_deleted(rows, self._deletions).drop_columns("slot")):
+                    await apply(LogChunk(_NO_DIRECTIVES, chunk, None))
+                self._event_offset = group[-1].last_offset
         self._event_offset = max(self._event_offset, catalog.revision)
         if self._event_offset >= self._directive_offset:
             self._deletions = _NO_DIRECTIVES

@@ -33,11 +33,10 @@ MAX_QUEUED_BYTES = 64 << 20
 # No commit starts later than this after a batch arrived: its client has timed out, and may have sent a directive since.
 MAX_BATCH_AGES: dict[SegmentKind, float] = {"live": 10.0, "directives": 10.0, "backfill": 60.0}
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
-# Direct commits by many servers overload the storage nodes, and then keep them overloaded. So the relay's timeout grows
-# with the last commit's duration, and after a slow commit unpaced groups use the relay too. See journal/full-load.md.
-_MIN_RELAY_TIMEOUT, _MAX_RELAY_TIMEOUT, _RELAY_TIMEOUT_FACTOR = 0.5, 3.0, 6
+# Direct commits by many servers overload the storage nodes, and then keep them overloaded. So after a slow commit,
+# unpaced groups use the relay too. See journal/full-load.md.
 _SLOW_COMMIT_SECONDS = 0.03
-_MAX_EPOCH_AGE = 60.0  # A commit without the relay then keeps garbage collection from ending the epoch.
+_MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
 
 logger = structlog.get_logger(__name__)
 
@@ -152,13 +151,15 @@ class _CommitQueue:
                 raise
             except Exception as error:
                 logger.warning("log commit failed", kind=self._kind, error=repr(error))
+                self._committer.discard_epoch()
                 group.set_outcome(error)
 
     async def _collect_batches(self, group: _Group) -> bool:
         """Wait until the group is due. Return whether it waited for the commit interval."""
+        is_aligned = self._kind == "live" and self._relay.is_spread
         await group.is_nonempty.wait()
         wait_start = time.monotonic()
-        if delay := self._pacer.get_delay(wait_start):
+        if delay := self._pacer.get_aligned_delay(wait_start) if is_aligned else self._pacer.get_delay(wait_start):
             await wait_for_event(group.is_full, delay)
         self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
         return delay > 0 and not group.is_full.is_set()
@@ -169,12 +170,12 @@ class _CommitQueue:
 
         self._check_deadline(group.deadline)
         epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
-        prefers_relay = is_paced or self._commit_seconds > _SLOW_COMMIT_SECONDS
-        if prefers_relay and epoch and self._kind == "live" and self._relay.ensure_connection():
+        prefers_relay = is_paced or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
+        if prefers_relay and epoch and self._kind == "live" and self._relay.is_connected():
             segment, (block,) = encode_group(SLOT_COUNT)
-            request = AppendRequest(epoch, segment, memoryview(block))
-            timeout = min(_MIN_RELAY_TIMEOUT + _RELAY_TIMEOUT_FACTOR * self._commit_seconds, _MAX_RELAY_TIMEOUT)
-            if response := await self._relay.send_request(request, timeout):
+            response, _ = await self._relay.send_request(AppendRequest(epoch, segment, memoryview(block))) or (None, 0)
+            if response and response.offset:
+                self._committer.record_relayed_commit(response.offset)
                 self._pacer.advance_schedule(response.lateness)
                 return response.offset
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
