@@ -64,8 +64,7 @@ def test_interleaved_and_abandoned_batches_are_independent(sharded):
 def test_interleaved_slices_equal_whole_batches(sharded):
     def answer_in_slices(user_ids, now_ms):
         def collect_bodies(responses):
-            bounds = responses.bounds.tolist()
-            bodies.extend(ctypes.string_at(responses.output_address + start, end - start) for start, end in bounds)
+            bodies.extend(ctypes.string_at(*vector) for vector in responses.vectors.tolist())
 
         bodies, replies = [], None
         exchange = sharded.engines[2].recommend_packed(

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import select
 import socket
 from urllib.parse import quote, quote_plus
 
@@ -14,7 +15,7 @@ from coengage.retrieval.requests import Request
 from coengage.server.http.direct_sockets import DirectSockets, RequestTemplate
 from coengage.server.http.parameters import RecommendationQuery, parse_query
 from coengage.server.http.request_pattern import create_pattern
-from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue, create_record
+from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
 from tests.support.http_socket import encode_request, parse_stream
 
 CONNECTION_ID = 5
@@ -26,6 +27,11 @@ def encode_recommendation(encoded_id, trace_id="0"):
     return encode_request(f"/v1/recommendations?count=7&user_id={encoded_id}&min_version=3", headers=headers)
 
 
+def create_template():
+    (request,) = parse_stream(encode_recommendation("first"))
+    return RequestTemplate(create_pattern(request), Request(count=7), 3)
+
+
 @contextlib.contextmanager
 def open_direct_socket():
     """Yield the sockets, the client's end, the server's descriptor and a list of the unmatched input."""
@@ -33,10 +39,7 @@ def open_direct_socket():
     client, server = socket.socketpair()
     with client, server, sockets.epoll:
         server.setblocking(False)
-        (request,) = parse_stream(encode_recommendation("first"))
-        record = create_record(ReplyAddress(CONNECTION_ID, server.fileno(), 0), Request(count=7), 3)
-        template = RequestTemplate(create_pattern(request), record)
-        sockets.add_socket(server.fileno(), CONNECTION_ID, (0, 0), template, unmatched.append)
+        sockets.add_socket(server.fileno(), CONNECTION_ID, (0, 0), create_template(), unmatched.append)
         yield sockets, client, server.fileno(), unmatched
 
 
@@ -101,8 +104,32 @@ def test_responses_are_sent_in_order_and_the_unsent_bytes_remain(sizes, missing_
             )
         closed_response = b"for a closed connection that had the same descriptor"
         vectors = np.array([(get_address(response), len(response)) for response in [closed_response, *responses]])
-        assert not sockets.write_responses(queue.pop_batch(10).records, vectors)
+        assert not sockets.write_responses(queue.pop_batch(10).records.ctypes.data, vectors)
         received = client.recv(1 << 20)
     assert b"".join(responses[: missing_sequence + 1]).startswith(received)
     unsent = b"".join(ctypes.string_at(*vector) for vector in vectors.tolist())
     assert unsent == closed_response + b"".join(responses)[len(received) :]
+
+
+def test_end_of_input_that_arrives_with_a_request_is_handed_over():
+    with open_direct_socket() as (sockets, client, _, unmatched):
+        client.sendall(encode_recommendation("user"))
+        client.shutdown(socket.SHUT_WR)
+        queue = RequestQueue()
+        sockets.read_requests(queue, 0.0)
+    assert (queue.length, unmatched) == (1, [b""])
+
+
+def test_socket_that_a_full_queue_left_unread_is_reported_again():
+    second_client, second_server = socket.socketpair()
+    with second_client, second_server, open_direct_socket() as (sockets, client, _, unmatched):
+        sockets.add_socket(second_server.fileno(), CONNECTION_ID + 1, (0, 0), create_template(), unmatched.append)
+        queue = RequestQueue()
+        queue.length = MAX_QUEUE_LENGTH - 1
+        client.sendall(encode_recommendation("first"))
+        second_client.sendall(encode_recommendation("second"))
+        sockets.read_requests(queue, 0.0)
+        assert list_user_ids(queue.pop_batch(MAX_QUEUE_LENGTH).records[-1:]) == [b"first"]
+        assert select.select([sockets.epoll], [], [], 0)[0]
+        sockets.read_requests(queue, 0.0)
+        assert list_user_ids(queue.pop_batch(MAX_QUEUE_LENGTH).records) == [b"second"]

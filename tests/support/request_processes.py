@@ -18,6 +18,7 @@ from coengage.server.versions.loaded_version import VersionLocation
 from coengage.server.versions.state import ServingState, SharedServingState
 from tests.support.http_socket import HttpSocket
 from tests.support.ports import reserve_ports
+from tests.support.waiting import wait_until
 
 STREAM_CHUNK = bytes(range(256)) * 256
 
@@ -53,6 +54,7 @@ class ControlledServer:
         await runner.setup()
         self._stack.push_async_callback(runner.cleanup)
         await web.UnixSite(runner, settings.application_socket_path).start()
+        self.accepting_flags = map_shared_file(settings.http_listener.rotation_path).cast("q")[:-1]
         self._pool = ProcessPool(settings)
         self._task = asyncio.create_task(self._pool.run(self._confirm_version))
 
@@ -91,6 +93,7 @@ def start_server(directory, **sections):
         thread.start()
         server.run_coroutine(server.start())
         try:
+            wait_until(lambda: all(server.accepting_flags), "all request processes", 120)
             yield server
         finally:
             server.run_coroutine(server.stop())

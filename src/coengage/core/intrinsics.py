@@ -97,6 +97,17 @@ fill_bytes = define_intrinsic(
 is_likely = define_intrinsic(types.boolean(types.boolean), _emit_likely)
 
 
+@compile_inline
+def prefetch_pointers(start: int, end: int, stride: int, offset: int) -> None:
+    """Prefetch at `offset` from each address that is stored in `range(start, end, stride)`.
+
+    A prefetch stalls until its address is translated, so TLB misses overlap only in a loop that does nothing else.
+    """
+    while start < end:
+        prefetch(load_i64(start) + offset)
+        start += stride
+
+
 def _emit_cast(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
 

@@ -5,7 +5,7 @@
 """
 
 import operator
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -91,17 +91,38 @@ def _emit_load_packed(builder: Any, address: Any) -> Any:
     return cgutils.pack_array(builder, [words, builder.lshr(next_words, _LANES([24] * LANE_COUNT))])
 
 
-def _emit_store_packed(builder: Any, address: Any, words: Any, fifth_bytes: Any) -> None:
-    indexes = [4 * lane + offset for lane in range(LANE_COUNT) for offset in (0, 1, 2, 3, VECTOR_SIZE)]
-    first, second = builder.bitcast(words, _BYTES), builder.bitcast(fifth_bytes, _BYTES)
-    for start, end in ((0, VECTOR_SIZE), (VECTOR_SIZE, len(indexes))):
-        _emit_store(builder, builder.add(address, _INT64(start)), _shuffle(builder, first, indexes[start:end], second))
+def _emit_load_fourths(builder: Any, address: Any) -> Any:
+    words = _emit_load(builder, address, ir.VectorType(_INT32, 4 * LANE_COUNT))
+    return _shuffle(builder, words, range(3, 4 * LANE_COUNT, 4))
+
+
+def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
+    """Return the intrinsic `store(address, first, second)`, which writes a record per lane.
+
+    Byte `n` of a record is `template[n]` plus byte `positions[n]` of the lane's 8 bytes in the two vectors.
+    """
+    indexes = [
+        4 * lane + position % 4 + position // 4 * VECTOR_SIZE for lane in range(LANE_COUNT) for position in positions
+    ]
+
+    def emit_store(builder: Any, address: Any, first: Any, second: Any) -> None:
+        for start in range(0, len(indexes), VECTOR_SIZE):
+            part = slice(start, start + VECTOR_SIZE)
+            records = _shuffle(builder, builder.bitcast(first, _BYTES), indexes[part], builder.bitcast(second, _BYTES))
+            records = builder.add(records, records.type(list((template * LANE_COUNT)[part])))
+            _emit_store(builder, builder.add(address, _INT64(start)), records)
+
+    return define_intrinsic(types.void(types.int64, _vector, _vector), emit_store)
+
+
+def _expand_mask(builder: Any, mask: Any) -> Any:
+    return builder.bitcast(builder.trunc(mask, ir.IntType(LANE_COUNT)), _MASK)
 
 
 def _emit_compress(builder: Any, vector: Any, mask: Any) -> Any:
     name = f"llvm.experimental.vector.compress.v{LANE_COUNT}i32"
     function = cgutils.get_or_insert_function(builder.module, ir.FunctionType(_LANES, [_LANES, _MASK, _LANES]), name)
-    return builder.call(function, [vector, builder.bitcast(builder.trunc(mask, ir.IntType(LANE_COUNT)), _MASK), vector])
+    return builder.call(function, [vector, _expand_mask(builder, mask), vector])
 
 
 def _emit_scale(builder: Any, vector: Any, factor: Any) -> Any:
@@ -128,7 +149,9 @@ store_vector = define_intrinsic(types.void(types.int64, _vector), _emit_store)
 load_halves = define_intrinsic(_pair(types.int64), _emit_load_halves)
 # 16 consecutive records of a 32-bit word and a byte.
 load_packed = define_intrinsic(_pair(types.int64), _emit_load_packed)
-store_packed = define_intrinsic(types.void(types.int64, _vector, _vector), _emit_store_packed)
+store_packed = define_record_store(bytes(5), range(5))
+# The last words of 16 consecutive records of four 32-bit words.
+load_fourths = define_intrinsic(_vector(types.int64), _emit_load_fourths)
 # The lanes `first`, `first + 1`, and so on.
 number_lanes = define_intrinsic(
     _vector(types.int32),
@@ -136,9 +159,18 @@ number_lanes = define_intrinsic(
 )
 # Moves the lanes of a bit mask to the front.
 compress_lanes = define_intrinsic(_vector(_vector, types.int64), _emit_compress)
+# Sets the lanes of a bit mask to -1.
+invalidate_lanes = define_intrinsic(
+    _vector(_vector, types.int64),
+    lambda builder, vector, mask: builder.select(_expand_mask(builder, mask), _LANES([-1] * LANE_COUNT), vector),
+)
 scale_lanes = define_intrinsic(_vector(_vector, types.float32), _emit_scale)
 reverse_lanes = define_intrinsic(
     _vector(_vector), lambda builder, vector: _shuffle(builder, vector, reversed(range(LANE_COUNT)))
+)
+limit_lanes = define_intrinsic(
+    _vector(_vector, types.int32),
+    lambda builder, vector, limit: _emit_order(builder, vector, _broadcast(builder, limit))[1],
 )
 # The maximum and the minimum of each lane.
 order_vectors = define_intrinsic(

@@ -6,6 +6,8 @@ An item that the version does not know gets the key `item_count + n`, where `n` 
 distinct texts from 1. `item_count` itself stands for all items whose IDs were evicted.
 """
 
+import itertools
+
 import numpy as np
 
 from coengage.core.intrinsics import (
@@ -28,27 +30,31 @@ from coengage.core.intrinsics import (
 from coengage.core.vectors import (
     LANE_COUNT,
     VECTOR_SIZE,
+    compress_lanes,
+    count_lanes,
     find_first_lane,
+    invalidate_lanes,
     load_packed,
     load_vector,
+    number_lanes,
     scale_lanes,
     store_vector,
 )
 from coengage.retrieval.formats import ENTRY_SIZE
 from coengage.retrieval.live_lists import HASH_SIZE, LIVE_LIST, LIVE_LIST_HEADER_SIZE, MASK_LENGTH, find_live_lanes
-from coengage.retrieval.memory import Allocator, define_struct
+from coengage.retrieval.memory import Allocator, define_struct, map_huge_pages
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
 from coengage.retrieval.texts import are_texts_equal, get_text_size
 
 MAX_FACTOR = 16384.0  # Keeps a value below 2**30.
 _CAPACITY = 1 << 16  # Exceeds the entries of any request.
-_BUCKET_MASK = _CAPACITY - 1
+_FIRST_PROBE_MASK = 0x1FF  # A typical request touches only these few buckets of a hash table.
 _ARRAY_SIZES = {
     "keys": 4,
     "values": 4,
     "scores": 4,
     "sources": 1,
-    "selected": 4,
+    "selected": 4,  # While summing, `row << 16 | first position` of each entry that is not its bucket's first.
     "sort_keys": 4,
     "first_positions": 2,  # By the low bits of the key, which are random because indexes follow a hash order.
     "collision_buckets": 2,
@@ -61,10 +67,9 @@ ACCUMULATOR = define_struct("item_count", "end", "text_count", "used_bucket_coun
 
 def create_accumulator(item_count: int, allocator: Allocator) -> int:
     # The stagger keeps equal positions of different arrays from aliasing in the store buffer.
-    arrays = {
-        name: allocator.allocate(size * _CAPACITY + 8192) + 448 * number
-        for number, (name, size) in enumerate(_ARRAY_SIZES.items())
-    }
+    *offsets, size = itertools.accumulate((size * _CAPACITY + 448 for size in _ARRAY_SIZES.values()), initial=0)
+    address = allocator.pin(np.frombuffer(map_huge_pages(size), np.uint8))
+    arrays = {name: address + offset for name, offset in zip(_ARRAY_SIZES, offsets, strict=True)}
     return allocator.create_struct(ACCUMULATOR, item_count=item_count, **arrays)
 
 
@@ -109,7 +114,7 @@ def stage_entries(address: int, entries: int, count: int, factor: float) -> None
 @compile_helper
 def _intern_text(address: int, hashed_text: int) -> int:
     accumulator = view_struct(address, ACCUMULATOR)
-    probe = load_u32(hashed_text)
+    probe = load_u32(hashed_text) & _FIRST_PROBE_MASK
     while True:
         bucket = accumulator.text_buckets + 2 * (probe % _CAPACITY)
         number = load_u16(bucket)
@@ -117,7 +122,7 @@ def _intern_text(address: int, hashed_text: int) -> int:
             break
         if are_texts_equal(hashed_text + HASH_SIZE, load_i64(accumulator.texts + 8 * number) + HASH_SIZE):
             return number
-        probe += 1
+        probe += load_u16(hashed_text + 2) | 1
     accumulator.text_count += 1
     _fill_bucket(address, bucket, accumulator.text_count)
     store_i64(accumulator.texts + 8 * accumulator.text_count, hashed_text)
@@ -168,16 +173,34 @@ def _index_entries(address: int) -> None:
     for block in range((end - 1) & -LANE_COUNT, -1, -LANE_COUNT):
         for lane in range(LANE_COUNT):
             row = block + LANE_COUNT - 1 - lane
-            store_u16(first_positions + 2 * (load_u16(keys + 4 * row) & _BUCKET_MASK), row)
+            store_u16(first_positions + 2 * load_u16(keys + 4 * row), row)
+
+
+@compile_helper
+def _find_repeats(address: int) -> None:
+    """Copy the values of the buckets' first entries to `scores`, and list the other entries in `selected`."""
+    accumulator = view_struct(address, ACCUMULATOR)
+    keys, first_positions, end = accumulator.keys, accumulator.first_positions, accumulator.end
+    values, scores, repeats = accumulator.values, accumulator.scores, accumulator.selected
+    for block in range(0, end, LANE_COUNT):
+        for lane in range(LANE_COUNT):
+            store_u32(scores + 4 * (block + lane), load_u16(first_positions + 2 * load_u16(keys + 4 * (block + lane))))
+    for block in range(0, end, LANE_COUNT):
+        rows, positions = number_lanes(block), load_vector(scores + 4 * block)
+        mask = rows != positions
+        store_vector(scores + 4 * block, invalidate_lanes(load_vector(values + 4 * block), mask))
+        store_vector(repeats, compress_lanes(rows * _CAPACITY + positions, mask))
+        repeats += 4 * count_lanes(mask)
+    store_u32(repeats, -1)
 
 
 @compile_inline
-def _find_position(address: int, keys: int, first_positions: int, row: int) -> int:
+def _find_position(address: int, keys: int, row: int, position: int) -> int:
+    """Return the first position of the key at `row`, whose bucket's first entry is at `position`."""
     key = load_u32(keys + 4 * row)
-    position = load_u16(first_positions + 2 * (key & _BUCKET_MASK))
     if is_likely(load_u32(keys + 4 * position) == key):
         return position
-    probe = (key * 0x9E3779B1 >> 20) & 0xFFF
+    probe = (key * 0x9E3779B1 >> 20) & _FIRST_PROBE_MASK
     while True:
         bucket = view_struct(address, ACCUMULATOR).collision_buckets + 2 * (probe % _CAPACITY)
         position = load_u16(bucket)
@@ -190,33 +213,36 @@ def _find_position(address: int, keys: int, first_positions: int, row: int) -> i
 
 
 @compile_inline
-def _add_entries(address: int, start: int, end: int, source: int) -> None:
-    """Add the staged values from `start` to `end` to their keys' scores, plus one, so that none stays negative."""
+def _add_repeats(address: int, repeat: int, end: int, source: int) -> int:
+    """Add the values of the repeats before row `end`, plus one, to their keys' scores. Return the next repeat."""
     accumulator = view_struct(address, ACCUMULATOR)
-    keys, first_positions, values = accumulator.keys, accumulator.first_positions, accumulator.values
-    scores, sources, row = accumulator.scores, accumulator.sources, start
-    while row < end:
-        position = _find_position(address, keys, first_positions, row)
+    keys, values, scores, sources = accumulator.keys, accumulator.values, accumulator.scores, accumulator.sources
+    while load_u16(repeat + 2) < end:
+        row = load_u16(repeat + 2)
+        position = _find_position(address, keys, row, load_u16(repeat))
         store_u32(scores + 4 * position, load_u32(scores + 4 * position) + load_u32(values + 4 * row) + 1)
         if source != 0:
             store_u8(sources + position, load_u8(sources + position) | source)
-        row += 1
+        repeat += 4
+    return repeat
 
 
 @compile_helper
 def sum_entries(address: int, u2i2i_end: int, u2u2i_end: int, fallback_end: int) -> None:
     """Compute `scores` and `sources`. The entries after `fallback_end` are exclusions, and are removed."""
     accumulator = view_struct(address, ACCUMULATOR)
-    keys, first_positions, scores = accumulator.keys, accumulator.first_positions, accumulator.scores
     text_bucket_count = accumulator.used_bucket_count
     _index_entries(address)
-    fill_bytes(scores, 4 * fallback_end, 0xFF)
+    _find_repeats(address)
     fill_bytes(accumulator.sources, u2i2i_end, U2I2I)
-    fill_bytes(accumulator.sources + u2i2i_end, fallback_end - u2i2i_end, 0)
-    _add_entries(address, to_int64(1), u2i2i_end, to_int64(0))
-    _add_entries(address, u2i2i_end, u2u2i_end, to_int64(U2U2I))
-    _add_entries(address, u2u2i_end, fallback_end, to_int64(FALLBACK))
-    for row in range(fallback_end, accumulator.end):
-        store_u32(scores + 4 * _find_position(address, keys, first_positions, row), -1)
+    fill_bytes(accumulator.sources + u2i2i_end, u2u2i_end - u2i2i_end, U2U2I)
+    fill_bytes(accumulator.sources + u2u2i_end, fallback_end - u2u2i_end, FALLBACK)
+    repeat = _add_repeats(address, accumulator.selected, u2i2i_end, to_int64(0))
+    repeat = _add_repeats(address, repeat, u2u2i_end, to_int64(U2U2I))
+    repeat = _add_repeats(address, repeat, fallback_end, to_int64(FALLBACK))
+    while load_u16(repeat + 2) < accumulator.end:
+        position = _find_position(address, accumulator.keys, load_u16(repeat + 2), load_u16(repeat))
+        store_u32(accumulator.scores + 4 * position, -1)
+        repeat += 4
     _clear_buckets(address, text_bucket_count)
     accumulator.end = fallback_end

@@ -20,12 +20,11 @@ from coengage.retrieval.context import WEIGHT_FIELDS
 from coengage.retrieval.filters import create_head_bitmap
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
-from coengage.retrieval.memory import map_private_memory
+from coengage.retrieval.memory import fill_struct, map_private_memory
 from coengage.retrieval.messages import MESSAGE, MESSAGE_HEADER_SIZE, OUTBOX_STRIDE, Exchange
 from coengage.retrieval.planning import (
     PACKED_REQUEST,
     REQUEST,
-    REQUEST_SIZE,
     SEED_LIST_SIZE,
     plan_id_reads,
     plan_list_reads,
@@ -35,6 +34,8 @@ from coengage.retrieval.profiles import MAX_SEEDS
 from coengage.retrieval.ranking import rank_requests
 from coengage.retrieval.request_profiles import encode_request_profiles
 from coengage.retrieval.requests import (
+    ALL_SOURCES,
+    DEFAULT_COUNT,
     MAX_BATCH_SIZE,
     MAX_COUNT,
     MAX_SEED_ITEMS,
@@ -44,7 +45,7 @@ from coengage.retrieval.requests import (
     Responses,
     check_range,
 )
-from coengage.retrieval.response_json import attach_remote_ids, encode_fragments, write_responses
+from coengage.retrieval.response_json import WRITER, attach_remote_ids, encode_fragments, write_responses
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.texts import COPY_SIZE
@@ -65,16 +66,18 @@ class Candidates(NamedTuple):
 
 
 class PackedResponses(NamedTuple):
-    """`bounds` has each response's start and end offset. Both are valid until the next use of the engine."""
+    """`vectors` has each response's address and size. Both are valid until the next use of the engine."""
 
-    output_address: int
-    bounds: NDArray[np.int64]
+    vectors: NDArray[np.int64]
     degraded_count: int
 
 
 def pack_requests(requests: Sequence[bytes | Request]) -> tuple[NDArray[np.void], dict[int, Request]]:
     records, item_lists = [], {}
     for row, value in enumerate(requests):
+        if isinstance(value, bytes) and len(value) <= MAX_ID_BYTES:
+            records.append((DEFAULT_COUNT, ALL_SOURCES, True, len(value), value))
+            continue
         request = value if isinstance(value, Request) else Request(value)
         request.validate()
         records.append((request.count, request.sources, request.exclude_seen, len(request.user_id), request.user_id))
@@ -86,14 +89,15 @@ def pack_requests(requests: Sequence[bytes | Request]) -> tuple[NDArray[np.void]
 class _Batch:
     """The memory of one batch in flight. `buffers` keeps alive what its records point to."""
 
-    def __init__(self) -> None:
+    def __init__(self, shard_count: int) -> None:
         self.requests = np.zeros(MAX_BATCH_SIZE, REQUEST)
         self.lists = np.frombuffer(map_private_memory(SEED_LIST_SIZE * MAX_BATCH_SIZE * (MAX_SEEDS + MAX_SEED_ITEMS)))
         self.results = np.frombuffer(map_private_memory(RESULT_SIZE * (MAX_BATCH_SIZE + 1) * MAX_COUNT), RESULT)
         self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
         self.results_address = self.results_end = self.results.ctypes.data
         self.buffers: list[object] = []
-        self.cursors = array.array("q")
+        self.cursors = array.array("q", [0] * 2 * shard_count)  # Into the replies, then into their queues.
+        self.cursors_address = self.cursors.buffer_info()[0]
         self.with_trending, self.time_ms = False, 0
 
 
@@ -104,32 +108,31 @@ class Engine:
         self,
         manifest: Manifest,
         shard: int,
-        directory: Path,
+        files_path: Path,
         live_path: Path | None = None,
         *,
         pool_window: float = 900.0,
         live_bytes: int = DEFAULT_LIVE_BYTES,
     ) -> None:
         """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
-        self.shard = Shard(manifest, shard, directory, live_path, pool_window, live_bytes)
+        self.shard = Shard(manifest, shard, files_path, live_path, pool_window, live_bytes)
         self.answer = self.shard.answer
         self._context = self.shard.context_address
         self._outbox = map_private_memory(OUTBOX_STRIDE * manifest.shard_count)
         self._message_sizes = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)["byte_count"]
-        self._cursors = array.array("q", [0] * 2 * manifest.shard_count)  # Into the replies, then into their queues.
-        self._bounds = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
-        self._bounds_address = self._bounds.ctypes.data
+        self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
+        writer = fill_struct(WRITER, output=self.shard.output_address, vectors=self._vectors.ctypes.data)
+        self._writer, self._writer_address = writer[0], writer.ctypes.data
+        self._degraded_count = writer["degraded_count"].data
         self.rank_weights = np.zeros(MAX_SEEDS, np.float32)
         self._trending = bytearray(_TRENDING_SIZE)
         self._trending_time_ms = -math.inf
-        self._envelope, self._fragments = Envelope(0), encode_fragments(Envelope(0))
+        self._envelope: Envelope | None = None
         self._idle_batches: list[_Batch] = []
 
         context, allocator = self.shard.context, self.shard.allocator
         context["accumulator"] = create_accumulator(manifest.item_count, allocator)
         context["outbox"] = allocator.pin(np.frombuffer(self._outbox, np.uint8))
-        context["reply_cursors"] = self._cursors.buffer_info()[0]
-        context["queue_cursors"] = self._cursors.buffer_info()[0] + 8 * manifest.shard_count
         context["rank_weights"] = self.rank_weights.ctypes.data
         context["head_items"] = allocator.pin(
             create_head_bitmap(self.shard.files.common["popular"], manifest.item_count)
@@ -160,7 +163,8 @@ class Engine:
         """
         slices: list[PackedResponses] = []
         yield from self.recommend_packed(*pack_requests(requests), get_envelope, now_ms, slices.append)
-        bodies = [self.shard.output[start:end] for part in slices for start, end in part.bounds.tolist()]
+        bounds = [part.vectors.cumsum(axis=1) - self.shard.output_address for part in slices]
+        bodies = [self.shard.output[start:end] for part in bounds for start, end in part.tolist()]
         return Responses(bodies, sum(part.degraded_count for part in slices))
 
     def recommend_packed(
@@ -179,29 +183,34 @@ class Engine:
         time, and a round without messages precedes each slice, in which the caller can do other work.
         """
         batch = yield from self._read_inputs(records, item_lists, now_ms)
-        step = slice_size or MAX_BATCH_SIZE
-        slices = [range(len(records))[start : start + step] for start in range(0, len(records), step)]
-        for rows in slices:
-            if slice_size:
-                yield {}
-            self._rank_rows(batch, rows)
-            if self.shard.has_all_item_ids:
-                send_responses(self._write_rows(batch, rows, get_envelope()))
-                batch.results_end = batch.results_address  # The next slice reuses the cached memory.
-        if not self.shard.has_all_item_ids:
-            plan_id_reads(self._context, batch.results_address, batch.results_end)
-            self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
-            attach_remote_ids(self._context, batch.results_address, batch.results_end)
-            for rows in slices:
+        step, has_all_ids = slice_size or MAX_BATCH_SIZE, self.shard.has_all_item_ids
+        slices = [(start, min(start + step, len(records))) for start in range(0, len(records), step)]
+        if not has_all_ids:
+            for start, end in slices:
                 if slice_size:
                     yield {}
-                send_responses(self._write_rows(batch, rows, get_envelope()))
+                self._rank_rows(batch, start, end)
+            plan_id_reads(self._context, batch.results_address, batch.results_end)
+            self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
+            attach_remote_ids(batch.cursors_address, batch.results_address, batch.results_end)
+        for start, end in slices:
+            if slice_size:
+                yield {}
+            if (envelope := get_envelope()) != self._envelope:
+                self._envelope, self._fragments = envelope, encode_fragments(envelope)
+                self._writer["fragments"] = get_address(self._fragments)
+            if has_all_ids:
+                self._rank_rows(batch, start, end, self._writer_address)
+            else:
+                write_responses(self._writer_address, batch.requests_address, start, end)
+            degraded_count = end - start if envelope.pool_degraded else self._degraded_count[0]
+            send_responses(PackedResponses(self._vectors[: end - start], degraded_count))
         self._release(batch)
 
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[Candidates]:
         """Return what `recommend` would, as indexes."""
         batch = yield from self._read_inputs(*pack_requests(requests), now_ms)
-        self._rank_rows(batch, range(len(requests)))
+        self._rank_rows(batch, 0, len(requests))
         ends = batch.requests["results_end"][: len(requests)]
         offsets = np.concatenate([[0], (ends - batch.results_address) // RESULT_SIZE])
         results = batch.results[: offsets[-1]]
@@ -234,7 +243,7 @@ class Engine:
     ) -> Exchange[_Batch]:
         check_range("batch size", len(records), 0, MAX_BATCH_SIZE)
         profiles = (yield from encode_request_profiles(self.shard, item_lists)) if item_lists else {}
-        batch = self._idle_batches.pop() if self._idle_batches else _Batch()
+        batch = self._idle_batches.pop() if self._idle_batches else _Batch(len(self._message_sizes))
         arguments = self._context, batch.requests_address, len(records)
         if not plan_profile_reads(*arguments, records.ctypes.data, records.strides[0]):
             raise InvalidInputError("a request's count or user_id_length is out of range")
@@ -244,35 +253,20 @@ class Engine:
         self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
 
         batch.with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)
-        plan_list_reads(*arguments, batch.lists_address, batch.with_trending)
+        plan_list_reads(*arguments, batch.cursors_address, batch.lists_address, batch.with_trending)
         self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages(batch.with_trending))))
-        batch.time_ms, batch.results_end, batch.cursors = now_ms, batch.results_address, self._cursors[:]
+        batch.time_ms, batch.results_end = now_ms, batch.results_address
         return batch
 
-    def _rank_rows(self, batch: _Batch, rows: range) -> None:
-        """Rank the next `rows` of the batch. Other batches may have used the engine since its previous ones."""
-        is_first = rows.start == 0
-        if with_trending := is_first and batch.with_trending:
+    def _rank_rows(self, batch: _Batch, start: int, end: int, writer: int = 0) -> None:
+        """Rank the batch's next rows. Other batches may have used the engine since its previous ones."""
+        if with_trending := start == 0 and batch.with_trending:
             # The results of batches in flight may point into the previous list.
             self._trending, self._trending_time_ms = bytearray(_TRENDING_SIZE), batch.time_ms
             self.shard.context["trending"] = get_address(memoryview(self._trending))
         batch.buffers.append(self._trending)
-        self._cursors[:] = batch.cursors
-        requests = batch.requests_address + REQUEST_SIZE * rows.start
-        batch.results_end = rank_requests(
-            self._context, requests, len(rows), batch.results_end, is_first, with_trending
-        )
-        batch.cursors[:] = self._cursors
-
-    def _write_rows(self, batch: _Batch, rows: range, envelope: Envelope) -> PackedResponses:
-        if envelope != self._envelope:
-            self._envelope, self._fragments = envelope, encode_fragments(envelope)
-        requests, output = batch.requests_address + REQUEST_SIZE * rows.start, self.shard.output_address
-        degraded_count = write_responses(
-            requests, len(rows), get_address(self._fragments), output, self._bounds_address
-        )
-        degraded_count = len(rows) if envelope.pool_degraded else degraded_count
-        return PackedResponses(output, self._bounds[: len(rows)], degraded_count)
+        addresses = self._context, batch.cursors_address, batch.requests_address
+        batch.results_end = rank_requests(*addresses, start, end, batch.results_end, with_trending, writer)
 
     def _collect_messages(self, includes_empty: bool = False) -> dict[int, bytes]:
         return {
@@ -284,7 +278,7 @@ class Engine:
     def _accept_replies(self, batch: _Batch, replies: Mapping[int, Buffer]) -> None:
         batch.buffers.append(replies)
         for shard in range(len(self._message_sizes)):
-            self._cursors[shard] = get_address(replies[shard]) if shard in replies else 0
+            batch.cursors[shard] = get_address(replies[shard]) if shard in replies else 0
 
     def _release(self, batch: _Batch) -> None:
         batch.buffers.clear()

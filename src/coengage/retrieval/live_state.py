@@ -10,7 +10,14 @@ from numpy.typing import NDArray
 
 from coengage.core.intrinsics import compile_inline, load_u8, to_int64, view_struct
 from coengage.retrieval.formats import ENTRY_SIZE, NO_INDEX
-from coengage.retrieval.memory import Allocator, define_struct, map_private_memory
+from coengage.retrieval.memory import (
+    HUGE_PAGE_SIZE,
+    Allocator,
+    collapse_pages,
+    define_struct,
+    map_aligned_file,
+    map_private_memory,
+)
 from coengage.retrieval.pool import BLOCK_SIZE, MAX_WINDOW, POOL, SLOTS_PER_STRIPE, TRENDING_ENTRIES_PER_SLOT
 from coengage.retrieval.record_store import MAX_PROBE_COUNT, RECORD_FIELDS, RECORD_HEADER_SIZE, RING_PADDING, STORE
 from coengage.retrieval.shard_files import ShardFiles
@@ -83,7 +90,7 @@ class LiveState:
             sizes[f"{name}.buckets"] = 8 * (bucket_count + MAX_PROBE_COUNT)
             sizes[f"{name}.ring"] = capacity + RING_PADDING
 
-        self.regions = _map_regions(sizes, path)
+        self.regions = _map_regions(sizes, path, mmap.PAGESIZE + queue_bytes // block_count)
         self._allocator = Allocator()
         pool = self._allocator.create_struct(
             POOL,
@@ -117,7 +124,8 @@ class LiveState:
         return (self.regions[name][indexes >> 3] >> (indexes & 7)) & 1 == 1
 
 
-def _map_regions(sizes: dict[str, int], path: Path | None) -> dict[str, NDArray[np.uint8]]:
+def _map_regions(sizes: dict[str, int], path: Path | None, dense_size: int) -> dict[str, NDArray[np.uint8]]:
+    """Every request reads from the first `dense_size` bytes, which get huge pages if they are shared."""
     offsets = np.cumsum([0, *(size + -size % mmap.PAGESIZE for size in sizes.values())]).tolist()
     if path is None:
         return {name: np.frombuffer(map_private_memory(size), np.uint8) for name, size in sizes.items()}
@@ -125,7 +133,10 @@ def _map_regions(sizes: dict[str, int], path: Path | None) -> dict[str, NDArray[
         if os.fstat(file.fileno()).st_size not in (0, offsets[-1]):
             raise ValueError(f"live_path={path} was opened with other arguments")
         file.truncate(offsets[-1])
-        memory = np.frombuffer(mmap.mmap(file.fileno(), 0), np.uint8)
+    memory = map_aligned_file(path, writable=True)
+    dense_memory = memory[: round(dense_size / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE]
+    dense_memory[::HUGE_PAGE_SIZE].sum()  # Allocates a page in each.
+    collapse_pages(dense_memory)
     return {name: memory[offset : offset + size] for (name, size), offset in zip(sizes.items(), offsets, strict=False)}
 
 

@@ -1,5 +1,6 @@
 """Memory that kernels access by address."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -26,6 +27,14 @@ def define_struct(*integer_fields: str, **typed_fields: DTypeLike) -> np.dtype[n
 def map_private_memory(size: int) -> mmap.mmap:
     """Return zeroed memory whose pages are allocated on first use."""
     return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+
+
+def map_huge_pages(size: int) -> mmap.mmap:
+    """Return private memory that is allocated in huge pages, if Linux has them."""
+    memory = map_private_memory(size + -size % HUGE_PAGE_SIZE)
+    with contextlib.suppress(OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memory
 
 
 def map_aligned_file(path: Path, *, writable: bool) -> NDArray[np.uint8]:

@@ -9,7 +9,7 @@ from coengage.core.intrinsics import (
     compile_inline,
     copy_bytes,
     load_u32,
-    prefetch,
+    prefetch_pointers,
     store_u16,
     store_u32,
     to_int64,
@@ -62,6 +62,7 @@ SEED_LIST = define_struct("row", "part", index=np.uint32, weight=np.float32, len
 REQUEST_SIZE, SEED_LIST_SIZE = REQUEST.itemsize, SEED_LIST.itemsize
 MAX_ENTRY_BUDGET = 32768
 MIN_PREFIX_LENGTH = 4
+_PREFETCHED_REQUESTS = 16
 _ROUNDING_OFFSET = 0.2371  # Far from simple fractions, so that a rounding error never changes a prefix length.
 
 
@@ -90,6 +91,7 @@ def plan_profile_reads(context_address: int, requests: int, request_count: int, 
 
 @compile_helper
 def _add_seeds(context_address: int, profile: int, target: int) -> int:
+    """Until `_route_seeds`, each `row` is the address that it will read."""
     context = view_struct(context_address, CONTEXT)
     table, rank_weights = get_table(context.tables, ITEM_LISTS), view_array(context.rank_weights, np.float32)
     for seed_address in range(profile + PROFILE_HEADER_SIZE, locate_seen_items(profile), SEED_SIZE):
@@ -97,7 +99,7 @@ def _add_seeds(context_address: int, profile: int, target: int) -> int:
         seed_list.index, seed_list.weight = index, np.float32(seed.level) * rank_weights[seed.newer_count]
         seed_list.part = part = find_part(table, index)
         is_local = view_struct(part, PART).shard == LOCAL
-        prefetch(locate_offset(part, index) if is_local else locate_hot_entry(context.hot_table, index))
+        seed_list.row = locate_offset(part, index) if is_local else locate_hot_entry(context.hot_table, index)
         target += SEED_LIST_SIZE
     return target
 
@@ -139,11 +141,13 @@ def _plan_cluster_reads(context_address: int, request_address: int) -> None:
 
 
 @compile_entry
-def plan_list_reads(context_address: int, requests: int, request_count: int, lists: int, with_trending: bool) -> None:
+def plan_list_reads(
+    context_address: int, requests: int, request_count: int, reply_cursors: int, lists: int, with_trending: bool
+) -> None:
     """Read the profiles from the replies, and write each request's SEED_LIST records from `lists` on."""
     context = view_struct(context_address, CONTEXT)
     reset_outbox(context_address, READ_LISTS, ITEM_LISTS, with_trending)
-    cursors = view_array(context.reply_cursors, np.int64)
+    cursors = view_array(reply_cursors, np.int64)
     addresses = range(requests, requests + REQUEST_SIZE * request_count, REQUEST_SIZE)
     for address in addresses:
         request = view_struct(address, REQUEST)
@@ -155,7 +159,12 @@ def plan_list_reads(context_address: int, requests: int, request_count: int, lis
             if profile != 0 and request.sources & U2I2I:
                 lists = _add_seeds(context_address, profile, lists)
         request.lists_end = lists
-    for address in addresses:
+    for row, address in enumerate(addresses):
+        if row % _PREFETCHED_REQUESTS == 0:
+            last_request = view_struct(
+                requests + REQUEST_SIZE * (min(row + _PREFETCHED_REQUESTS, request_count) - 1), REQUEST
+            )
+            prefetch_pointers(view_struct(address, REQUEST).lists, last_request.lists_end, SEED_LIST_SIZE, 0)
         _route_seeds(context_address, address)
     for address in addresses:
         _plan_cluster_reads(context_address, address)

@@ -9,6 +9,7 @@ from coengage.core.intrinsics import (
     load_acquire,
     load_i64,
     prefetch,
+    prefetch_pointers,
     to_int64,
     view_array,
     view_struct,
@@ -40,15 +41,17 @@ from coengage.retrieval.live_state import LIVE_STATE
 from coengage.retrieval.memory import CACHE_LINE_SIZE
 from coengage.retrieval.planning import REQUEST, REQUEST_SIZE, SEED_LIST, SEED_LIST_SIZE
 from coengage.retrieval.profiles import locate_seen_items
-from coengage.retrieval.requests import FALLBACK
+from coengage.retrieval.requests import FALLBACK, MAX_COUNT
+from coengage.retrieval.response_json import prefetch_ids, reset_writer, write_response
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, TOTAL_SCORE
-from coengage.retrieval.tables import LOCAL, PART, find_part, get_table, locate_cell
+from coengage.retrieval.tables import PART, find_part, get_table, locate_cell
 from coengage.retrieval.trending import FULL_VALUE, refresh_trending, stage_replies
 
 MAX_CLUSTER_LIST_LENGTH = 1024
 # The last code is the user's second interest. A prefix of its list gets a share of cluster_weight.
 SECOND_LIST_LENGTH = 64
 SECOND_LIST_SHARE = 0.3
+_PREFETCHED_REPLY_LINES = 10
 MIN_POOL_WEIGHT = 32  # A lighter pool is normalized as if it had this many full entries, so that a few weigh little.
 
 
@@ -61,17 +64,21 @@ def _stage_row(accumulator: int, row: int, max_length: int, weight: float) -> No
 @compile_helper
 def _gather_lists(context_address: int, request_address: int) -> None:
     """Locate the request's remote lists in the replies, and prefetch the headers of all its lists."""
-    request = view_struct(request_address, REQUEST)
-    cursors = view_array(view_struct(context_address, CONTEXT).reply_cursors, np.int64)
-    prefetch(request.cluster_list)
-    prefetch(request.second_cluster_list)
+    context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
+    cursors = view_array(context.reply_cursors, np.int64)
     for address in range(request.lists, request.lists_end, SEED_LIST_SIZE):
         seed_list = view_struct(address, SEED_LIST)
         if seed_list.row == 0:
             shard = view_struct(seed_list.part, PART).shard
             seed_list.row = cursors[shard]
             cursors[shard] += ROW_HEADER_SIZE + ENTRY_SIZE * view_struct(seed_list.row, ROW_HEADER).length
-        prefetch(seed_list.row)
+    for line in range(1, _PREFETCHED_REPLY_LINES):
+        prefetch_pointers(
+            context.reply_cursors, context.reply_cursors + 16 * context.shard_count, 8, CACHE_LINE_SIZE * line
+        )
+    prefetch(request.cluster_list)
+    prefetch(request.second_cluster_list)
+    prefetch_pointers(request.lists, request.lists_end, SEED_LIST_SIZE, 0)
 
 
 @compile_inline
@@ -161,34 +168,55 @@ def _locate_texts(context_address: int, results: int, results_end: int) -> None:
         result = view_struct(address, RESULT)
         key = to_int64(result.key)
         if key < item_count:
-            part = find_part(table, key)
-            shard = view_struct(part, PART).shard
-            result.text = locate_cell(part, key) if shard == LOCAL else ~shard
+            result.text = locate_cell(find_part(table, key), key)
         else:
             result.text = get_hashed_text(context.accumulator, key) + HASH_SIZE
 
 
-@compile_entry
-def rank_requests(
-    context_address: int, requests: int, request_count: int, results: int, is_first: bool, with_trending: bool
-) -> int:
-    """Score the requests from the replies to `plan_list_reads`. Return the end of their consecutive results."""
-    context = view_struct(context_address, CONTEXT)
-    cursors = view_array(context.reply_cursors, np.int64)
+@compile_inline
+def _open_replies(context_address: int, cursors_address: int, is_first: bool) -> None:
+    context, cursors = view_struct(context_address, CONTEXT), view_array(cursors_address, np.int64)
+    context.reply_cursors, context.queue_cursors = cursors_address, cursors_address + 8 * context.shard_count
     for shard in range(context.shard_count):
         if is_first and cursors[shard] != 0:
-            view_array(context.queue_cursors, np.int64)[shard] = cursors[shard] + load_i64(cursors[shard])
+            cursors[context.shard_count + shard] = cursors[shard] + load_i64(cursors[shard])
             cursors[shard] += 8
+
+
+@compile_entry
+def rank_requests(
+    context_address: int,
+    cursors: int,
+    requests: int,
+    start: int,
+    end: int,
+    results: int,
+    with_trending: bool,
+    writer: int,
+) -> int:
+    """Score the requests from row `start` to `end`, from the replies to `plan_list_reads`.
+
+    With a `writer`, write their responses. With 0, keep their consecutive results and return the end of those.
+    """
+    _open_replies(context_address, cursors, start == 0)
     if with_trending:
         refresh_trending(context_address, results)
-    requests_end = requests + REQUEST_SIZE * request_count
-    for address in range(requests - REQUEST_SIZE, requests_end, REQUEST_SIZE):
-        if address + REQUEST_SIZE < requests_end:
+    if writer != 0:
+        reset_writer(writer)
+    # Each request is ranked while the next one's lists and the previous one's IDs are loaded into the cache.
+    for row in range(start - 1, end + 1):
+        address = requests + REQUEST_SIZE * row
+        if row + 1 < end:
             _gather_lists(context_address, address + REQUEST_SIZE)
-        if address >= requests:
+        if start <= row < end:
             request = view_struct(address, REQUEST)
-            request.results = results
-            results += RESULT_SIZE * _rank_request(context_address, address)
-            request.results_end = results
-            _locate_texts(context_address, request.results, results)
+            request.results = results + RESULT_SIZE * MAX_COUNT * (row & (writer != 0))
+            request.results_end = request.results + RESULT_SIZE * _rank_request(context_address, address)
+            _locate_texts(context_address, request.results, request.results_end)
+            if writer == 0:
+                results = request.results_end
+            else:
+                prefetch_ids(writer, address)
+        if row > start and writer != 0:
+            write_response(writer, address - REQUEST_SIZE)
     return results

@@ -1,5 +1,7 @@
 """Writes the results of a batch as JSON, optionally inside HTTP responses."""
 
+from typing import Any
+
 import numpy as np
 
 from coengage.core.intrinsics import (
@@ -7,9 +9,10 @@ from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
     copy_bytes,
+    is_likely,
     load_u8,
     load_u16,
-    prefetch,
+    prefetch_pointers,
     store_i64,
     store_u8,
     store_u16,
@@ -17,7 +20,8 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
-from coengage.retrieval.context import CONTEXT
+from coengage.core.vectors import LANE_COUNT, define_record_store, load_fourths, scale_lanes
+from coengage.retrieval.memory import define_struct
 from coengage.retrieval.planning import REQUEST, REQUEST_SIZE
 from coengage.retrieval.requests import ALL_SOURCES, Envelope
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
@@ -29,14 +33,19 @@ def _pack(text: str) -> int:
     return int.from_bytes(text.encode(), "little")
 
 
-_ITEM_START, _SCORE_START, _SOURCE_START, _ESCAPE_START = _pack(',"'), _pack(",0."), _pack(",0"), _pack("\\u00")
+_SCORE_SIZE, _store_scores = 9, define_record_store(b",0.000000", (3, 3, 3, 0, 1, 2, 4, 5, 6))
+_SOURCE_SIZE, _store_sources = 2, define_record_store(b",0", (3, 0))
+_ITEM_START, _ESCAPE_START = _pack(',"'), _pack("\\u00")
 _QUOTE, _OPEN_BRACKET, _ZERO = map(ord, '"[0')
-_THREE_DIGITS = np.array([_pack(f"{number:03}") for number in range(1000)], np.uint32)
 _HEX_DIGITS = np.array([_pack(f"{number:02x}") for number in range(128)], np.uint16)
 _HTTP_HEAD, _HEAD_END, _BODY_START, _DEGRADED_BODY_START, _SCORES_KEY, _SOURCES_KEY, _BODY_END = range(7)
 _FRAGMENT_SIZE = 512
 _MAX_LENGTH_DIGITS = 10
-_PREFETCH_DISTANCE = 64 * RESULT_SIZE
+_LONG_RESULT_BYTES = 2 * COPY_SIZE + 11  # From this much JSON per result, the IDs' cells cross cache lines.
+
+
+# The responses of one call go from `output` to `end`. `vectors` gets the address and size of each.
+WRITER = define_struct("fragments", "output", "vectors", "end", "response_count", "degraded_count", "has_long_ids")
 
 
 def encode_fragments(envelope: Envelope) -> bytes:
@@ -83,30 +92,48 @@ def _close_array(bracket: int, end: int, next_fragment: int) -> int:
 
 
 @compile_helper
-def _write_arrays(target: int, results: int, results_end: int, fragments: int) -> int:
-    bracket = target = target - 1
+def _write_long_id(start: int, cell: int) -> int:
+    text = get_cell_text(cell)
+    return copy_text(start, text) if load_u16(text) < ESCAPE_FLAG else _write_escaped(start + TEXT_HEADER_SIZE, text)
+
+
+@compile_inline
+def _write_ids(target: int, results: int, results_end: int) -> int:
     for address in range(results, results_end, RESULT_SIZE):
-        text, start = get_cell_text(view_struct(address, RESULT).text), target
-        # The comma and the opening quote replace the text's header.
-        target = copy_text(start, text) if load_u16(text) < ESCAPE_FLAG else _write_escaped(start + 2, text)
-        later_text = view_struct(address + _PREFETCH_DISTANCE, RESULT).text
-        prefetch(later_text)
-        if target - start > 2 * COPY_SIZE:  # Cells of this size cross cache lines.
-            prefetch(later_text + target - start - 1)
-        store_u16(start, _ITEM_START)
+        cell, start = view_struct(address, RESULT).text, target
+        length = load_u16(cell)
+        if is_likely((length > 0) & (length <= COPY_SIZE - TEXT_HEADER_SIZE)):
+            copy_bytes(start, cell, COPY_SIZE)
+            target += TEXT_HEADER_SIZE + length
+        else:
+            target = _write_long_id(start, cell)
+        store_u16(start, _ITEM_START)  # The comma and the opening quote replace the text's header.
         store_u8(target, _QUOTE)
         target += 1
-    bracket = target = _close_array(bracket, target, fragments + _FRAGMENT_SIZE * _SCORES_KEY) - 1
-    for address in range(results, results_end, RESULT_SIZE):
-        score = np.uint32(view_struct(address, RESULT).score_and_sources >> SOURCE_BIT_COUNT)
-        store_i64(target, _SCORE_START | (to_int64(_THREE_DIGITS[score // np.uint32(1000)]) << 24))
-        store_i64(target + 6, _THREE_DIGITS[score % np.uint32(1000)])
-        target += 9
-    bracket = target = _close_array(bracket, target, fragments + _FRAGMENT_SIZE * _SOURCES_KEY) - 1
-    for address in range(results, results_end, RESULT_SIZE):
-        store_u16(target, _SOURCE_START + ((view_struct(address, RESULT).score_and_sources & ALL_SOURCES) << 8))
-        target += 2
-    return _close_array(bracket, target, fragments + _FRAGMENT_SIZE * _BODY_END)
+    return target
+
+
+@compile_inline
+def _split_digits(numbers: Any) -> Any:
+    """Return the three decimal digits of each lane in its low bytes, most significant first."""
+    hundreds, tens = numbers * 41 >> 12, numbers * 205 >> 11
+    return hundreds * (1 - (10 << 8)) + tens * ((1 << 8) - (10 << 16)) + numbers * (1 << 16)
+
+
+@compile_helper
+def _write_arrays(target: int, results: int, results_end: int, fragments: int) -> int:
+    count, bracket = (results_end - results) // RESULT_SIZE, target - 1
+    end = _write_ids(bracket, results, results_end)
+    bracket = _close_array(bracket, end, fragments + _FRAGMENT_SIZE * _SCORES_KEY) - 1
+    for row in range(0, count, LANE_COUNT):
+        scores = load_fourths(results + RESULT_SIZE * row) >> SOURCE_BIT_COUNT
+        thousands = scale_lanes(scores * 2 + 1, 1 / 2000)
+        _store_scores(bracket + _SCORE_SIZE * row, _split_digits(thousands), _split_digits(scores - thousands * 1000))
+    bracket = _close_array(bracket, bracket + _SCORE_SIZE * count, fragments + _FRAGMENT_SIZE * _SOURCES_KEY) - 1
+    for row in range(0, count, LANE_COUNT):
+        sources = load_fourths(results + RESULT_SIZE * row) & ALL_SOURCES
+        _store_sources(bracket + _SOURCE_SIZE * row, sources, sources)
+    return _close_array(bracket, bracket + _SOURCE_SIZE * count, fragments + _FRAGMENT_SIZE * _BODY_END)
 
 
 @compile_helper
@@ -123,9 +150,9 @@ def _prepend_http_head(body: int, body_length: int, fragments: int) -> int:
 
 
 @compile_entry
-def attach_remote_ids(context_address: int, results: int, results_end: int) -> None:
+def attach_remote_ids(reply_cursors: int, results: int, results_end: int) -> None:
     """Point the results at their texts in the replies to `plan_id_reads`."""
-    cursors = view_array(view_struct(context_address, CONTEXT).reply_cursors, np.int64)
+    cursors = view_array(reply_cursors, np.int64)
     for address in range(results, results_end, RESULT_SIZE):
         result = view_struct(address, RESULT)
         if result.text < 0:
@@ -134,18 +161,41 @@ def attach_remote_ids(context_address: int, results: int, results_end: int) -> N
             cursors[shard] += get_text_size(result.text)
 
 
-@compile_entry
-def write_responses(requests: int, request_count: int, fragments: int, output: int, bounds_address: int) -> int:
-    """Store each response's start and end offset in `output` as int64, and return the number of degraded ones."""
-    bounds, end, degraded_count = view_array(bounds_address, np.int64), output, 0
+@compile_inline
+def reset_writer(writer_address: int) -> None:
+    writer = view_struct(writer_address, WRITER)
+    writer.end, writer.response_count, writer.degraded_count = writer.output, 0, 0
+
+
+@compile_helper
+def prefetch_ids(writer_address: int, request_address: int) -> None:
+    request = view_struct(request_address, REQUEST)
+    prefetch_pointers(request.results, request.results_end, RESULT_SIZE, 0)
+    if view_struct(writer_address, WRITER).has_long_ids:
+        prefetch_pointers(request.results, request.results_end, RESULT_SIZE, 2 * COPY_SIZE)
+
+
+@compile_helper
+def write_response(writer_address: int, request_address: int) -> None:
+    writer, request = view_struct(writer_address, WRITER), view_struct(request_address, REQUEST)
+    fragments, vector = writer.fragments, view_array(writer.vectors + 16 * writer.response_count, np.int64)
     head_length = load_u16(fragments + _FRAGMENT_SIZE * _HTTP_HEAD)
-    for row in range(request_count):
-        request = view_struct(requests + REQUEST_SIZE * row, REQUEST)
-        start = end + head_length + _MAX_LENGTH_DIGITS + 4
-        body_start = fragments + _FRAGMENT_SIZE * (_DEGRADED_BODY_START if request.is_degraded else _BODY_START)
-        end = _write_arrays(_write_fragment(start, body_start), request.results, request.results_end, fragments)
-        if head_length != 0:
-            start = _prepend_http_head(start, end - start, fragments)
-        bounds[2 * row], bounds[2 * row + 1] = start - output, end - output
-        degraded_count += request.is_degraded
-    return degraded_count
+    body = writer.end + head_length + _MAX_LENGTH_DIGITS + 4
+    body_start = fragments + _FRAGMENT_SIZE * (_DEGRADED_BODY_START if request.is_degraded else _BODY_START)
+    writer.end = end = _write_arrays(_write_fragment(body, body_start), request.results, request.results_end, fragments)
+    writer.has_long_ids = end - body > (request.results_end - request.results) // RESULT_SIZE * _LONG_RESULT_BYTES
+    vector[0] = _prepend_http_head(body, end - body, fragments) if head_length != 0 else body
+    vector[1] = end - vector[0]
+    writer.response_count += 1
+    writer.degraded_count += request.is_degraded
+
+
+@compile_entry
+def write_responses(writer: int, requests: int, start: int, end: int) -> None:
+    """Write the responses of the ranked requests from row `start` to `end`."""
+    reset_writer(writer)
+    for row in range(start, end + 1):
+        if row < end:
+            prefetch_ids(writer, requests + REQUEST_SIZE * row)
+        if row > start:
+            write_response(writer, requests + REQUEST_SIZE * (row - 1))

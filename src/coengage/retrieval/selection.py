@@ -10,6 +10,7 @@ from coengage.core.intrinsics import (
     fill_bytes,
     load_u8,
     load_u32,
+    store_u32,
     view_array,
     view_struct,
 )
@@ -18,6 +19,7 @@ from coengage.core.vectors import (
     VECTOR_SIZE,
     compress_lanes,
     count_lanes,
+    limit_lanes,
     load_vector,
     number_lanes,
     order_vectors,
@@ -69,25 +71,35 @@ def _find_threshold(scores: int, length: int, count: int, guess: int) -> tuple[i
 
 @compile_helper
 def _select_positions(address: int, count: int) -> int:
-    """Store the positions of the best `count` candidates, and up to _MAX_SURPLUS more. Return their number."""
+    """Store the best `count` candidates, and up to _MAX_SURPLUS more, and return their number.
+
+    Their positions go to `selected`, and their scores to `sort_keys`.
+    """
     accumulator = view_struct(address, ACCUMULATOR)
-    scores_address, selected_address, end = accumulator.scores, accumulator.selected, accumulator.end
-    scores, selected = view_array(scores_address, np.int32), view_array(selected_address, np.int32)
-    scores[0] = -1
-    fill_bytes(scores_address + 4 * end, VECTOR_SIZE, 0xFF)
-    threshold, better_count = _find_threshold(scores_address, end, count, accumulator.threshold)
+    scores, selected, best_scores, end = (
+        accumulator.scores,
+        accumulator.selected,
+        accumulator.sort_keys,
+        accumulator.end,
+    )
+    store_u32(scores, -1)
+    fill_bytes(scores + 4 * end, VECTOR_SIZE, 0xFF)
+    threshold, better_count = _find_threshold(scores, end, count, accumulator.threshold)
     accumulator.threshold, selected_count = (7 * accumulator.threshold + threshold) >> 3, 0
     for block in range(0, end, LANE_COUNT):
-        mask = load_vector(scores_address + 4 * block) >= threshold << SCORE_SHIFT
-        store_vector(selected_address + 4 * selected_count, compress_lanes(number_lanes(block), mask))
+        block_scores = load_vector(scores + 4 * block)
+        mask = block_scores >= threshold << SCORE_SHIFT
+        store_vector(selected + 4 * selected_count, compress_lanes(number_lanes(block), mask))
+        store_vector(best_scores + 4 * selected_count, compress_lanes(block_scores, mask))
         selected_count += count_lanes(mask)
     if selected_count <= count + _MAX_SURPLUS:
         return selected_count
     kept_count, tie_count = 0, 0
     for index in range(selected_count):
-        is_tied = scores[selected[index]] >> SCORE_SHIFT == threshold
+        is_tied = load_u32(best_scores + 4 * index) >> SCORE_SHIFT == threshold
         tie_count += is_tied
-        selected[kept_count] = selected[index]
+        store_u32(selected + 4 * kept_count, load_u32(selected + 4 * index))
+        store_u32(best_scores + 4 * kept_count, load_u32(best_scores + 4 * index))
         kept_count += (not is_tied) | (better_count + tie_count <= count)
     return kept_count
 
@@ -126,11 +138,11 @@ def _sort_descending(values: int, length: int) -> None:
 def select_results(address: int, count: int, results: int) -> int:
     """Write up to `count` RESULT records without `text`, best first, and return their number."""
     accumulator = view_struct(address, ACCUMULATOR)
-    scores, selected = view_array(accumulator.scores, np.int32), view_array(accumulator.selected, np.int32)
-    sort_keys, selected_count = view_array(accumulator.sort_keys, np.int32), _select_positions(address, count)
-    for index in range(selected_count):
-        score = min((scores[selected[index]] >> SCORE_SHIFT) + 1, _MAX_SCORE)
-        sort_keys[index] = ((score + 1) << _ORDER_BITS) - 1 - index
+    selected, sort_keys = view_array(accumulator.selected, np.int32), view_array(accumulator.sort_keys, np.int32)
+    selected_count = _select_positions(address, count)
+    for block in range(0, selected_count, LANE_COUNT):
+        scores = limit_lanes((load_vector(accumulator.sort_keys + 4 * block) >> SCORE_SHIFT) + 1, _MAX_SCORE)
+        store_vector(accumulator.sort_keys + 4 * block, (scores + 1) * (1 << _ORDER_BITS) - number_lanes(block + 1))
     _sort_descending(accumulator.sort_keys, selected_count)
     keys, sources = accumulator.keys, accumulator.sources
     for rank in range(min(count, selected_count)):

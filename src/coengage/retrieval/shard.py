@@ -17,7 +17,7 @@ from coengage.core.slots import SLOT_COUNT, get_shard_slots
 from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, MAX_ROW_LENGTH, ROW_HEADER_SIZE, TABLE_NAMES, decode_row
 from coengage.retrieval.live_state import LiveState
-from coengage.retrieval.memory import Allocator, fill_struct, map_private_memory
+from coengage.retrieval.memory import Allocator, fill_struct, map_huge_pages
 from coengage.retrieval.messages import FIND_NODES, LIST_QUERY, NODE, READ_IDS, READ_LISTS, Exchange, encode_message
 from coengage.retrieval.profiles import SEED_TABLE_LENGTH
 from coengage.retrieval.shard_files import ShardFiles
@@ -34,14 +34,14 @@ class Shard:
         self,
         manifest: Manifest,
         number: int,
-        directory: Path,
+        files_path: Path,
         live_path: Path | None,
         pool_window: float,
         live_bytes: int,
     ) -> None:
         self.manifest, self.number = manifest, number
         self.slots = get_shard_slots(number, manifest.shard_count)
-        self.files = ShardFiles(manifest, number, directory)
+        self.files = ShardFiles(manifest, number, files_path)
         self.live_state = LiveState(self.files, number, self.slots, live_path, pool_window, live_bytes)
         self.allocator = Allocator()
         self.context = fill_struct(
@@ -56,7 +56,7 @@ class Shard:
             seed_positions=self.allocator.allocate(2 * SEED_TABLE_LENGTH),
         )
         self.context_address = self.context.ctypes.data
-        self.output = map_private_memory(OUTPUT_CAPACITY)
+        self.output = map_huge_pages(OUTPUT_CAPACITY)
         self.output_address = self.allocator.pin(np.frombuffer(self.output, np.uint8))
         self._is_replicated = [self.files.is_replicated(table) for table in range(len(TABLE_NAMES))]
         self.has_all_item_ids = self._is_replicated[ITEM_IDS]

@@ -7,9 +7,11 @@ from coengage.core.intrinsics import (
     compile_inline,
     copy_bytes,
     fill_bytes,
+    load_i64,
     load_u16,
     load_u32,
     prefetch,
+    prefetch_pointers,
     store_i64,
     to_int64,
     view_struct,
@@ -77,7 +79,8 @@ from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get
 MALFORMED, OVERRUN = -1, -2
 OUTPUT_CAPACITY = 1 << 30  # Exceeds the largest reply, and a batch of responses with only escaped, longest IDs.
 _DRAFT_OFFSET = OUTPUT_CAPACITY * 3 // 4
-_PREFETCH_DISTANCE = 16
+_PREFETCH_DISTANCE = 8
+_BLOCK_LENGTH = 256  # Queries whose cache misses overlap. Their addresses fit in the context's `lookups`.
 
 
 @compile_helper
@@ -143,39 +146,46 @@ def _answer_texts(context_address: int, table: int, with_profiles: bool, text: i
 
 
 @compile_helper
-def _write_ids(table: int, indexes: int, count: int, target: int) -> int:
-    for row in range(-2 * _PREFETCH_DISTANCE, count):
-        if row + 2 * _PREFETCH_DISTANCE < count:
-            index = load_u32(indexes + 4 * (row + 2 * _PREFETCH_DISTANCE))
-            prefetch(locate_cell(find_part(table, index), index))
-        if row >= 0:
-            index = load_u32(indexes + 4 * row)
-            target = copy_text(target, get_cell_text(locate_cell(find_part(table, index), index)))
+def _write_ids(table: int, indexes: int, count: int, cells: int, target: int) -> int:
+    for row in range(count):
+        index = load_u32(indexes + 4 * row)
+        store_i64(cells + 8 * row, locate_cell(find_part(table, index), index))
+    prefetch_pointers(cells, cells + 8 * count, 8, 0)
+    for row in range(count):
+        target = copy_text(target, get_cell_text(load_i64(cells + 8 * row)))
     return target
 
 
 @compile_inline
-def _locate_list(table: int, query: int) -> tuple[int, int]:
+def _locate_lists(table: int, queries: int, count: int, rows: int) -> None:
+    """Store the address of each LIST_QUERY's row at `rows`, and prefetch its header."""
+    for number in range(count):
+        index = load_u32(queries + LIST_QUERY_SIZE * number)
+        store_i64(rows + 8 * number, locate_offset(find_part(table, index), index))
+    prefetch_pointers(rows, rows + 8 * count, 8, 0)
+    for number in range(count):
+        index = load_u32(queries + LIST_QUERY_SIZE * number)
+        store_i64(rows + 8 * number, locate_row(find_part(table, index), index))
+    prefetch_pointers(rows, rows + 8 * count, 8, 0)
+
+
+@compile_inline
+def _get_prefix(queries: int, rows: int, number: int) -> tuple[int, int]:
     """Return the row of a LIST_QUERY, and the number of entries to send."""
-    row = locate_row(find_part(table, load_u32(query)), load_u32(query))
-    return row, to_int64(min(view_struct(row, ROW_HEADER).length, view_struct(query, LIST_QUERY).length))
+    row, query = load_i64(rows + 8 * number), view_struct(queries + LIST_QUERY_SIZE * number, LIST_QUERY)
+    return row, to_int64(min(view_struct(row, ROW_HEADER).length, query.length))
 
 
 @compile_helper
-def _write_lists(table: int, queries: int, count: int, target: int) -> int:
-    """Copy rows in a software pipeline that prefetches the offset, then the header, then the entries."""
-    end, distance = queries + LIST_QUERY_SIZE * count, LIST_QUERY_SIZE * _PREFETCH_DISTANCE // 2
-    for query in range(queries, end + 3 * distance, LIST_QUERY_SIZE):
-        if query < end:
-            prefetch(locate_offset(find_part(table, load_u32(query)), load_u32(query)))
-        if queries <= query - distance < end:
-            prefetch(locate_row(find_part(table, load_u32(query - distance)), load_u32(query - distance)))
-        if queries <= query - 2 * distance < end:
-            row, length = _locate_list(table, query - 2 * distance)
-            for offset in range(0, ROW_HEADER_SIZE + ENTRY_SIZE * length, CACHE_LINE_SIZE):
+def _write_lists(table: int, queries: int, count: int, rows: int, target: int) -> int:
+    _locate_lists(table, queries, count, rows)
+    for number in range(-_PREFETCH_DISTANCE, count):
+        if number + _PREFETCH_DISTANCE < count:
+            row, length = _get_prefix(queries, rows, number + _PREFETCH_DISTANCE)
+            for offset in range(0, ENTRY_SIZE * length, CACHE_LINE_SIZE):
                 prefetch(row + CACHE_LINE_SIZE + offset)
-        if queries <= query - 3 * distance:
-            row, length = _locate_list(table, query - 3 * distance)
+        if number >= 0:
+            row, length = _get_prefix(queries, rows, number)
             copy_bytes(target, row, ROW_HEADER_SIZE + ENTRY_SIZE * length)
             view_struct(target, ROW_HEADER).length = length
             target += ROW_HEADER_SIZE + ENTRY_SIZE * length
@@ -188,13 +198,15 @@ def _draft_queues(live_state_address: int, message_address: int, target: int) ->
     live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
     queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
     queries = queries_end - QUEUE_QUERY_SIZE * message.queue_count
-    distance = QUEUE_QUERY_SIZE * (1 + 8 // view_struct(live_state.pool, POOL).stripe_count)
-    for query in range(queries - 2 * distance, queries_end, QUEUE_QUERY_SIZE):
-        if query + 2 * distance < queries_end:
-            prefetch_queues(live_state.pool, query + 2 * distance, to_int64(0), to_int64(1))
-        if queries <= query + distance < queries_end and probe_factor != 0:
-            prefetch_queues(live_state.pool, query + distance, to_int64(1), CODE_COUNT + 1)
-        if query >= queries:
+    block_size = QUEUE_QUERY_SIZE * (32 // view_struct(live_state.pool, POOL).stripe_count)
+    for block in range(queries, queries_end, block_size):
+        block_queries = range(block, min(block + block_size, queries_end), QUEUE_QUERY_SIZE)
+        for query in block_queries:
+            prefetch_queues(live_state.pool, query, to_int64(0), to_int64(1))
+        if probe_factor != 0:
+            for query in block_queries:
+                prefetch_queues(live_state.pool, query, to_int64(1), CODE_COUNT + 1)
+        for query in block_queries:
             entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
             end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
             target = write_live_list_header(target, end, end, is_degraded)
@@ -235,9 +247,14 @@ def answer_message(context_address: int, message_address: int, size: int, reply:
     table, count = get_table(context.tables, to_int64(message.table)), to_int64(message.count)
     queries = message_address + MESSAGE_HEADER_SIZE
     if message.kind == READ_IDS:
-        end = _write_ids(table, queries, count, reply)
+        end = reply
+        for start in range(0, count, _BLOCK_LENGTH):
+            end = _write_ids(table, queries + 4 * start, min(_BLOCK_LENGTH, count - start), context.lookups, end)
     elif message.kind == READ_LISTS:
-        end = _write_lists(table, queries, count, reply + 8)
+        end = reply + 8
+        for start in range(0, count, _BLOCK_LENGTH):
+            block = queries + LIST_QUERY_SIZE * start
+            end = _write_lists(table, block, min(_BLOCK_LENGTH, count - start), context.lookups, end)
         store_i64(reply, end - reply)
         end = _write_live_lists(context.live_state, message_address, reply + _DRAFT_OFFSET, end)
     else:

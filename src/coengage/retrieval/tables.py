@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
+    is_likely,
     load_i64,
     load_u16,
     load_u32,
@@ -21,9 +22,10 @@ from coengage.retrieval.shard_files import Part, ShardFiles
 from coengage.retrieval.texts import are_texts_equal, get_slot, get_text_size, hash_text
 
 LOCAL = -1
-# A part that another shard holds has only its index range and `shard`.
+# A part that another shard holds has only its index range and `shard`, and all its cells are at `~shard`.
+# `cell_base` is the address that the cell of index 0 would have.
 PART = define_struct(
-    *("first_index", "end_index", "shard", "data", "offsets", "cell_size"),
+    *("end_index", "cell_base", "cell_size", "first_index", "shard", "data", "offsets"),
     *("directory", "first_slot", "buckets_per_slot", "codes", "code_count"),
 )
 # `routes[index >> shift]` is the first part that may hold `index`. `slot_parts[slot]` is a local ID part or 0.
@@ -48,7 +50,7 @@ def _create_table(files: ShardFiles, table: int, own_shard: int, allocator: Allo
     structs = [_describe_part(part, allocator) for part in files.get_parts(table)]
     if not files.is_replicated(table):
         structs += [
-            fill_struct(PART, first_index=first_index, end_index=end_index, shard=shard)
+            fill_struct(PART, first_index=first_index, end_index=end_index, shard=shard, cell_base=~shard)
             for shard, (first_index, end_index) in enumerate(itertools.pairwise(boundaries))
             if shard != own_shard and first_index < end_index
         ]
@@ -74,6 +76,7 @@ def _describe_part(part: Part, allocator: Allocator) -> NDArray[np.void]:
     if "shape" in part.arrays:
         fields["cell_size"], fields["first_slot"], slot_count = part.arrays["shape"].tolist()
         fields["data"] = fields.pop("cells")
+        fields["cell_base"] = fields["data"] - fields["cell_size"] * part.first_index
         fields["buckets_per_slot"] = (len(part.arrays["directory"]) - 1) // slot_count
         fields["code_count"] = part.arrays["codes"].shape[1]
     return fill_struct(PART, first_index=part.first_index, end_index=part.end_index, shard=LOCAL, **fields)
@@ -100,7 +103,8 @@ def get_table(tables: int, table_number: int) -> int:
 def find_part(table_address: int, index: int) -> int:
     table = view_struct(table_address, TABLE)
     part = load_i64(table.routes + 8 * (index >> table.shift))
-    while index >= view_struct(part, PART).end_index:
+    part += PART_SIZE & ((view_struct(part, PART).end_index - 1 - index) >> 63)  # The usual step needs no branch.
+    while not is_likely(index < view_struct(part, PART).end_index):
         part += PART_SIZE
     return part
 
@@ -119,7 +123,7 @@ def locate_row(part_address: int, index: int) -> int:
 @compile_inline
 def locate_cell(part_address: int, index: int) -> int:
     part = view_struct(part_address, PART)
-    return part.data + part.cell_size * (index - part.first_index)
+    return part.cell_base + part.cell_size * index
 
 
 @compile_inline

@@ -30,10 +30,10 @@ from coengage.retrieval.shard_files import Part, ShardFiles
 from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, get_text_size
 
 
-def validate_shard(manifest: Manifest, shard: int, directory: Path) -> None:
+def validate_shard(manifest: Manifest, shard: int, files_path: Path) -> None:
     """Raise CorruptFileError unless the shard's files are well-formed and agree with `manifest`."""
     try:
-        files = ShardFiles(manifest, shard, directory)
+        files = ShardFiles(manifest, shard, files_path)
         _check_common(files, manifest)
         for table in range(len(TABLE_NAMES)):
             _check_table(files, table, manifest, shard)

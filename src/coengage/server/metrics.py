@@ -1,18 +1,20 @@
 """Request counters in shared memory. Each request process writes its own row, and the main process sums the rows."""
 
+import struct
 import time
-from bisect import bisect_left
-from collections.abc import Sequence
-from enum import Enum
+from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
+from coengage.core.intrinsics import compile_entry, get_address, view_array
 from coengage.server.shared_memory import map_shared_file
 
 LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
 
 
-class Counter(Enum):
+class Counter(StrEnum):
     BATCHES = "Batches of recommendation requests."
     STALE_RESPONSES = "Responses flagged as stale."
     DEGRADED_RESPONSES = "Responses that reported a degraded pool."
@@ -38,25 +40,33 @@ class RequestMetrics(NamedTuple):
     counters: dict[Counter, int]
 
 
+@compile_entry
+def _add_latencies(row_address: int, arrival_times: int, count: int, stride: int, now: float) -> None:
+    row = view_array(row_address, np.int64)
+    for index in range(count):
+        latency, column = now - view_array(arrival_times + stride * index, np.float64)[0], _FIRST_BUCKET_COLUMN
+        for bound in LATENCY_BOUNDS:
+            column += latency > bound
+        row[column] += 1
+        row[_LATENCY_SUM_COLUMN] += int(1e6 * latency)
+
+
 class SharedMetrics:
     def __init__(self, path: Path, row: int) -> None:
         self._table = map_shared_file(path).cast("q")
         self._row = self._table[row * _COLUMN_COUNT : (row + 1) * _COLUMN_COUNT]
+        self._row_address = np.asarray(self._row).ctypes.data
 
     def increment(self, status_or_counter: int | Counter, amount: int = 1) -> None:
         self._row[_COLUMNS[status_or_counter]] += amount
 
-    def record_latencies(self, arrival_times: Sequence[float]) -> None:
-        """Record requests that are answered now. `arrival_times` are ascending values of `time.monotonic`."""
-        now = time.monotonic()
-        end = len(arrival_times)
-        self._row[_LATENCY_SUM_COLUMN] += round(1e6 * (now * end - sum(arrival_times)))
-        for column, bound in enumerate(LATENCY_BOUNDS, _FIRST_BUCKET_COLUMN):
-            start = bisect_left(arrival_times, now - bound, 0, end)
-            self._row[column] += end - start
-            if (end := start) == 0:
-                return
-        self._row[-1] += end
+    def record_latencies(self, arrival_times: int, count: int, stride: int) -> None:
+        """Record `count` requests that are answered now. `arrival_times` is the address of their monotonic times."""
+        _add_latencies(self._row_address, arrival_times, count, stride, time.monotonic())
+
+    def record_latency(self, arrival_time: float) -> None:
+        encoded_time = struct.pack("d", arrival_time)
+        self.record_latencies(get_address(encoded_time), 1, 0)
 
     def read_totals(self) -> RequestMetrics:
         totals = [sum(self._table[column::_COLUMN_COUNT]) for column in range(_COLUMN_COUNT)]

@@ -83,7 +83,7 @@ class Router:
             self._metrics.increment(Counter.STALE_RESPONSES, result["stale"])
         except Exception as error:
             response = self._encode_error(error)
-        self._metrics.record_latencies([arrival_time])
+        self._metrics.record_latency(arrival_time)
         yield response
 
     def _encode_error(self, error: Exception) -> bytes:

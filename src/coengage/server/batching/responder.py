@@ -10,7 +10,7 @@ from coengage.core.tasks import start_task
 from coengage.retrieval.engine import PackedResponses
 from coengage.server.http.connection import ConnectionGroup
 from coengage.server.http.problems import HttpError, convert_error, encode_error_response
-from coengage.server.http.request_queue import NO_MIN_VERSION, Batch
+from coengage.server.http.request_queue import ARRIVAL_TIME_OFFSET, NO_MIN_VERSION, RECORD_SIZE, Batch
 from coengage.server.metrics import Counter
 from coengage.server.retriever import Retriever, ServingSnapshot
 
@@ -26,6 +26,7 @@ class Responder:
         self._retriever = retriever
         self._clients = clients
         self._metrics = clients.metrics
+        self._metrics.record_latencies(0, 0, 0)  # Compiles its kernel before the first request.
 
     async def answer_batch(self, batch: Batch) -> None:
         """Answer together all requests that need no confirmation of the version, and the others by `min_version`."""
@@ -60,8 +61,7 @@ class Responder:
 
         def send_slice(responses: PackedResponses) -> None:
             nonlocal remaining
-            vectors = responses.bounds + responses.output_address
-            vectors[:, 1] -= vectors[:, 0]
+            vectors = responses.vectors
             records, remaining = remaining[: len(vectors)], remaining[len(vectors) :]
             self._send_responses(records, vectors, 200)
             self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
@@ -80,10 +80,11 @@ class Responder:
 
     def _send_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> None:
         """Send one response per record. `vectors` has the address and size of each."""
-        if not self._clients.sockets.write_responses(records, vectors):
+        records_address = records.ctypes.data
+        if not self._clients.sockets.write_responses(records_address, vectors):
             reply_addresses = records[["connection_id", "sequence"]].tolist()
             for (connection_id, sequence), (address, size) in zip(reply_addresses, vectors.tolist(), strict=True):
                 if size and (connection := self._clients.connections.get(connection_id)):
                     connection.send_response(sequence, ctypes.string_at(address, size))
         self._metrics.increment(status, len(records))
-        self._metrics.record_latencies(sorted(records["arrival_time"].tolist()))
+        self._metrics.record_latencies(records_address + ARRIVAL_TIME_OFFSET, len(records), RECORD_SIZE)

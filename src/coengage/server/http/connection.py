@@ -10,11 +10,11 @@ from typing import Protocol, cast
 
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
-from coengage.server.http.direct_sockets import DirectSockets, RequestTemplate
+from coengage.server.http.direct_sockets import DirectSockets, RequestTemplate, get_template
 from coengage.server.http.parser import HttpRequest, RequestParser
 from coengage.server.http.problems import HttpError, convert_error, encode_error_response
 from coengage.server.http.request_pattern import create_pattern
-from coengage.server.http.request_queue import ReplyAddress, create_record
+from coengage.server.http.request_queue import ReplyAddress
 from coengage.server.http.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.server.metrics import Counter, SharedMetrics
 
@@ -185,10 +185,9 @@ class HttpConnection(asyncio.Protocol):
     def learn_template(self, http_request: HttpRequest, request: Request, min_version: int | None) -> None:
         """Expect more requests like this valid one. The attempts back off exponentially while none matches."""
         self._parsed_count += 1
-        if self._template is None and self._parsed_count.bit_count() == 1 and 0 <= self._descriptor < DESCRIPTOR_LIMIT:
-            record = create_record(self.get_reply_address(0), request, min_version)
-            if pattern := create_pattern(http_request):
-                self._template = RequestTemplate(pattern, record)
+        is_due = self._template is None and self._parsed_count.bit_count() == 1
+        if is_due and 0 <= self._descriptor < DESCRIPTOR_LIMIT and (pattern := create_pattern(http_request)):
+            self._template = get_template(pattern, request._replace(user_id=b""), min_version)
 
     def has_client_closed(self) -> bool:
         """Ask the kernel, because the event loop reports the end of the input only after the last request."""

@@ -1,5 +1,6 @@
 """Client sockets that kernels read and write directly, while their requests match a pattern."""
 
+import functools
 import select
 from collections.abc import Callable
 
@@ -8,7 +9,14 @@ from numpy.typing import NDArray
 
 from coengage.core.intrinsics import get_address
 from coengage.retrieval.memory import fill_struct
-from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, QUEUED_REQUEST, RequestQueue
+from coengage.retrieval.requests import Request
+from coengage.server.http.request_queue import (
+    MAX_QUEUE_LENGTH,
+    QUEUED_REQUEST,
+    ReplyAddress,
+    RequestQueue,
+    create_record,
+)
 from coengage.server.http.socket_kernels import (
     DESCRIPTOR_LIMIT,
     EVENT_CAPACITY,
@@ -20,13 +28,20 @@ from coengage.server.http.socket_kernels import (
     send_responses,
 )
 
+_EVENT_MASK = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
+
 
 class RequestTemplate:
     """A pattern, and the record from which those of the matching requests are copied."""
 
-    def __init__(self, pattern: bytes, record: tuple[object, ...]) -> None:
+    def __init__(self, pattern: bytes, options: Request, min_version: int | None) -> None:
+        record = create_record(ReplyAddress(0, 0, 0), options, min_version)
         self._pattern, self._prototype = pattern, np.array(record, QUEUED_REQUEST).tobytes()
         self.fields = get_address(pattern), len(pattern), get_address(self._prototype)
+
+
+# Connections share their templates, which then stay in the CPU's cache.
+get_template = functools.lru_cache(256)(RequestTemplate)
 
 
 class DirectSockets:
@@ -42,7 +57,7 @@ class DirectSockets:
         self._registrations: dict[int, tuple[RequestTemplate, Callable[[bytes], None]]] = {}
         # Calls without work compile the kernels before the first request.
         receive_requests(self._poller_address, 0, 0, 0.0)
-        send_responses(self._sockets_address, get_address(b""), 0, 0)
+        self.write_responses(0, np.zeros((0, 2), np.int64))
 
     @property
     def socket_count(self) -> int:
@@ -59,7 +74,7 @@ class DirectSockets:
         """`counts` is as in `get_counts`. `on_mismatch` gets the unmatched input, and must remove the socket."""
         self._sockets[descriptor] = connection_id, *counts, *template.fields
         self._registrations[descriptor] = template, on_mismatch
-        self.epoll.register(descriptor, select.EPOLLIN)
+        self.epoll.register(descriptor, _EVENT_MASK)
 
     def remove_socket(self, descriptor: int) -> None:
         self.epoll.unregister(descriptor)
@@ -76,14 +91,19 @@ class DirectSockets:
         poller = self._poller
         while (free_count := MAX_QUEUE_LENGTH - queue.length) > 0:
             queue.length += receive_requests(self._poller_address, queue.end_address, free_count, arrival_time)
-            if (descriptor := poller["unmatched_descriptor"]) < 0:
+            if (descriptor := poller["unmatched_descriptor"]) >= 0:
+                _, on_mismatch = self._registrations[descriptor]
+                on_mismatch(self._buffer[poller["unmatched_start"] : poller["unmatched_end"]].tobytes())
+            if poller["next_event"] >= poller["event_count"]:
                 return
-            _, on_mismatch = self._registrations[descriptor]
-            on_mismatch(self._buffer[poller["unmatched_start"] : poller["unmatched_end"]].tobytes())
-            if poller["next_event"] == poller["event_count"]:
-                return
+        # The queue is full. Have the unread sockets reported again.
+        descriptors = self._events.view(np.int32).reshape(EVENT_CAPACITY, -1)[:, -2]
+        for descriptor in descriptors[poller["next_event"] : poller["event_count"]].tolist():
+            if descriptor in self._registrations:
+                self.epoll.modify(descriptor, _EVENT_MASK)
+        poller["event_count"] = 0
 
-    def write_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64]) -> bool:
+    def write_responses(self, records_address: int, vectors: NDArray[np.int64]) -> bool:
         """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
-        count = len(records)
-        return send_responses(self._sockets_address, records.ctypes.data, count, vectors.ctypes.data) == count
+        count = len(vectors)
+        return send_responses(self._sockets_address, records_address, count, get_address(vectors)) == count

@@ -1,6 +1,7 @@
 """Kernels that receive requests from sockets and send responses to them. See journal/request-path.md."""
 
 import platform
+import select
 import socket
 
 import numpy as np
@@ -45,6 +46,8 @@ POLLER = define_struct(
 )
 _SOCKET_SIZE = SOCKET.itemsize
 _MAX_VECTOR_COUNT = 1024  # IOV_MAX
+_LOW_BITS = 0x0101010101010101
+_READABLE = select.EPOLLIN
 _SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _SPACE, _HASH, _PERCENT, _AMPERSAND, _PLUS, _TILDE, _DIGIT_ZERO, _LETTER_A = b" #%&+~0a"
 
@@ -85,10 +88,19 @@ def _decode_user_id(cursor: int, end: int, record_address: int) -> int:
     return 0
 
 
+@compile_inline
+def _is_literal_match(pattern_word: int, word: int) -> bool:
+    """Return whether 8 bytes are equal, and none of them is a marker, which is a byte below 2."""
+    return (pattern_word == word) & ((word - 2 * _LOW_BITS) & ~word & (_LOW_BITS << 7) == 0)
+
+
 @compile_helper
 def _match_request(pattern: int, pattern_end: int, cursor: int, end: int, record_address: int) -> int:
     """Return the address after the request at `cursor`, or 0 if it is incomplete or differs from the pattern."""
     while pattern < pattern_end:
+        if pattern + 8 <= pattern_end and cursor + 8 <= end and _is_literal_match(load_i64(pattern), load_i64(cursor)):
+            pattern, cursor = pattern + 8, cursor + 8
+            continue
         expected = load_u8(pattern)
         pattern += 1
         if expected == USER_ID_MARKER:
@@ -119,6 +131,7 @@ def receive_requests(poller_address: int, records: int, free_count: int, arrival
     while poller.next_event < poller.event_count and count < free_count:
         poller.next_event += 1
         descriptor = load_u32(poller.events + EVENT_SIZE * poller.next_event - 8)
+        flags = load_u32(poller.events + EVENT_SIZE * (poller.next_event - 1))
         state = view_struct(poller.sockets + _SOCKET_SIZE * descriptor, SOCKET)
         if state.connection_id == 0:  # It was removed after the epoll_wait call.
             continue
@@ -135,11 +148,13 @@ def receive_requests(poller_address: int, records: int, free_count: int, arrival
             copy_bytes(record_address, state.prototype, USER_ID_OFFSET - 8)  # All fields before `user_id_length`.
             copy_bytes(record_address + USER_ID_END, state.prototype + USER_ID_END, RECORD_SIZE - USER_ID_END)
             record = view_struct(record_address, QUEUED_REQUEST)
+            record.connection_id, record.descriptor = state.connection_id, descriptor
             record.sequence, record.arrival_time = state.request_count, arrival_time
             state.request_count += 1
             count += 1
             cursor = request_end
-        if cursor < end or size == 0:
+        # Events are edge-triggered, so a socket that may have more to read, or its end, must be handed over.
+        if cursor < end or size in (0, RECEIVE_BYTES) or flags != _READABLE:
             poller.unmatched_descriptor = descriptor
             poller.unmatched_start, poller.unmatched_end = cursor - poller.buffer, size
             break
