@@ -60,8 +60,7 @@ def write_common_files(directory, user_boundaries, item_count):
     )
 
 
-def measure_shard(manifest, directory, shard, first_user, users, active_count, event_rate, seconds):
-    """Apply uniform events of a window of `active_count` users that slides over all `users`."""
+def create_engine(manifest, directory, shard, first_user, users):
     empty = create_empty_lists(len(users))
     codes, histories = (users[:, None] % CLUSTER_COUNT).astype(np.uint32), Histories(*empty, np.zeros(0, np.int64))
     user_file = write_file(
@@ -71,6 +70,12 @@ def measure_shard(manifest, directory, shard, first_user, users, active_count, e
     live_path = Path(f"/proc/self/fd/{os.memfd_create('live')}")
     engine = Engine(manifest, shard, directory, live_path)
     engine.warm()
+    return engine, live_path
+
+
+def measure_shard(manifest, directory, shard, first_user, users, active_count, event_rate, seconds):
+    """Apply uniform events of a window of `active_count` users that slides over all `users`."""
+    engine, live_path = create_engine(manifest, directory, shard, first_user, users)
     writer, generator, durations = LiveWriter(engine), np.random.default_rng(shard), []
     users, step_count, size = np.sort(users), seconds * 1000 // POLL_INTERVAL_MS, event_rate * POLL_INTERVAL_MS // 1000
     for step in range(step_count):

@@ -24,10 +24,14 @@ from coengage.log.segment import (
     unite_event_types,
 )
 
-_MIN_IMPORT_ROWS = 32_768
 _RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
 
 SegmentKind = Literal["live", "backfill", "directives"]
+
+
+def _choose_written_width(row_count: int) -> int:
+    """Each task of a build reads one slot, so the build reads every block as often as the block is wide."""
+    return choose_block_width(row_count) if row_count < 12_288 else 4 if row_count < 49_152 else 1
 
 
 def encode_segment(
@@ -37,9 +41,7 @@ def encode_segment(
     used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
     # Readers need not remap the type indexes of segments that list the same types.
     event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
-    # A build often follows an import at once, and each of its tasks would read the 16 slots of a wider block.
-    is_import = kind == "backfill" and len(rows) >= _MIN_IMPORT_ROWS
-    width = block_width or (1 if is_import else choose_block_width(len(rows)))
+    width = block_width or _choose_written_width(len(rows))
     blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_merged=False)
     segment = Segment(
         *describe_blocks("", blocks),
@@ -50,7 +52,7 @@ def encode_segment(
         decoded_size=sum(map(len, blocks)),
         acknowledged_at=0,
     )
-    return segment, blocks
+    return segment, [b"".join(blocks)]  # Otherwise each block would take a system call at each copy.
 
 
 class Committer:

@@ -27,6 +27,7 @@ from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeConte
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment, decode_blocks
 
 _GATHER_TIME = 0.02  # How long the first request of a commit waits for those of other servers.
+_MAX_INLINE_BYTES = 4 << 20  # About 15 ms of work. A thread would wait for the GIL longer than that.
 _POLL_HISTORY_LENGTH = 8
 _POLL_TIMEOUT = 5.0
 _MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from the file service.
@@ -65,7 +66,10 @@ class AppendRelay:
             return await self._save_requests(requests) if requests else {}
 
     async def _save_requests(self, requests: Sequence[AppendRequest]) -> dict[str, int]:
-        segment, blocks = await asyncio.to_thread(_combine_segments, requests)
+        is_small = sum(request.segment.size for request in requests) <= _MAX_INLINE_BYTES
+        segment, blocks = (
+            _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
+        )
         senders = [request.epoch for request in requests]
         offset = await self._committer.attempt_save(segment, blocks, senders)
         return {sender.get_next_name(WRITTEN_DIRECTORY): offset for sender in senders}

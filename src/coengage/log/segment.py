@@ -1,12 +1,14 @@
 """The segment format: blocks of rows, each covering an equal range of user slots.
 
-A writer's blocks are Arrow record batches, and a merged segment's blocks are Parquet files. The
+A writer's blocks are packed (packed_blocks.py), and a merged segment's blocks are Parquet files. The
 descriptor holds each block's end and checksum, so a verified range read takes one request.
 A directive is stored as a row whose `user_id` is the ID and whose `event_type` is the action.
 """
 
+import functools
 import struct
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -14,30 +16,23 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
+from numpy.typing import NDArray
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.events import LOGGED_EVENT_SCHEMA, Action
 from coengage.core.files import FileReference, compute_checksum
-from coengage.core.rows import Buffer
+from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.log.packed_blocks import PACKED_SCHEMA, convert_record_batch, pack_blocks, unpack_blocks, wrap_array
 
 WRITTEN_DIRECTORY, MERGED_DIRECTORY = "log", "merged"  # The first component of a segment's file name.
 
 ROW_SCHEMA = LOGGED_EVENT_SCHEMA.append(pa.field("slot", pa.uint8()))
 
 # In blocks, `event_type` is an index into the descriptor's `event_types`.
-_WRITTEN_SCHEMA = pa.schema(
-    {
-        "user_id": pa.string(),
-        "item_id": pa.string(),
-        "event_type": pa.int32(),
-        "timestamp": pa.int64(),
-        "slot": pa.uint8(),
-    }
-)
 _TYPE_COLUMN = ROW_SCHEMA.get_field_index("event_type")
 _MERGED_SCHEMA = pa.schema(
-    field.with_nullable(False) for field in ROW_SCHEMA.set(_TYPE_COLUMN, _WRITTEN_SCHEMA.field("event_type"))
+    field.with_nullable(False) for field in ROW_SCHEMA.set(_TYPE_COLUMN, PACKED_SCHEMA.field("event_type"))
 )
 _PARQUET_ENCODINGS = {
     "user_id": "DELTA_LENGTH_BYTE_ARRAY",
@@ -52,7 +47,7 @@ _INDEX_ENTRY = struct.Struct("<II")  # A block's end position and checksum.
 class Segment(msgspec.Struct, frozen=True, array_like=True):
     """The descriptor that etcd stores. The offset ranges of event segments are disjoint, as are those of directives."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]  # They differ only in the blocks of unmerged segments.
     name: str
     size: int
     checksum: str
@@ -111,20 +106,20 @@ class Block(NamedTuple):
 
 def choose_block_width(row_count: int) -> int:
     """Return the slots per block. Narrow blocks make range reads exact, but each block has a fixed cost."""
-    return SLOT_COUNT if row_count < 512 else 16 if row_count < 16_384 else 4 if row_count < 262_144 else 1
+    return SLOT_COUNT if row_count < 512 else 16 if row_count < 262_144 else 1
 
 
 def unite_event_types(name_lists: Iterable[Iterable[str]]) -> tuple[str, ...]:
     return tuple({name: None for names in name_lists for name in names})
 
 
-def describe_blocks(name: str, blocks: Sequence[Buffer]) -> tuple[Literal[1], str, int, str, bytes]:
+def describe_blocks(name: str, blocks: Sequence[Buffer]) -> tuple[Literal[2], str, int, str, bytes]:
     """Return the leading fields of the descriptor of a file that consists of `blocks`."""
     end, entries = 0, []
     for block in blocks:
         end += len(block)
         entries.append(_INDEX_ENTRY.pack(end, _compute_block_checksum(block)))
-    return 1, name, end, compute_checksum(blocks), b"".join(entries)
+    return 2, name, end, compute_checksum(blocks), b"".join(entries)
 
 
 def encode_blocks(
@@ -133,41 +128,36 @@ def encode_blocks(
     """Return one block for each `block_width` of `slots`. Rows keep their order within a block."""
     if rows.num_rows == 0:
         return [b""] * (len(slots) // block_width)
-    schema = _MERGED_SCHEMA if is_merged else _WRITTEN_SCHEMA
+    schema = _MERGED_SCHEMA if is_merged else PACKED_SCHEMA
     columns = [column.chunk(0) for column in rows.select(schema.names).combine_chunks().columns]
     types = columns[_TYPE_COLUMN]
     columns[_TYPE_COLUMN] = _remap_types(types.indices, tuple(types.dictionary.to_pylist()), event_types)
     batch = pa.RecordBatch.from_arrays(columns, schema=schema)
-    encode_block = _encode_parquet if is_merged else _encode_record_batch
-    if block_width == len(slots):
-        return [encode_block(batch)]
-    block_indexes = (batch["slot"].to_numpy() - slots.start) // block_width
-    batch = batch.take(np.argsort(block_indexes, kind="stable"))
-    blocks, start = [], 0
-    for row_count in np.bincount(block_indexes, minlength=len(slots) // block_width).tolist():
-        blocks.append(encode_block(batch.slice(start, row_count)) if row_count else b"")
-        start += row_count
-    return blocks
+    bounds = np.array([0, len(batch)])
+    if block_width < len(slots):
+        block_indexes = (batch["slot"].to_numpy() - slots.start) // block_width
+        batch = batch.take(np.argsort(block_indexes, kind="stable"))
+        bounds = compute_offsets(np.bincount(block_indexes, minlength=len(slots) // block_width))
+    if not is_merged:
+        return pack_blocks(batch, bounds)
+    return [_encode_parquet(batch[start:end]) if end > start else b"" for start, end in pairwise(bounds.tolist())]
 
 
 def decode_blocks(blocks: Sequence[Block], contents: Sequence[Buffer], slots: range) -> pa.Table:
     """Return the rows in `slots`, in ROW_SCHEMA. The blocks are either all merged or all not."""
     if not blocks:
         return ROW_SCHEMA.empty_table()
-    event_types = unite_event_types(dict.fromkeys(block.segment.event_types for block in blocks))
-    batches = [_decode_block(block.segment, data, event_types) for block, data in zip(blocks, contents, strict=True)]
-    *columns, slot_column = (pa.concat_batches(batches) if len(batches) > 1 else batches[0]).columns
-    dictionary = pa.array(event_types, pa.string())
-    columns[_TYPE_COLUMN] = pa.DictionaryArray.from_arrays(columns[_TYPE_COLUMN], dictionary, safe=False)
-    if not blocks[0].segment.is_merged:
-        segments = [block.segment for block in blocks]
-        row_counts = np.array([batch.num_rows for batch in batches])
-        columns += [
-            np.array([segment.last_offset for segment in segments]).repeat(row_counts),
-            np.array([segment.acknowledged_at for segment in segments]).repeat(row_counts),
-            np.array([not segment.holds_live_events for segment in segments]).repeat(row_counts),
-        ]
-    rows = pa.Table.from_arrays([*columns, slot_column], schema=ROW_SCHEMA)
+    segments = [block.segment for block in blocks]
+    event_types = unite_event_types(dict.fromkeys(segment.event_types for segment in segments))
+    columns, row_counts = _decode_parquet(contents) if segments[0].is_merged else _decode_packed(segments, contents)
+    indexes, slot_column = columns[_TYPE_COLUMN], columns[-1]
+    if any(segment.event_types != event_types for segment in segments):
+        parts = zip(segments, pairwise(compute_offsets(row_counts).tolist()), strict=True)
+        indexes = pa.concat_arrays(
+            [_remap_types(indexes[start:end], segment.event_types, event_types) for segment, (start, end) in parts]
+        )
+    columns[_TYPE_COLUMN] = pa.DictionaryArray.from_arrays(indexes, _create_dictionary(event_types), safe=False)
+    rows = pa.Table.from_arrays(columns, schema=ROW_SCHEMA)
     row_slots = slot_column.to_numpy()
     if row_slots.min() >= slots.start and row_slots.max() < slots.stop:
         return rows
@@ -184,8 +174,9 @@ def _remap_types(indexes: pa.Array, source_types: tuple[str, ...], target_types:
     return pa.array([target_types.index(name) for name in source_types], pa.int32()).take(indexes)
 
 
-def _encode_record_batch(batch: pa.RecordBatch) -> Buffer:
-    return memoryview(batch.serialize()).cast("B")
+@functools.lru_cache(16)
+def _create_dictionary(event_types: tuple[str, ...]) -> pa.StringArray:
+    return pa.array(event_types, pa.string())
 
 
 def _encode_parquet(batch: pa.RecordBatch) -> Buffer:
@@ -202,13 +193,23 @@ def _encode_parquet(batch: pa.RecordBatch) -> Buffer:
     return sink.getvalue().to_pybytes()
 
 
-def _decode_block(segment: Segment, data: Buffer, event_types: tuple[str, ...]) -> pa.RecordBatch:
-    if segment.is_merged:
-        file = pq.ParquetFile(pa.BufferReader(pa.py_buffer(data)), pre_buffer=False)
-        (batch,) = file.read(use_threads=False).combine_chunks().to_batches()
-    else:
-        batch = pa.ipc.read_record_batch(pa.py_buffer(data), _WRITTEN_SCHEMA)
-    if segment.event_types == event_types:
-        return batch
-    indexes = _remap_types(batch.column(_TYPE_COLUMN), segment.event_types, event_types)
-    return batch.set_column(_TYPE_COLUMN, batch.schema.field(_TYPE_COLUMN), indexes)
+def _decode_parquet(contents: Sequence[Buffer]) -> tuple[list[pa.Array], NDArray[np.int64]]:
+    files = (pq.ParquetFile(pa.BufferReader(pa.py_buffer(data)), pre_buffer=False) for data in contents)
+    tables = [file.read(use_threads=False) for file in files]
+    columns = [column.chunk(0) for column in pa.concat_tables(tables).combine_chunks().columns]
+    return columns, np.array([len(table) for table in tables])
+
+
+def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[list[pa.Array], NDArray[np.int64]]:
+    (*columns, slot_column), row_counts = unpack_blocks(
+        [
+            convert_record_batch(data) if segment.format_version == 1 else data
+            for segment, data in zip(segments, contents, strict=True)
+        ]
+    )
+    columns += [
+        wrap_array(np.array([segment.last_offset for segment in segments]).repeat(row_counts), pa.int64()),
+        wrap_array(np.array([segment.acknowledged_at for segment in segments]).repeat(row_counts), pa.int64()),
+        pa.array(np.array([not segment.holds_live_events for segment in segments]).repeat(row_counts)),
+    ]
+    return [*columns, slot_column], row_counts

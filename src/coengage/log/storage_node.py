@@ -7,10 +7,10 @@ import sys
 from coengage.cluster.clock import ClockService
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.etcd_member import EtcdMember
-from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
 from coengage.core.config import Config
+from coengage.log.local_files import StorageFileClient
 from coengage.log.segment import MERGED_DIRECTORY
 from coengage.log.storage_routes import add_log_routes
 
@@ -20,9 +20,9 @@ async def run_node(config: Config) -> None:
     gc.freeze()
     merged_directory = config.log.merged_directory
     mounts = {MERGED_DIRECTORY: merged_directory / config.node.name} if merged_directory else {}
-    async with EtcdClient(config) as etcd, FileClient(config) as files:
+    service = FileService(config, config.node.data_directory / "files", mounts)
+    async with EtcdClient(config) as etcd, StorageFileClient(config, service.store) as files:
         member = EtcdMember(config, etcd)
-        service = FileService(config, config.node.data_directory / "files", mounts)
         service.application.add_routes([*member.routes, ClockService().route])
         add_log_routes(service, config, etcd, files)
         async with service, asyncio.TaskGroup() as tasks:

@@ -12,18 +12,18 @@ from aiohttp.typedefs import Handler
 
 from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.peer_session import create_peer_session
 from coengage.cluster.send_window import ByteRate
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.tasks import cancel_tasks
+from coengage.log.local_files import StorageFileClient
 from coengage.log.merge import MergeRequest, is_merge_needed, merge_segments
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay, TailRelay
 from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
-from coengage.log.segment import WRITTEN_DIRECTORY, Segment
+from coengage.log.segment import Segment
 
 Request = TypeVar("Request")
 Result = TypeVar("Result")
@@ -34,7 +34,7 @@ _HEARTBEAT, _HEARTBEAT_TIMEOUT = b"\0", 4.0
 _MERGE_TIMEOUT = 120.0
 
 
-def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: FileClient) -> None:
+def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient) -> None:
     storage_nodes = config.cluster.storage_nodes
     uploader = QuorumUploader(files)
 
@@ -58,11 +58,8 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
 
     @web.middleware
     async def reserve_merge_space(request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Refuse new events at twice the reserved space, so that merges can still write, and so free the disk."""
-        name = request.match_info.get("name", "")
-        if request.method == "PUT" and name.startswith(f"{WRITTEN_DIRECTORY}/"):
-            size = (request.content_length or 0) + (config.node.reserved_disk_mib << 20)
-            service.store.check_free_space(name, size)
+        if request.method == "PUT":
+            files.check_event_space(request.match_info.get("name", ""), request.content_length or 0)
         return await handler(request)
 
     service.application.middlewares.append(reserve_merge_space)
