@@ -1,10 +1,11 @@
 """The median time of the storage nodes, which no single wrong clock changes. See journal/cluster-clock.md."""
 
 import asyncio
+import contextlib
 import math
-import statistics
 import time
 from collections import deque
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 import msgspec
@@ -14,8 +15,9 @@ from aiohttp import web
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import start_task
 
-SYNC_INTERVAL = 5.0
+_SYNC_INTERVAL, _MAX_SYNC_AGE = 5.0, 15.0
 _SYNC_TIMEOUT = 3.0
 _DISAGREEMENT_TIMEOUT = 0.5  # How long a majority that disagrees waits for the other nodes.
 _MAX_SKEW = 1.0
@@ -72,15 +74,23 @@ class ClusterClock:
         self._synced_at = -math.inf
 
     async def read_time(self) -> ClusterTime:
-        """Raise UnavailableError if a synchronization is due and no majority answers."""
-        async with self._lock:
-            if time.monotonic() - self._synced_at >= SYNC_INTERVAL:
-                earliest, latest, expiry = zip(*await self._read_majority(), strict=True)
-                self._offsets = _Offsets(
-                    statistics.median_low(earliest), statistics.median_high(latest), statistics.median_low(expiry)
-                )
-                self._synced_at = time.monotonic()
+        """Raise UnavailableError if no majority answers, and none has in the last seconds."""
+        if time.monotonic() - self._synced_at >= _MAX_SYNC_AGE:
+            await self._synchronize_offsets()
+        elif time.monotonic() - self._synced_at >= _SYNC_INTERVAL and not self._lock.locked():
+            start_task(self._synchronize_in_background())  # A busy writer's commits don't wait for it.
         return ClusterTime(*(int(1000 * (time.monotonic() + offset)) for offset in self._offsets))
+
+    async def _synchronize_in_background(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self._synchronize_offsets()
+
+    async def _synchronize_offsets(self) -> None:
+        async with self._lock:
+            if time.monotonic() - self._synced_at >= _SYNC_INTERVAL:
+                earliest, latest, expiry = zip(*await self._read_majority(), strict=True)
+                self._offsets = _Offsets(median_low(earliest), median_high(latest), median_low(expiry))
+                self._synced_at = time.monotonic()
 
     async def _read_majority(self) -> list[_Offsets]:
         # The slower reads continue in the background, because a cancellation would close their connections.

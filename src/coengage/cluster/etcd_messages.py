@@ -67,10 +67,11 @@ class Compare:
     target: Literal["value", "version", "create_revision", "mod_revision", "lease"]
     operator: Literal["==", "!=", "<", ">"]
     operand: int | bytes
+    end: str | None = None  # If set, the condition applies to each key from `key` up to `end`, exclusive.
 
     def encode(self) -> Message:
         return {
-            "key": self.key.encode(),
+            **_encode_key_range(self.key, False, self.end),
             "target": _COMPARE_TARGETS.get(self.target, self.target.upper()),
             "result": _COMPARE_RESULTS[self.operator],
             self.target: self.operand if isinstance(self.operand, bytes) else str(self.operand),

@@ -9,11 +9,12 @@ import msgspec
 import pyarrow as pa
 
 from coengage.cluster.clock import ClusterClock
-from coengage.cluster.etcd import EtcdClient, Put
+from coengage.cluster.etcd import EtcdClient, Operation, Put
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
+from coengage.log.fence import FencedWrite
 from coengage.log.quorum import QuorumUploader
 from coengage.log.segment import (
     WRITTEN_DIRECTORY,
@@ -80,29 +81,43 @@ class Committer:
         """Start a new epoch at the next commit, so that no relay's commit of other content is mistaken for it."""
         self._is_epoch_usable = False
 
-    async def save_segment(self, segment: Segment, blocks: list[Buffer]) -> int:
+    async def convert_time(self, monotonic_time: float) -> int:
+        """Return the cluster's time in Unix milliseconds at `monotonic_time`."""
+        return (await self._clock.read_time()).latest_ms - int(1000 * (time.monotonic() - monotonic_time))
+
+    async def save_segment(self, write: FencedWrite) -> int:
         """Return the offset, which is a relay's if that has committed the same events for this epoch."""
         try:
-            return await self.attempt_save(segment, blocks)
+            return await self.attempt_save(write)
         except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
-            return await self.attempt_save(segment, blocks)
+            return await self.attempt_save(write)
 
-    async def attempt_save(self, unnamed_segment: Segment, blocks: list[Buffer], senders: Sequence[Epoch] = ()) -> int:
+    async def attempt_save(self, write: FencedWrite, senders: Sequence[Epoch] = ()) -> int:
         """Return the offset. The commit requires that the epochs in `senders` are unchanged, and advances them."""
         if self._epoch is None or not self._is_epoch_usable:
             self._epoch = await start_epoch(self._etcd, self._epoch)
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
-        segment = msgspec.structs.replace(unnamed_segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
-        await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
+        segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
+        await self._uploader.upload_file(segment.get_file(self._storage_nodes), write.blocks)
         acknowledged_at = (await self._clock.read_time()).latest_ms
         segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
-        operations = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
+        operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
         if not segment.holds_directives or segment.holds_deletions:
             operations.append(Put(NEWEST_KEY, b""))
+        if segment.holds_directives:
+            operations += write.create_fence(segment.name, acknowledged_at)
         operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [sender.unchanged_condition for sender in senders]
-        offset = await self._epoch.commit_segment(self._etcd, segment, operations, conditions)
+        offset = 0
+        while not offset:
+            try:
+                offset = await self._epoch.commit_segment(
+                    self._etcd, segment, operations, [*conditions, write.condition]
+                )
+            except CommitRejectedError:
+                if not await write.check_new_fences(self._etcd, self._clock):
+                    raise
         self._is_epoch_usable = True
         self._commit_count += 1
         self._commit_time = time.monotonic()

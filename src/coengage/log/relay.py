@@ -21,6 +21,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import Catalog
 from coengage.log.committer import Committer, encode_segment
 from coengage.log.epoch import CommitRejectedError, list_epochs
+from coengage.log.fence import FencedWrite, LateWriteError
 from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
@@ -71,7 +72,11 @@ class AppendRelay:
             _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
         )
         senders = [request.epoch for request in requests]
-        offset = await self._committer.attempt_save(segment, blocks, senders)
+        write = FencedWrite(segment, blocks, min(request.arrival_ms for request in requests))
+        try:
+            offset = await self._committer.attempt_save(write, senders)
+        except LateWriteError:  # Each sender then commits by itself, so only the late one fails.
+            return {}
         return {sender.get_next_name(WRITTEN_DIRECTORY): offset for sender in senders}
 
 

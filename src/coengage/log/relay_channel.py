@@ -40,6 +40,7 @@ class AppendRequest(msgspec.Struct, array_like=True):
     epoch: Epoch
     segment: Segment
     block: memoryview
+    arrival_ms: int
 
 
 class AppendResponse(msgspec.Struct, array_like=True):

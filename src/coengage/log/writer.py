@@ -25,6 +25,7 @@ from coengage.log.commit_pacing import CommitPacer
 from coengage.log.committer import Committer, SegmentKind, encode_segment
 from coengage.log.cut import read_newest_offset
 from coengage.log.directives import encode_directives
+from coengage.log.fence import FencedWrite
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
 from coengage.log.segment import Segment
@@ -169,11 +170,13 @@ class _CommitQueue:
             return encode_segment(combine_batches(group.tables), self._kind, self._event_types, block_width)
 
         self._check_deadline(group.deadline)
+        arrival_ms = await self._committer.convert_time(group.deadline - MAX_BATCH_AGES[self._kind])
         epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
         prefers_relay = is_paced or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
         if prefers_relay and epoch and self._kind == "live" and self._relay.is_connected():
             segment, (block,) = encode_group(SLOT_COUNT)
-            response, _ = await self._relay.send_request(AppendRequest(epoch, segment, memoryview(block))) or (None, 0)
+            request = AppendRequest(epoch, segment, memoryview(block), arrival_ms)
+            response, _ = await self._relay.send_request(request) or (None, 0)
             if response and response.offset:
                 self._committer.record_relayed_commit(response.offset)
                 self._pacer.advance_schedule(response.lateness)
@@ -181,7 +184,7 @@ class _CommitQueue:
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
         try:
             async with asyncio.timeout(group.deadline - time.monotonic()):
-                return await self._committer.save_segment(segment, blocks)
+                return await self._committer.save_segment(FencedWrite(segment, blocks, arrival_ms))
         except TimeoutError:
             raise self._create_deadline_error() from None
 
