@@ -1,14 +1,17 @@
 """Loads a local cluster with a synthetic log through the CLI, and accounts for its processes' resources."""
 
 import contextlib
+import json
 import os
 import tempfile
+import urllib.request
 from collections import Counter
 from pathlib import Path
 
 import psutil
 
 from tests.support.cluster import LocalCluster, run_cli
+from tests.support.waiting import wait_until
 
 
 def list_processes(node):
@@ -29,16 +32,30 @@ def measure_cpu_seconds(cluster):
     return seconds
 
 
+def is_serving(endpoint):
+    with contextlib.suppress(OSError), urllib.request.urlopen(f"{endpoint}/v1/recommendations?user_id=0") as response:
+        return not json.load(response)["pool_degraded"]
+    return False
+
+
 @contextlib.contextmanager
-def start_loaded_cluster(population, config, workers=4, **options):
-    """Yield a cluster that serves the log of `population`, and the log's directory."""
+def start_loaded_cluster(population, config, workers=4, directory=None, **options):
+    """Yield a cluster that serves the log of `population`, and the log's directory.
+
+    A `directory` keeps the cluster for later calls, which build again only for another shard count.
+    """
     config = {"node": {"threads": max(os.cpu_count() // workers, 1)}} | config
     arguments = [f"--nodes={population.node_count}", f"--user-share={population.user_share}"]
     arguments += ["--string-ids"] * population.string_ids + ["--no-outliers"] * (not population.outliers)
-    with tempfile.TemporaryDirectory() as directory:
-        log_directory = Path(directory) / "log"
-        run_cli("generate", "--output-directory", log_directory, *arguments).check_returncode()
-        with LocalCluster(Path(directory), config, workers=workers, **options) as cluster:
+    with contextlib.ExitStack() as stack:
+        directory = Path(directory or stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = stack.enter_context(LocalCluster(directory, config, workers=workers, **options))
+        log_directory, built_path = directory / "log", directory / "built-shards"
+        if not built_path.exists():
+            run_cli("generate", "--output-directory", log_directory, *arguments).check_returncode()
             cluster.run_command("import", log_directory)
+        if not built_path.exists() or built_path.read_text() != str(cluster.config.serving.shards):
             cluster.run_command("build")
-            yield cluster, log_directory
+            built_path.write_text(str(cluster.config.serving.shards))
+        wait_until(lambda: all(map(is_serving, cluster.endpoints)), "all servers to answer", 300)
+        yield cluster, log_directory

@@ -4,11 +4,12 @@ The CPU time is that of all the cluster's processes. A refusal, a timeout and a 
 response are failures.
 """
 
-import json
+import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import click
 import numpy as np
@@ -18,7 +19,7 @@ from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.ingest import send_batches
 from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
-from benchmarks.request_load import RequestLoad, sample_user_ids, sample_users
+from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad, sample_user_ids, sample_users
 from coengage.api.synthetic import MIXED_TRAFFIC, Population
 from coengage.core.event_decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.core.timestamps import get_time_ms
@@ -26,7 +27,8 @@ from coengage.core.timestamps import get_time_ms
 EVENTS_PER_REQUEST = 1.85
 EVENTS_PER_BATCH = 2000
 WARMUP_SECONDS = 5
-PEER_REQUEST_COUNT = 10_000
+PEER_REQUEST_COUNT = 5000
+REFERENCE_RATE_PER_SHARD = 5000
 
 
 @dataclass
@@ -78,27 +80,54 @@ def measure_serving(cluster, workload):
     }
 
 
+def is_within_limits(run):
+    return run["p99_ms"] <= LATENCY_LIMIT_MS and not run["failures"] and not run["refused_event_batches"]
+
+
+def format_run(run):
+    failure_count = sum(run["failures"].values()) + run["refused_event_batches"]
+    costs = "+".join(str(run["cpu_microseconds"].get(role, 0)) for role in ("request", "server", "storage", "etcd"))
+    latencies = f"{run['p50_ms']:.0f}/{run['p99_ms']:.0f}"
+    return f"{run['rate']:>7} {latencies:>7} {failure_count} {run['responses_per_cpu_second']:>6} {costs}"
+
+
+def measure_rates(cluster, population, rates, seconds):
+    """Return the best efficiency within the limits, or 0. Stop at the second run that exceeds them."""
+    print("requests/s, p50/p99 ms, failures, responses per CPU-second, µs (request+main+storage+etcd)")
+    runs = []
+    for rate in rates:
+        runs.append(measure_serving(cluster, Workload(population, rate, seconds, random.randrange(1 << 20))))
+        print(format_run(runs[-1]), flush=True)
+        if sum(not is_within_limits(run) for run in runs) == 2:
+            break
+    return max((run["responses_per_cpu_second"] for run in runs if is_within_limits(run)), default=0)
+
+
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=10_000_000)
 @click.option("--shards", default=8)
 @click.option("--replicas", default=1)
 @click.option("--processes", default=1, help="Request processes per server.")
-@click.option("--rate", "rates", default=[60_000], multiple=True, help="Requests/s. Repeat it for several runs.")
-@click.option("--seconds", default=20)
+@click.option("--rate", "rates", type=int, multiple=True, help="Requests/s. Repeat it, ascending, for several runs.")
+@click.option("--seconds", default=10)
 @click.option("--string-ids", is_flag=True)
 @click.option("--peer", is_flag=True, help="Also measure the Redis peer, which needs redis-server and integer IDs.")
-def main(nodes, shards, replicas, processes, rates, seconds, string_ids, peer):
-    population = Population(nodes, string_ids=string_ids)
-    config = {"serving": {"processes": processes}}
-    with start_loaded_cluster(population, config, shards=shards, replicas=replicas) as (cluster, log_directory):
-        print("responses equal to the reference:", check_against_reference(cluster, population, rates[0]))
+@click.option("--directory", type=Path, help="Keeps the cluster for later runs, which skip the reference comparison.")
+def main(nodes, shards, replicas, processes, rates, seconds, string_ids, peer, directory):
+    population, config = Population(nodes, string_ids=string_ids), {"serving": {"processes": processes}}
+    is_new, options = not (directory and directory.exists()), {"shards": shards, "replicas": replicas}
+    with start_loaded_cluster(population, config, directory=directory, **options) as (cluster, log_directory):
+        if is_new:  # The reference must know every live event.
+            sample_count = check_against_reference(cluster, population, REFERENCE_RATE_PER_SHARD * shards)
+            print("responses equal to the reference:", sample_count)
+        if rates:
+            print("coengage:", measure_rates(cluster, population, rates, seconds), "responses per CPU-second")
         if peer:
             users = sample_users(population.user_count, PEER_REQUEST_COUNT, seed=0)
-            values = uvloop.run(copy_lists(cluster.endpoints, log_directory, users))
-            print("peer", json.dumps(measure_peer(values, users)), flush=True)
-        for seed, rate in enumerate(rates):
-            result = measure_serving(cluster, Workload(population, rate, seconds, seed))
-            print("coengage", json.dumps(result), flush=True)
+            run = measure_peer(uvloop.run(copy_lists(cluster.endpoints, log_directory, users)), users)
+            print(
+                "peer: {responses_per_cpu_second} responses per CPU-second at {rate}/s, p99 {p99_ms} ms".format(**run)
+            )
 
 
 if __name__ == "__main__":
