@@ -1,14 +1,24 @@
 // Open-loop HTTP load generator for /v1/recommendations. benchmarks/request_load.py compiles and runs it.
 //
-// Requests arrive as a Poisson process, and latency counts from the scheduled arrival. Like a load balancer, it
-// sends a request to another endpoint when a connection fails, or when an endpoint is silent for FAILOVER_MS.
+// Requests arrive as a Poisson process, and latency counts from the scheduled arrival. A request is repeated on
+// another endpoint when its connection fails, or when its endpoint is silent for both FAILOVER_MS and 1.5 times the
+// median latency. The first response counts.
 // Every response is validated. Output: one JSON line per second of the schedule, and sampled response bodies.
+//
+// These options imitate the client library:
+//   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS in all.
+//   --route       Prefer the endpoints whose /readyz lists the user's slot, unless they are much busier than others.
+// Other options:
+//   --pipeline N  Allow N outstanding requests on a connection.
+//   --poll-us N   Sleep for N microseconds when no socket is ready.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <getopt.h>
 #include <math.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <stdbool.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -18,48 +28,60 @@
 #include <unistd.h>
 
 enum { ITEM_COUNT = 200, BUFFER_SIZE = 1 << 16, BUCKET_COUNT = 512, SAMPLES_PER_SECOND = 5, MAX_ENDPOINTS = 512 };
+enum { MAX_ATTEMPTS = 4, MAX_REQUEST_SIZE = 1024 };
 enum { CORRECT, DEGRADED, STALE, REFUSED, INVALID, VERSION_DECREASED, TIMED_OUT, OUTCOME_COUNT };
 static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused", "invalid", "version_decreased", "timed_out"};
-static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25;
+static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
+static const double DEGRADED_AVOID_SECONDS = 0.5;
+static const double MAX_LOAD_RATIO = 1.25, LOAD_MARGIN = 4, PEAK_DECAY = 0.05;  // As in coengage.api.client_routing.
 static const double FIRST_BUCKET_SECONDS = 1e-5, BUCKET_RATIO = 1.03;
-
-typedef struct {
-    double scheduled_at;
-    long target_index;
-} Request;
 
 typedef struct Connection Connection;
 
 typedef struct {
     struct addrinfo *address;
-    Connection *connections, **idle;
-    int idle_count;
-    bool is_down;
-    double progressed_at;
+    Connection *connections, *probe_connection, **available;  // `available` is a stack of those that aren't full.
+    int available_count, outstanding_count, first_slot, end_slot;
+    bool is_down, is_silent;
+    double progressed_at, probed_at, avoided_until, degraded_until;
 } Endpoint;
+
+typedef struct Request {
+    double scheduled_at;
+    long target_index;
+    int attempt_count, reference_count;  // Each outstanding attempt and the queue hold a reference.
+    bool is_finished;
+    Endpoint *last_endpoint;
+    struct Request *next;  // In the queue.
+} Request;
+
+typedef struct {
+    Request *request;  // NULL for a probe.
+    long min_version;  // The highest version received before the attempt was sent.
+} Attempt;
 
 struct Connection {
     Endpoint *endpoint;
-    enum { IDLE, REQUESTING, PROBING } state;
-    int descriptor, received_size;
-    Request request;
-    long min_version;  // The highest version received before the request was sent.
-    char *buffer;
+    int descriptor, received_size, unsent_size, first_attempt, attempt_count;
+    bool is_connected;
+    Attempt *attempts;  // A ring buffer of `pipeline_depth` elements.
+    char *input, *output;
 };
 
 typedef struct {
-    long outcomes[OUTCOME_COUNT], latencies[BUCKET_COUNT], failover_count, version;
+    long outcomes[OUTCOME_COUNT], latencies[BUCKET_COUNT], failover_count, retry_count, version;
     double refusal_seconds;
 } Window;
 
 static Endpoint endpoints[MAX_ENDPOINTS];
-static int endpoint_count, connections_per_endpoint, epoll_descriptor;
+static int endpoint_count, connections_per_endpoint, epoll_descriptor, pipeline_depth = 1, is_retrying, is_routing;
+static int poll_microseconds = 50;
 static char **targets;
 static const char *api_key;
-static long target_count, highest_version, unfinished_count, queued_count;
+static long target_count, highest_version, unfinished_count;
 static Request *queued_requests;
 static Window *windows;
-static double start_time, next_sample_time;
+static double start_time, next_sample_time, peak_count, median_latency = 0.01;
 
 static double get_elapsed_seconds(void) {
     struct timespec time;
@@ -67,14 +89,16 @@ static double get_elapsed_seconds(void) {
     return time.tv_sec + time.tv_nsec * 1e-9 - start_time;
 }
 
-static void record_outcome(Request request, int outcome) {
-    Window *window = &windows[(int)request.scheduled_at];
-    double latency = get_elapsed_seconds() - request.scheduled_at;
+static void record_outcome(Request *request, int outcome) {
+    Window *window = &windows[(int)request->scheduled_at];
+    double latency = get_elapsed_seconds() - request->scheduled_at;
     double bucket = ceil(log(latency / FIRST_BUCKET_SECONDS) / log(BUCKET_RATIO));
     if (outcome == REFUSED) window->refusal_seconds += latency;
     else window->latencies[(int)fmin(fmax(bucket, 0), BUCKET_COUNT - 1)]++;
+    median_latency *= latency > median_latency ? 1.002 : 1 / 1.002;
     window->outcomes[outcome]++;
     window->version = highest_version;
+    request->is_finished = true;
     unfinished_count--;
 }
 
@@ -87,137 +111,242 @@ static int count_elements(const char *body, const char *key) {
     return count;
 }
 
-static int validate_response(const Connection *connection, int status, const char *body) {
+static int validate_response(Attempt attempt, int status, const char *body) {
     if (status == 503) return REFUSED;
     const char *version_field = strstr(body, "\"version\":");
     if (status != 200 || !version_field || count_elements(body, "\"items\":[") != ITEM_COUNT ||
         count_elements(body, "\"scores\":[") != ITEM_COUNT || count_elements(body, "\"sources\":[") != ITEM_COUNT)
         return INVALID;
     long version = atol(strchr(version_field, ':') + 1);
-    if (version < connection->min_version) return VERSION_DECREASED;
+    if (version < attempt.min_version) return VERSION_DECREASED;
     if (version > highest_version) highest_version = version;
-    if (connection->request.scheduled_at >= next_sample_time) {
-        next_sample_time = connection->request.scheduled_at + 1.0 / SAMPLES_PER_SECOND;
-        printf("{\"target\":\"%s\",\"response\":%s}\n", targets[connection->request.target_index], body);
+    if (attempt.request->scheduled_at >= next_sample_time) {
+        next_sample_time = attempt.request->scheduled_at + 1.0 / SAMPLES_PER_SECOND;
+        printf("{\"target\":\"%s\",\"response\":%s}\n", targets[attempt.request->target_index], body);
     }
     if (!strstr(body, "\"stale\":false")) return STALE;
     return strstr(body, "\"pool_degraded\":false") ? CORRECT : DEGRADED;
 }
 
-static void release_connection(Connection *connection) {
-    connection->state = IDLE;
-    connection->received_size = 0;
-    connection->endpoint->idle[connection->endpoint->idle_count++] = connection;
+// The slot of the user ID that ends `target`, as in coengage.core.ids.
+static int compute_slot(const char *target) {
+    const char *user_id = strrchr(target, '=') + 1;
+    size_t length = strlen(user_id);
+    uint64_t state = (length + 1) * 0x9E3779B97F4A7C15;
+    for (size_t start = 0; start < length; start += 8) {
+        uint64_t word = 0;
+        memcpy(&word, user_id + start, length - start < 8 ? length - start : 8);
+        state ^= word;
+        state = (state ^ state >> 30) * 0xBF58476D1CE4E5B9;
+        state = (state ^ state >> 27) * 0x94D049BB133111EB;
+        state ^= state >> 31;
+    }
+    return state >> 56;
 }
 
-// Closes the connection, and queues its request for another attempt.
+static void enqueue_request(Request *request) {
+    request->reference_count++;
+    request->next = queued_requests;
+    queued_requests = request;
+}
+
+static void release_request(Request *request) {
+    if (request && --request->reference_count == 0) free(request);
+}
+
+// Queues another attempt, unless the request already has one besides the caller's.
+static void fail_over(Request *request) {
+    if (!request || request->is_finished || request->reference_count > 1) return;
+    windows[(int)request->scheduled_at].failover_count++;
+    enqueue_request(request);
+}
+
+static Attempt pop_attempt(Connection *connection) {
+    Endpoint *endpoint = connection->endpoint;
+    Attempt attempt = connection->attempts[connection->first_attempt];
+    connection->first_attempt = (connection->first_attempt + 1) % pipeline_depth;
+    if (connection->attempt_count-- == pipeline_depth && attempt.request)
+        endpoint->available[endpoint->available_count++] = connection;
+    endpoint->outstanding_count -= attempt.request != NULL;
+    return attempt;
+}
+
 static void close_connection(Connection *connection) {
     if (connection->descriptor >= 0) close(connection->descriptor);
     connection->descriptor = -1;
-    if (connection->state == REQUESTING) {
-        queued_requests[queued_count++] = connection->request;
-        windows[(int)connection->request.scheduled_at].failover_count++;
+    connection->is_connected = false;
+    connection->received_size = connection->unsent_size = 0;
+    while (connection->attempt_count) {
+        Request *request = pop_attempt(connection).request;
+        fail_over(request);
+        release_request(request);
     }
-    if (connection->state != IDLE) release_connection(connection);
 }
 
-static void mark_endpoint_down(Endpoint *endpoint) {
-    endpoint->is_down = true;
-    endpoint->progressed_at = get_elapsed_seconds();
-    for (int index = 0; index < connections_per_endpoint; index++)
-        if (endpoint->connections[index].state != IDLE) close_connection(&endpoint->connections[index]);
+static void handle_connect_failure(Connection *connection) {
+    connection->endpoint->is_down = true;
+    close_connection(connection);
 }
 
 static void watch_connection(Connection *connection, int operation, int events) {
     epoll_ctl(epoll_descriptor, operation, connection->descriptor, &(struct epoll_event){events, {.ptr = connection}});
 }
 
-static void write_request(Connection *connection) {
-    char text[2048];
-    const char *target = connection->state == PROBING ? "/readyz" : targets[connection->request.target_index];
-    int size = snprintf(text, sizeof text, "GET %s HTTP/1.1\r\nHost: localhost\r\n%s%s%s\r\n", target,
-                        api_key ? "Authorization: Bearer " : "", api_key ? api_key : "", api_key ? "\r\n" : "");
-    if (send(connection->descriptor, text, size, MSG_NOSIGNAL) != size) close_connection(connection);
-}
-
-static void start_request(Endpoint *endpoint, Request request, int state, double now) {
-    if (endpoint->idle_count == connections_per_endpoint) endpoint->progressed_at = now;
-    Connection *connection = endpoint->idle[--endpoint->idle_count];
-    connection->state = state;
-    connection->request = request;
-    connection->min_version = highest_version;
-    if (connection->descriptor >= 0) {
-        write_request(connection);
-        return;
-    }
+static void open_connection(Connection *connection) {
+    const struct addrinfo *address = connection->endpoint->address;
     int descriptor = connection->descriptor = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
     if (descriptor < 0) perror("socket"), exit(1);
     setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
-    if (connect(descriptor, endpoint->address->ai_addr, endpoint->address->ai_addrlen) && errno != EINPROGRESS)
-        mark_endpoint_down(endpoint);
+    if (connect(descriptor, address->ai_addr, address->ai_addrlen) && errno != EINPROGRESS)
+        handle_connect_failure(connection);
     else watch_connection(connection, EPOLL_CTL_ADD, EPOLLOUT);
 }
 
-// Returns false if no endpoint with an idle connection was found.
-static bool dispatch_request(Request request, double now) {
-    if (now - request.scheduled_at > TIMEOUT) {
-        record_outcome(request, TIMED_OUT);
-        return true;
-    }
-    for (int attempt = 0; attempt < 8; attempt++) {
-        Endpoint *endpoint = &endpoints[lrand48() % endpoint_count];
-        if (!endpoint->is_down && endpoint->idle_count) {
-            start_request(endpoint, request, REQUESTING, now);
-            return true;
-        }
-    }
-    return false;
+static void flush_output(Connection *connection) {
+    int size = connection->unsent_size;
+    connection->unsent_size = 0;
+    if (send(connection->descriptor, connection->output, size, MSG_NOSIGNAL) != size) close_connection(connection);
 }
 
-static void read_response(Connection *connection, double now) {
-    char *buffer = connection->buffer;
-    int free_size = BUFFER_SIZE - 1 - connection->received_size;
-    int size = recv(connection->descriptor, buffer + connection->received_size, free_size, 0);
+static void send_attempt(Connection *connection, Request *request) {
+    int index = (connection->first_attempt + connection->attempt_count++) % pipeline_depth;
+    connection->attempts[index] = (Attempt){request, highest_version};
+    connection->unsent_size +=
+        sprintf(connection->output + connection->unsent_size, "GET %.600s HTTP/1.1\r\nHost: localhost\r\n%s%.300s%s\r\n",
+                request ? targets[request->target_index] : "/readyz", api_key ? "Authorization: Bearer " : "",
+                api_key ? api_key : "", api_key ? "\r\n" : "");
+    if (connection->is_connected) flush_output(connection);
+    else if (connection->descriptor < 0) open_connection(connection);
+}
+
+static int get_cost(const Endpoint *endpoint, double now) {
+    return (endpoint->degraded_until > now) << 24 | endpoint->outstanding_count;
+}
+
+// Returns the least busy owner of the user's slot, else a random preferred endpoint, else any usable one or NULL.
+static Endpoint *choose_endpoint(const Request *request, double now) {
+    Endpoint *owner = NULL, *preferred[MAX_ENDPOINTS], *usable[MAX_ENDPOINTS];
+    int preferred_count = 0, usable_count = 0, slot = is_routing ? compute_slot(targets[request->target_index]) : -1;
+    peak_count = fmax(unfinished_count, peak_count - PEAK_DECAY);
+    double limit = is_routing ? LOAD_MARGIN + MAX_LOAD_RATIO * peak_count / endpoint_count : INFINITY;
+    for (int index = 0, rotation = lrand48() % endpoint_count; index < endpoint_count; index++) {
+        Endpoint *endpoint = &endpoints[(rotation + index) % endpoint_count];
+        if (endpoint->is_down || !endpoint->available_count) continue;
+        usable[usable_count++] = endpoint;
+        if (endpoint == request->last_endpoint || endpoint->avoided_until > now || endpoint->outstanding_count > limit)
+            continue;
+        preferred[preferred_count++] = endpoint;
+        if (endpoint->first_slot <= slot && slot < endpoint->end_slot &&
+            (!owner || get_cost(endpoint, now) < get_cost(owner, now)))
+            owner = endpoint;
+    }
+    if (owner) return owner;
+    return preferred_count ? preferred[lrand48() % preferred_count] : usable_count ? usable[lrand48() % usable_count] : NULL;
+}
+
+// Sends the first queued request. Returns false if no endpoint can take it.
+static bool dispatch_request(double now) {
+    Request *request = queued_requests;
+    if (!request->is_finished && now - request->scheduled_at > TIMEOUT) record_outcome(request, TIMED_OUT);
+    Endpoint *endpoint = request->is_finished ? NULL : choose_endpoint(request, now);
+    if (!endpoint && !request->is_finished) return false;
+    queued_requests = request->next;
+    if (!endpoint) return release_request(request), true;
+    if (endpoint->outstanding_count++ == 0) endpoint->progressed_at = now;
+    request->attempt_count++;
+    request->last_endpoint = endpoint;
+    Connection *connection = endpoint->available[endpoint->available_count - 1];
+    endpoint->available_count -= connection->attempt_count + 1 == pipeline_depth;
+    send_attempt(connection, request);
+    return true;
+}
+
+static void handle_response(Connection *connection, int status, const char *body, double now) {
+    Endpoint *endpoint = connection->endpoint;
+    Attempt attempt = pop_attempt(connection);
+    Request *request = attempt.request;
+    if (endpoint->is_silent) endpoint->is_silent = false, endpoint->avoided_until = 0;
+    if (!request) {
+        const char *slots = strstr(body, "\"slots\":");
+        if (slots) sscanf(slots, "\"slots\":[%d,%d]", &endpoint->first_slot, &endpoint->end_slot);
+        endpoint->is_down = status != 200;
+    } else if (status == 503 && is_retrying && request->attempt_count < MAX_ATTEMPTS) {
+        endpoint->avoided_until = now + AVOID_SECONDS;
+        if (!request->is_finished && request->reference_count == 1) {
+            windows[(int)request->scheduled_at].retry_count++;
+            enqueue_request(request);
+        }
+    } else if (!request->is_finished) {
+        int outcome = validate_response(attempt, status, body);
+        if (outcome == DEGRADED) endpoint->degraded_until = now + DEGRADED_AVOID_SECONDS;
+        record_outcome(request, outcome);
+    }
+    release_request(request);
+}
+
+static void read_responses(Connection *connection, double now) {
+    char *start = connection->input, *end = start + connection->received_size;
+    int size = recv(connection->descriptor, end, BUFFER_SIZE - 1 - connection->received_size, 0);
     if (size < 0 && errno == EAGAIN) return;
-    if (size <= 0 || connection->state == IDLE) {
+    if (size <= 0 || !connection->attempt_count) {
         close_connection(connection);
         return;
     }
-    buffer[connection->received_size += size] = 0;
+    *(end += size) = 0;
     connection->endpoint->progressed_at = now;
-    char *header_end = strstr(buffer, "\r\n\r\n"), *length_header = strcasestr(buffer, "content-length:");
-    if (!header_end || !length_header) return;
-    char *body = header_end + 4;
-    if (buffer + connection->received_size < body + atoi(strchr(length_header, ':') + 1)) return;
-    int status = atoi(buffer + strlen("HTTP/1.1 "));
-    if (connection->state == PROBING) connection->endpoint->is_down = status != 200;
-    else record_outcome(connection->request, validate_response(connection, status, body));
-    release_connection(connection);
+    while (connection->attempt_count) {
+        char *header_end = strstr(start, "\r\n\r\n"), *length_header = strcasestr(start, "content-length:");
+        if (!header_end || !length_header) break;
+        char *body = header_end + 4, *body_end = body + atoi(strchr(length_header, ':') + 1);
+        if (body_end > end) break;
+        char next_character = *body_end;
+        *body_end = 0;
+        handle_response(connection, atoi(start + strlen("HTTP/1.1 ")), body, now);
+        *(start = body_end) = next_character;
+    }
+    memmove(connection->input, start, connection->received_size = end - start);
 }
 
 static void handle_events(void) {
     struct epoll_event events[1024];
     int event_count = epoll_wait(epoll_descriptor, events, 1024, 0);
     // Polling keeps the cost of waking this process out of the server's CPU time, as a real network would.
-    if (event_count == 0) usleep(50);
+    if (event_count == 0) usleep(poll_microseconds);
     double now = get_elapsed_seconds();
     for (int index = 0; index < event_count; index++) {
         Connection *connection = events[index].data.ptr;
         if (connection->descriptor < 0) continue;
-        if (!(events[index].events & EPOLLOUT)) read_response(connection, now);
-        else if (events[index].events & EPOLLERR) mark_endpoint_down(connection->endpoint);
-        else watch_connection(connection, EPOLL_CTL_MOD, EPOLLIN), write_request(connection);
+        if (connection->is_connected) read_responses(connection, now);
+        else if (events[index].events & EPOLLERR) handle_connect_failure(connection);
+        else {
+            connection->is_connected = true;
+            watch_connection(connection, EPOLL_CTL_MOD, EPOLLIN);
+            flush_output(connection);
+        }
     }
+}
+
+// Repeats the endpoint's requests elsewhere, and avoids it until it answers.
+static void mark_endpoint_silent(Endpoint *endpoint) {
+    endpoint->is_silent = true;
+    endpoint->avoided_until = INFINITY;
+    for (Connection *connection = endpoint->connections; connection < endpoint->probe_connection; connection++)
+        for (int index = 0; index < connection->attempt_count; index++)
+            fail_over(connection->attempts[(connection->first_attempt + index) % pipeline_depth].request);
 }
 
 static void check_endpoints(double failover_seconds, double now) {
     for (Endpoint *endpoint = endpoints; endpoint < endpoints + endpoint_count; endpoint++) {
-        double silent_seconds = now - endpoint->progressed_at;
-        bool is_busy = endpoint->idle_count < connections_per_endpoint;
-        if (endpoint->is_down && silent_seconds > PROBE_INTERVAL) {
-            mark_endpoint_down(endpoint);
-            start_request(endpoint, (Request){0}, PROBING, now);
-        } else if (!endpoint->is_down && is_busy && silent_seconds > failover_seconds) mark_endpoint_down(endpoint);
+        double silent_seconds = endpoint->outstanding_count ? now - endpoint->progressed_at : 0;
+        if (silent_seconds > TIMEOUT) {
+            endpoint->is_down = true;
+            for (int index = 0; index < connections_per_endpoint; index++) close_connection(&endpoint->connections[index]);
+        } else if (silent_seconds > failover_seconds && !endpoint->is_silent) mark_endpoint_silent(endpoint);
+        if (now - endpoint->probed_at > (endpoint->is_down ? PROBE_INTERVAL : is_routing ? ROUTE_INTERVAL : INFINITY)) {
+            endpoint->probed_at = now - drand48() * PROBE_INTERVAL / 2;
+            if (endpoint->probe_connection->attempt_count) close_connection(endpoint->probe_connection);
+            send_attempt(endpoint->probe_connection, NULL);
+        }
     }
 }
 
@@ -227,11 +356,14 @@ static void add_endpoint(char *host) {
     *port++ = 0;
     if (getaddrinfo(host, port, &(struct addrinfo){.ai_family = AF_INET}, &endpoint->address))
         fprintf(stderr, "cannot resolve host %s\n", host), exit(1);
-    endpoint->connections = calloc(connections_per_endpoint, sizeof(Connection));
-    endpoint->idle = calloc(connections_per_endpoint, sizeof(Connection *));
-    for (int index = 0; index < connections_per_endpoint; index++) {
-        endpoint->connections[index] = (Connection){endpoint, .descriptor = -1, .buffer = malloc(BUFFER_SIZE)};
-        release_connection(&endpoint->connections[index]);
+    endpoint->connections = calloc(connections_per_endpoint + 1, sizeof(Connection));
+    endpoint->probe_connection = &endpoint->connections[connections_per_endpoint];
+    endpoint->available = calloc(connections_per_endpoint, sizeof(Connection *));
+    endpoint->probed_at = -ROUTE_INTERVAL;
+    for (Connection *connection = endpoint->connections; connection <= endpoint->probe_connection; connection++) {
+        *connection = (Connection){endpoint, .descriptor = -1, .attempts = calloc(pipeline_depth, sizeof(Attempt)),
+                                   .input = malloc(BUFFER_SIZE), .output = malloc(pipeline_depth * MAX_REQUEST_SIZE)};
+        if (connection != endpoint->probe_connection) endpoint->available[endpoint->available_count++] = connection;
     }
 }
 
@@ -246,8 +378,9 @@ static void read_targets(const char *path) {
 
 static void print_window(int second) {
     const Window *window = &windows[second];
-    printf("{\"second\":%d,\"version\":%ld,\"failover_count\":%ld,\"refusal_seconds\":%g,\"outcomes\":{", second,
-           window->version, window->failover_count, window->refusal_seconds);
+    printf("{\"second\":%d,\"version\":%ld,\"failover_count\":%ld,\"retry_count\":%ld,", second, window->version,
+           window->failover_count, window->retry_count);
+    printf("\"refusal_seconds\":%g,\"outcomes\":{", window->refusal_seconds);
     for (int outcome = 0; outcome < OUTCOME_COUNT; outcome++)
         printf("%s\"%s\":%ld", outcome ? "," : "", OUTCOME_NAMES[outcome], window->outcomes[outcome]);
     printf("},\"latencies_ms\":[");
@@ -259,7 +392,16 @@ static void print_window(int second) {
 }
 
 int main(int argument_count, char **arguments) {
-    if (argument_count < 9 || argument_count > 8 + MAX_ENDPOINTS) {
+    const struct option options[] = {
+        {"retry", no_argument, &is_retrying, 1}, {"route", no_argument, &is_routing, 1},
+        {"pipeline", required_argument, NULL, 'p'}, {"poll-us", required_argument, NULL, 'u'}, {0},
+    };
+    for (int option; (option = getopt_long(argument_count, arguments, "", options, NULL)) != -1;)
+        if (option == 'p') pipeline_depth = atoi(optarg);
+        else if (option == 'u') poll_microseconds = atoi(optarg);
+        else if (option) return 2;
+    arguments += optind - 1, argument_count -= optind - 1;
+    if (pipeline_depth < 1 || argument_count < 9 || argument_count > 8 + MAX_ENDPOINTS) {
         fputs("arguments: TARGETS_FILE RATE SECONDS CONNECTIONS_PER_ENDPOINT FAILOVER_MS SEED RAMP_SECONDS HOST:PORT...\n",
               stderr);
         return 2;
@@ -273,7 +415,6 @@ int main(int argument_count, char **arguments) {
     double ramp_seconds = atof(arguments[7]);
     api_key = getenv("COENGAGE_API_KEY");
     for (int index = 8; index < argument_count; index++) add_endpoint(arguments[index]);
-    queued_requests = calloc(endpoint_count * connections_per_endpoint + 1, sizeof(Request));
     windows = calloc(duration, sizeof(Window));
     epoll_descriptor = epoll_create1(0);
     start_time = get_elapsed_seconds();
@@ -282,22 +423,17 @@ int main(int argument_count, char **arguments) {
     while (next_request.scheduled_at < duration || unfinished_count) {
         double polled_at = get_elapsed_seconds();
         handle_events();
-        check_endpoints(failover_seconds, polled_at);
+        check_endpoints(fmax(failover_seconds, 1.5 * median_latency), polled_at);
         double now = get_elapsed_seconds();
         for (int sent_count = 0; sent_count < 256; sent_count++) {
-            if (!queued_count && next_request.scheduled_at < fmin(now, duration)) {
-                queued_requests[queued_count++] = next_request;
+            if (!queued_requests && next_request.scheduled_at < fmin(now, duration)) {
+                enqueue_request(memcpy(malloc(sizeof(Request)), &next_request, sizeof(Request)));
                 unfinished_count++;
                 double rate_share = ramp_seconds > 0 ? fmin(1, 0.01 + next_request.scheduled_at / ramp_seconds) : 1;
                 next_request.scheduled_at -= log(1 - drand48()) / (rate * rate_share);
                 next_request.target_index = (next_request.target_index + 1) % target_count;
             }
-            if (!queued_count) break;
-            Request request = queued_requests[--queued_count];
-            if (!dispatch_request(request, now)) {
-                queued_requests[queued_count++] = request;
-                break;
-            }
+            if (!queued_requests || !dispatch_request(now)) break;
         }
     }
     for (int second = 0; second < duration; second++) print_window(second);

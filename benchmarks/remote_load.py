@@ -25,6 +25,7 @@ from coengage.core.timestamps import get_time_ms
 EVENTS_PER_BATCH = 2000
 MAX_DISTINCT_REQUESTS = 2_000_000
 STATUS_INTERVAL = 2.0
+CLIENT_OPTIONS = ("--route", "--retry", "--pipeline=64", "--poll-us=1000")
 
 
 async def send_events(client, population, rate, seconds, seed, part):
@@ -93,7 +94,7 @@ def main():
 @click.option("--rate", default=25_000, help="Requests/s of all clients together.")
 @click.option("--events-per-request", default=1.852)
 @click.option("--seconds", default=60)
-@click.option("--failover-ms", default=250, help="Silence after which an endpoint's requests go to the others.")
+@click.option("--failover-ms", default=20, help="Silence after which an endpoint's requests go to the others.")
 @click.option("--part", nargs=2, default=(1, 1), metavar="I N", help="This is client I of N.")
 @click.option("--start-time", default=0.0, help="The Unix time at which all clients start.")
 @click.option("--seed", default=0, help="Different in each run.")
@@ -112,7 +113,7 @@ def run_load(
             )
 
     time.sleep(max(start_time - time.time(), 0))
-    load = RequestLoad(endpoints, users, rate, seconds, failover_ms, seed)
+    load = RequestLoad(endpoints, users, rate, seconds, failover_ms, seed, client_options=CLIENT_OPTIONS)
     record = {"start_time": time.time()}
     record["batches"], record["statuses"] = uvloop.run(run_client())
     record["windows"] = load.wait_for_result().windows

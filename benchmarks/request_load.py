@@ -59,6 +59,7 @@ def summarize_windows(windows):
         "p99_ms": compute_quantile(latency_counts, 0.99),
         "mean_refusal_ms": round(1e3 * refusal_seconds / max(outcomes["refused"], 1), 1),
         "failovers": sum(window["failover_count"] for window in windows),
+        "retried_refusals": sum(window["retry_count"] for window in windows),
         "versions": sorted({window["version"] for window in windows}),
     }
 
@@ -80,7 +81,8 @@ class LoadResult:
 class RequestLoad:
     """Requests recommendations for `user_ids`, in order and repeatedly, at `rate` requests/s."""
 
-    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0, ramp_seconds=0):
+    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0, ramp_seconds=0, client_options=()):
+        """`client_options` are the command-line options in load_generator.c."""
         compile_generator()
         self._directory = tempfile.TemporaryDirectory()
         process_count = math.ceil(rate / MAX_RATE_PER_PROCESS)
@@ -93,7 +95,7 @@ class RequestLoad:
         for index, path in enumerate(paths):
             options = rate / process_count, seconds, connection_count, failover_ms, seed * process_count + index
             with path.with_suffix(".jsonl").open("w") as output:
-                command = [EXECUTABLE_PATH, path, *map(str, options), str(ramp_seconds), *addresses]
+                command = [EXECUTABLE_PATH, *client_options, path, *map(str, options), str(ramp_seconds), *addresses]
                 self._processes.append(subprocess.Popen(command, stdout=output))
 
     def wait_for_result(self):

@@ -16,12 +16,15 @@ from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
 from coengage.core.event_decoding import decode_events
+from coengage.core.ids import get_slots, hash_ids
+from coengage.core.slots import compute_slot
+from tests.support.waiting import wait_until_async
 
 EVENT = {"user_id": "a", "item_id": "b"}
 
 
 class ScriptedServer:
-    """Echoes user IDs as items. Each entry of `faults` replaces one response, except those of /healthz."""
+    """Echoes user IDs as items. Each entry of `faults` replaces one response, except those of the probes."""
 
     def __init__(self):
         self.server = RawTestServer(self.handle_request, host="127.0.0.1")
@@ -30,6 +33,8 @@ class ScriptedServer:
         self.requests = []
         self.batches = []
         self.build = {}
+        self.slots = None
+        self.is_degraded = False
         self.health_delay = 0
 
     @property
@@ -39,6 +44,8 @@ class ScriptedServer:
     async def handle_request(self, request):
         if request.path == "/healthz":
             return await asyncio.sleep(self.health_delay, web.json_response({}))
+        if request.path == "/readyz":
+            return web.json_response({"status": "ok", "slots": self.slots})
         self.requests.append(request)
         if request.path == "/v1/events":
             events = decode_events(await request.content.read(), request.content_type, None, -1)
@@ -66,7 +73,7 @@ class ScriptedServer:
         return web.json_response(self.create_result(parameters.get("seed_items") or [parameters.get("user_id")]))
 
     def create_result(self, items):
-        flags = {"stale": False, "pool_degraded": False}
+        flags = {"stale": False, "pool_degraded": self.is_degraded}
         return {"version": self.version, **flags, "items": items, "scores": [], "sources": []}
 
 
@@ -162,6 +169,43 @@ async def test_timeout_names_the_cause_and_bounds_the_attempts(servers, fault, e
         with pytest.raises(UnavailableError, match=expected):
             await client.recommend("a")
     assert count_requests(servers) <= 24
+
+
+def test_the_client_computes_the_same_slots_as_the_servers():
+    ids = [f"{number}ë" * (number % 40) for number in range(1000)]
+    assert [compute_slot(user_id.encode()) for user_id in ids] == get_slots(hash_ids(pa.array(ids))).tolist()
+
+
+@pytest.fixture
+def wait_for_counts(client, servers, monkeypatch):
+    """Returns a function that waits until 30 requests for one user reach `servers` in the expected numbers."""
+    monkeypatch.setattr("coengage.api.client_routing.REFRESH_SECONDS", 0.2)
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+
+    async def has_counts(expected_counts):
+        for server in servers:
+            server.requests.clear()
+        for _ in range(30):
+            await client.recommend("a")
+        return [len(server.requests) for server in servers] == expected_counts
+
+    return lambda counts: wait_until_async(lambda: has_counts(counts), f"request counts {counts}")
+
+
+async def test_requests_follow_the_users_shard_and_avoid_a_degraded_replica(servers, wait_for_counts):
+    slots = [compute_slot(b"a"), compute_slot(b"a") + 1]
+    servers[0].slots = slots
+    await wait_for_counts([30, 0, 0])
+    servers[0].slots, servers[1].slots, servers[2].slots = [0, slots[0]], slots, slots
+    servers[1].is_degraded = True
+    await wait_for_counts([0, 0, 30])
+
+
+async def test_a_hot_user_overflows_to_other_shards(client, servers, wait_for_counts):
+    servers[0].slots = [0, 256]
+    await wait_for_counts([30, 0, 0])
+    await asyncio.gather(*map(client.recommend, "a" * 120))
+    assert min(len(server.requests) for server in servers) >= 20
 
 
 async def test_wrong_url_fails_without_retries(servers):

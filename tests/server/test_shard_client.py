@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import random
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -9,6 +10,7 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.server.shards import client as shard_client
 from coengage.server.shards.client import ShardClient
+from coengage.server.shards.hedge_delay import HedgeDelay
 from coengage.server.shards.service import GRAPH_READ, LIVE_READ, SHARD_PORT_OFFSET, ShardService
 from coengage.server.versions.routes import ShardRoute
 from tests.support.waiting import wait_until_async
@@ -78,6 +80,27 @@ async def test_a_replica_without_the_requested_state_is_never_used(options):
     async with connect_client([Replica(b"a", **options), Replica(b"b", 0)]) as read_shards:
         for _ in range(20):
             assert await read_shards() == ({0: b"b?"}, False)
+
+
+async def test_a_lagging_reply_is_replaced_by_a_fresh_one(monkeypatch):
+    monkeypatch.setattr(shard_client, "SLOW_SECONDS", 1.0)
+    monkeypatch.setattr("coengage.server.shards.peer._AVOIDANCE_SECONDS", 0)
+    monkeypatch.setattr(shard_client, "_REORDER_INTERVAL", 0)
+    fresh = Replica(b"b", 0)
+    async with connect_client([Replica(b"a", 0, is_lagging=True), fresh]) as read_shards:
+        await wait_for_reply(read_shards, b"b?")
+        for _ in range(100):
+            assert await read_shards() == ({0: b"b?"}, False)
+        fresh.pause()
+        assert await read_shards() == ({0: b"a?"}, True)
+
+
+@pytest.mark.parametrize("max_latency", [0.01, 0.1])
+def test_the_hedge_delay_converges_to_the_95th_percentile(max_latency):
+    delay, generator = HedgeDelay(), random.Random(0)
+    for _ in range(5000):
+        delay.observe_latency(generator.uniform(0, max_latency))
+    assert delay.seconds == pytest.approx(0.95 * max_latency, rel=0.1)
 
 
 async def test_graph_reads_need_no_replayed_log():

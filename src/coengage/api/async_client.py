@@ -13,6 +13,7 @@ import msgspec
 
 from coengage.api.client_connection import Endpoint, Request
 from coengage.api.client_failover import EndpointPool, get_body
+from coengage.api.client_routing import ShardRouter
 from coengage.api.id_text import Id, format_id, format_ids
 from coengage.api.read_options import EventInput, ReadOptions
 from coengage.core.errors import CoengageError, UnavailableError
@@ -82,7 +83,9 @@ class AsyncClient:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
-        self._pool = EndpointPool([Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls])
+        servers = [Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls]
+        self._pool = EndpointPool(servers)
+        self._router = ShardRouter(servers)
         self._timeout = timeout
         self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
         self._min_version = 0
@@ -115,12 +118,12 @@ class AsyncClient:
         """Return candidates for a user, for `seed_items`, or for both."""
         parameters: dict[str, Any] = {} if user_id is None else {"user_id": format_id(user_id)}
         parameters |= self._create_parameters(count, sources, exclude_seen)
-        if seed_items is None and exclude_items is None:
-            return await self._read(create_get_request("/v1/recommendations", parameters), Recommendations)
         for name, item_ids in (("seed_items", seed_items), ("exclude_items", exclude_items)):
             if item_ids is not None:
                 parameters[name] = format_ids(item_ids)
-        return await self._read(create_post_request("/v1/recommendations", parameters), Recommendations)
+        create_request = create_get_request if seed_items is None and exclude_items is None else create_post_request
+        request = create_request("/v1/recommendations", parameters)
+        return await self._read(request, Recommendations, parameters.get("user_id"))
 
     async def recommend_batch(
         self,
@@ -265,14 +268,20 @@ class AsyncClient:
     ) -> bytes:
         return (await self._pool.send(request, timeout or self._timeout, hedge_delay)).body
 
-    async def _read(self, request: Request, result_type: type[Versioned]) -> Versioned:
+    async def _read(self, request: Request, result_type: type[Versioned], user_id: str | None = None) -> Versioned:
         # Tracking the median keeps a distant client from hedging every request.
         hedge_delay = max(READ_HEDGE_SECONDS, 2 * self._median_read_seconds)
-        body, attempt = await self._pool.send(request, self._timeout, hedge_delay)
+        endpoint = self._router.acquire_endpoint(user_id)
+        try:
+            body, attempt = await self._pool.send(request, self._timeout, hedge_delay, endpoint)
+        finally:
+            self._router.release_endpoint(endpoint)
         is_slower = time.monotonic() - attempt.started_at > self._median_read_seconds
         self._median_read_seconds *= 1.05 if is_slower else 1 / 1.05
         result = msgspec.json.decode(body, type=result_type)
         self._observe_version(result.version)
+        if isinstance(result, Recommendations) and result.pool_degraded:
+            self._router.record_degradation(attempt.endpoint)
         return result
 
     async def _find_responsive_endpoint(self) -> Endpoint:

@@ -48,3 +48,10 @@ class ImportProgress(Struct, frozen=True):
     read_bytes: int
     total_bytes: int
     """The size of all files, or 0 if the events are in memory."""
+
+
+class Readiness(Struct):
+    """`slots` is the first slot and the exclusive end of the slots whose users the server's shard holds."""
+
+    status: str
+    slots: tuple[int, int]

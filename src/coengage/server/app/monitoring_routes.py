@@ -12,6 +12,8 @@ from msgspec import Struct
 from prometheus_client import generate_latest
 
 from coengage.core.errors import UnavailableError
+from coengage.core.results import Readiness
+from coengage.core.slots import get_shard_slots
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.app.prometheus import ServerCollector
 from coengage.server.app.status import Status, StatusReader
@@ -52,11 +54,13 @@ def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
         return create_json_response(Health())
 
     @app.head("/readyz", include_in_schema=False)
-    @app.get("/readyz", openapi_extra=describe_operation(Health))
+    @app.get("/readyz", openapi_extra=describe_operation(Readiness))
     async def check_readiness() -> Response:
         """Succeed if this server can answer from the current version."""
         await context.check_ready()
-        return create_json_response(Health())
+        status = context.get_serving_status()
+        slots = get_shard_slots(status.shard, status.manifest.shard_count) if status else range(0)
+        return create_json_response(Readiness("ok", (slots.start, slots.stop)))
 
     @app.get("/metrics", response_class=PlainTextResponse, openapi_extra=describe_operation({"text/plain": str}))
     async def get_metrics() -> Response:

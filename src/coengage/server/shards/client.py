@@ -10,11 +10,15 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.server.metrics import Counter, SharedMetrics
-from coengage.server.shards.peer import HEDGE_DELAY, ShardPeer
-from coengage.server.shards.service import LAGGING, REFUSED
+from coengage.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
+from coengage.server.shards.peer import AVOIDED, HEALTHY, SLOW, SLOW_SECONDS, UNRESPONSIVE, ShardPeer
+from coengage.server.shards.service import FRESH, LAGGING
 from coengage.server.versions.routes import ShardRoute
 
 READ_TIMEOUT = 2.0
+_REORDER_INTERVAL = 0.1
+_LATENCY_DECAY = 0.95  # Per reordering, so that a replica that was slow is tried again.
+_LATENCY_JITTER = 2.0  # Spreads the reads over replicas whose latencies differ by less than this factor.
 
 
 class _Round:
@@ -26,64 +30,75 @@ class _Round:
         self._version, self._kind, self._messages, self._replicas = version, kind, messages, replicas
         self._tried_peers: set[ShardPeer] = set()
         self._outstanding_counts = dict.fromkeys(messages, 0)
-        self._rotation = random.getrandbits(16)
         self._loop = asyncio.get_running_loop()
         self._completion: asyncio.Future[None] = self._loop.create_future()
         self.replies: dict[int, Buffer] = {}
+        self._lagging_replies: dict[int, Buffer] = {}  # Used unless a fresh one arrives promptly.
         self.is_lagging = False
 
     @property
     def message_count(self) -> int:
         return len(self._tried_peers)
 
-    async def run(self) -> None:
+    async def run(self, hedge_delay: float) -> None:
         # The timeout is counted in timer expirations, so that a pause of this process doesn't exhaust it.
-        self._timer = self._loop.call_later(HEDGE_DELAY, self._hedge_reads, round(READ_TIMEOUT / HEDGE_DELAY))
+        self._timer = self._loop.call_later(hedge_delay, self._hedge_reads, hedge_delay)
         try:
             for shard in self._messages:
-                self._send_read(shard)
+                if not self._send_read(shard, UNRESPONSIVE):
+                    self._fail(shard)
             await self._completion
         finally:
             self._timer.cancel()
 
-    def _send_read(self, shard: int) -> None:
-        """Send to an untried replica: a healthy one, else a responsive one, else any if no read is outstanding."""
-        replicas, now = self._replicas[shard], time.monotonic()
-        is_outstanding = self._outstanding_counts[shard] > 0
-        chosen_peer = None
-        for index in range(len(replicas)):
-            peer = replicas[(self._rotation + index) % len(replicas)]
-            if peer in self._tried_peers:
-                continue
-            if peer.check_health(now):
-                chosen_peer = peer
-                break
-            if not is_outstanding or peer.is_responsive(now):
-                chosen_peer = chosen_peer if chosen_peer and chosen_peer.is_responsive(now) else peer
-        if chosen_peer:
-            self._tried_peers.add(chosen_peer)
-            self._outstanding_counts[shard] += 1
-            chosen_peer.send_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
-        elif not is_outstanding:
-            self._fail(shard)
+    def _send_read(self, shard: int, worst_health: int) -> bool:
+        """Send to the healthiest untried replica. Return False if none has `worst_health` or better."""
+        now, chosen_peer = time.monotonic(), None
+        for peer in self._replicas[shard]:
+            if peer not in self._tried_peers and (health := peer.check_health(now)) <= worst_health:
+                chosen_peer, worst_health = peer, health - 1
+                if health == HEALTHY:
+                    break
+        if chosen_peer is None:
+            return False
+        self._tried_peers.add(chosen_peer)
+        self._outstanding_counts[shard] += 1
+        chosen_peer.send_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
+        return True
 
     def _receive_reply(self, shard: int, kind: int, payload: Buffer) -> None:
         self._outstanding_counts[shard] -= 1
         if shard in self.replies or self._completion.done():
             return
-        if kind == REFUSED:
-            self._send_read(shard)
+        if kind == FRESH:
+            self._accept_reply(shard, payload, is_lagging=False)
             return
+        if kind == LAGGING:
+            self._lagging_replies[shard] = payload
+        has_fallback = shard in self._lagging_replies
+        if self._outstanding_counts[shard] or self._send_read(shard, SLOW if has_fallback else UNRESPONSIVE):
+            return
+        if has_fallback:
+            self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
+        else:
+            self._fail(shard)
+
+    def _accept_reply(self, shard: int, payload: Buffer, is_lagging: bool) -> None:
         self.replies[shard] = payload
-        self.is_lagging |= kind == LAGGING
-        if len(self.replies) == len(self._messages):
+        self.is_lagging |= is_lagging
+        if len(self.replies) == len(self._messages) and not self._completion.done():
             self._completion.set_result(None)
 
-    def _hedge_reads(self, remaining_count: int) -> None:
-        self._timer = self._loop.call_later(HEDGE_DELAY, self._hedge_reads, remaining_count - 1)
+    def _hedge_reads(self, elapsed: float) -> None:
+        delay = min(elapsed, MAX_HEDGE_DELAY)
+        self._timer = self._loop.call_later(delay, self._hedge_reads, elapsed + delay)
         for shard in self._messages.keys() - self.replies.keys():
-            if remaining_count > 0:
-                self._send_read(shard)
+            if elapsed < SLOW_SECONDS:
+                self._send_read(shard, SLOW)
+            elif shard in self._lagging_replies:
+                self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
+            elif elapsed < READ_TIMEOUT:
+                self._send_read(shard, AVOIDED)
             else:
                 self._fail(shard)
 
@@ -98,14 +113,16 @@ class ShardClient:
         self._transport = PeerTransport(config)
         self._metrics = metrics
         self._peers: dict[str, ShardPeer] = {}
-        self._replicas: dict[int, list[list[ShardPeer]]] = {}  # By version and shard.
+        self._replicas: dict[int, list[list[ShardPeer]]] = {}  # By version and shard, in order of preference.
+        self._reordered_at = 0.0
+        self._hedge_delay = HedgeDelay()
 
     def set_routes(self, routes: Mapping[int, Sequence[ShardRoute]]) -> None:
         addresses = {address for shards in routes.values() for route in shards for address in route.mapped}
         for address in self._peers.keys() - addresses:
             asyncio.get_running_loop().call_later(2 * READ_TIMEOUT, self._peers.pop(address).close)
         for address in addresses - self._peers.keys():
-            self._peers[address] = ShardPeer(address, self._transport)
+            self._peers[address] = ShardPeer(address, self._transport, self._hedge_delay)
         self._replicas = {
             version: [[self._peers[address] for address in route.ready or route.mapped] for route in shards]
             for version, shards in routes.items()
@@ -117,9 +134,19 @@ class ShardClient:
         """Return every shard's reply, and whether any came from a replica whose live state lags."""
         if version not in self._replicas:
             raise UnavailableError(f"version {version} is no longer loaded")
+        if (now := time.monotonic()) - self._reordered_at > _REORDER_INTERVAL:
+            self._reordered_at = now
+            self._reorder_replicas()
         read_round = _Round(version, kind, messages, self._replicas[version])
-        await read_round.run()
+        await read_round.run(self._hedge_delay.seconds)
         self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
         self._metrics.increment(Counter.HEDGED_SHARD_READS, read_round.message_count - len(messages))
         self._metrics.increment(Counter.SHARD_READ_BYTES, sum(map(len, read_round.replies.values())))
         return read_round.replies, read_round.is_lagging
+
+    def _reorder_replicas(self) -> None:
+        for peer in self._peers.values():
+            peer.mean_latency *= _LATENCY_DECAY
+        for shards in self._replicas.values():
+            for replicas in shards:
+                replicas.sort(key=lambda peer: (peer.mean_latency + 0.001) * random.uniform(1, _LATENCY_JITTER))

@@ -11,12 +11,16 @@ from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
 from coengage.server.frames import FrameProtocol
+from coengage.server.shards.hedge_delay import HedgeDelay
 from coengage.server.shards.service import FRESH, PING, REFUSED, SHARD_PORT_OFFSET
 
 # Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
 ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
 
-HEDGE_DELAY = 0.03
+# In order of preference. An AVOIDED peer is new, or has recently refused a read or reported lag.
+HEALTHY, SLOW, AVOIDED, UNRESPONSIVE = range(4)
+SLOW_SECONDS = 0.025  # For this long, waiting for an overdue fresh reply is preferred to a degraded response.
+_LATENCY_SMOOTHING = 0.2
 _CONNECT_TIMEOUT = 2.0
 _SILENCE_TIMEOUT = 5.0  # A new connection recovers from a partition sooner than TCP's retransmission does.
 _AVOIDANCE_SECONDS = 0.25
@@ -36,39 +40,40 @@ class _Connection(FrameProtocol):
 
 
 class ShardPeer:
-    def __init__(self, address: str, transport: PeerTransport) -> None:
+    def __init__(self, address: str, transport: PeerTransport, hedge_delay: HedgeDelay) -> None:
         """`address` is the "host:port" of the peer's file service."""
         self._host, _, port = address.rpartition(":")
         self._port = int(port) + SHARD_PORT_OFFSET
         self._transport = transport
+        self._hedge_delay = hedge_delay
+        self.mean_latency = 0.0
         self.connection: _Connection | None = None
         self._is_connecting = False
         self._call_ids = itertools.count()
-        self._calls: dict[int, tuple[int, ReplyCallback]] = {}
+        self._calls: dict[int, tuple[int, ReplyCallback, float]] = {}  # Shard, callback and send time.
         self._unsent_frames: list[tuple[int, int, int, int, Buffer]] = []
         self._silent_since = 0.0  # Meaningful only while calls are outstanding.
         self._avoided_until = 0.0
 
-    def check_health(self, now: float) -> bool:
-        """Return whether a prompt, fresh reply is likely. Reconnect in the background if necessary."""
+    def check_health(self, now: float) -> int:
+        """Return one of HEALTHY to UNRESPONSIVE. Reconnect in the background if necessary."""
         if self.connection is None:
             if not self._is_connecting and now >= self._avoided_until:
                 self.send_read(0, 0, PING, b"", lambda *_: None)
-            return False
-        if self.is_responsive(now):
-            return now >= self._avoided_until
-        if now - self._silent_since > _SILENCE_TIMEOUT:
+            return UNRESPONSIVE
+        overdue_seconds = now - self._silent_since - self._hedge_delay.seconds if self._calls else 0
+        if overdue_seconds < SLOW_SECONDS:
+            return AVOIDED if now < self._avoided_until else SLOW if overdue_seconds > 0 else HEALTHY
+        if overdue_seconds > _SILENCE_TIMEOUT:
             self.close()
-        return False
-
-    def is_responsive(self, now: float) -> bool:
-        return self.connection is not None and (not self._calls or now - self._silent_since < HEDGE_DELAY)
+        return UNRESPONSIVE
 
     def send_read(self, version: int, shard: int, kind: int, message: Buffer, callback: ReplyCallback) -> None:
+        now = time.monotonic()
         if not self._calls:
-            self._silent_since = time.monotonic()
+            self._silent_since = now
         call_id = next(self._call_ids)
-        self._calls[call_id] = shard, callback
+        self._calls[call_id] = shard, callback, now
         if self.connection:
             self.connection.send_frame(call_id, version, shard, kind, message)
             return
@@ -81,7 +86,10 @@ class ShardPeer:
     def receive_reply(self, call_id: int, kind: int, payload: Buffer) -> None:
         self._silent_since = time.monotonic()
         self._avoided_until = 0.0 if kind == FRESH else self._silent_since + _AVOIDANCE_SECONDS
-        shard, callback = self._calls.pop(call_id)
+        shard, callback, sent_at = self._calls.pop(call_id)
+        latency = min(self._silent_since - sent_at, 4 * self._hedge_delay.seconds)
+        self.mean_latency += _LATENCY_SMOOTHING * (latency - self.mean_latency)
+        self._hedge_delay.observe_latency(latency)
         callback(shard, kind, payload)
 
     def fail_calls(self) -> None:
@@ -89,7 +97,7 @@ class ShardPeer:
         self.connection = None
         self._unsent_frames.clear()
         self._avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
-        for shard, callback in calls.values():
+        for shard, callback, _ in calls.values():
             callback(shard, REFUSED, b"")
 
     def close(self) -> None:
