@@ -19,6 +19,7 @@ import click
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks.build import FAULT_STAGE
 from benchmarks.request_load import RequestLoad, sample_user_ids
 from coengage import Client
 from coengage.api.synthetic import Population
@@ -98,6 +99,10 @@ class Scenario:
     def build_version(self):
         return self.client.build(on_progress=lambda _: time.sleep(STATUS_INTERVAL))
 
+    def has_reached_fault_stage(self):
+        build = self.client.get_status()["build"]
+        return build["state"] == "building" and FAULT_STAGE in [stage["name"] for stage in build["stages"]]
+
     def check_servers(self, names, version):
         """Assert that all servers among `names` give the same non-empty response from `version`."""
 
@@ -127,12 +132,10 @@ class Scenario:
         lost_count = sum(name.startswith(("server", "worker")) for name in self.names) // 10
         with self.measure_phase(f"build with {lost_count} nodes lost", load_seconds), ThreadPoolExecutor() as pool:
             build = pool.submit(self.build_version)
-            wait_until(lambda: self.client.get_status()["build"]["state"] == "building", "the build")
+            wait_until(self.has_reached_fault_stage, f"stage {FAULT_STAGE}", PHASE_TIMEOUT)
             kill_nodes()
             survivors = self.wait_for_members(lambda names: len(names) == len(self.names) - lost_count)
-            if error := build.exception():  # Both copies of a build file can be lost. The controller then starts again.
-                print(f"repeating the build: {error}", flush=True)
-            result = self.build_version() if error else build.result()
+            result = build.result()
         self.check_servers(survivors, result["version"])
         assert result["event_count"] == event_count, result
 

@@ -38,10 +38,11 @@ async def file(exchange, tmp_path, first_port):
 
 
 async def test_pending_reads_report_a_stalled_peer_and_leave_it_once_it_is_quarantined(exchange, file):
-    exchange.peers.report_slow_peers()
+    exchange.peers.report_slow_peers(exchange.client.received_bytes)
     reads = asyncio.gather(exchange.read_rows([(file, np.array([1]))]), exchange.download_file(file))
-    await asyncio.sleep(0.3)
-    assert exchange.peers.report_slow_peers() == [file.addresses[0]]
+    for expected in {}, {file.addresses[0]: 0}:
+        await asyncio.sleep(0.3)
+        assert exchange.peers.report_slow_peers(exchange.client.received_bytes) == expected
     exchange.peers.set_peers(file.addresses, file.addresses[1:])
     [rows], _ = await asyncio.wait_for(reads, 60)
     assert copy_rows(rows).get_row(0) == b"second"

@@ -45,18 +45,19 @@ def test_worker_of_a_straggler_is_quarantined_until_it_finishes_a_task_in_time()
     assert quarantine.select_healthy("abc") == ["a", "b", "c"]
 
 
-def test_worker_is_quarantined_if_a_third_of_the_workers_report_it():
+def test_worker_is_quarantined_if_a_third_of_the_workers_wait_for_it_and_it_sends_little():
     quarantine = Quarantine()
-    quarantine.observe_reports([["a"]] * 2 + [[]] * 7)
+    quarantine.observe_reports([{"a": 0.03}] * 2 + [{}] * 7)
+    quarantine.observe_reports([{"a": 0.1}] * 8 + [{}])
     assert len(quarantine.select_healthy("abcdefghi")) == 9
-    quarantine.observe_reports([["a"]] * 3 + [[]] * 6)
+    quarantine.observe_reports([{"a": 0.03}] * 3 + [{}] * 6)
     assert quarantine.select_healthy("abcdefghi") == list("bcdefghi")
 
 
-def test_quarantine_takes_only_the_most_suspected_worker_and_leaves_two():
+def test_quarantine_takes_only_the_most_suspected_minority():
     quarantine = Quarantine()
     for worker in "abbc":
-        quarantine.add_suspicion(worker)
+        quarantine.observe_overtaking(Attempt(0, worker, 0), [1], now=3)
     assert quarantine.select_healthy("abcd") == ["a", "c", "d"]
     assert quarantine.select_healthy("ab") == ["a", "b"]
     assert quarantine.select_healthy("b") == ["b"]

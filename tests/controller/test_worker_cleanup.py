@@ -42,16 +42,16 @@ async def test_only_the_leader_deletes_and_only_files_that_no_manifest_or_runnin
     for name in "running/part", "interrupted/part", "current/downloaded-copy":
         await write_file(cluster, name)
     deposed = replace(cluster.leadership, fence=Compare(LEADER_KEY, "create_revision", "==", 0))
-    await WorkerCleanup(deposed, cluster.files, cluster.loop).delete_unused_builds([cluster.worker], "running")
+    await WorkerCleanup(deposed, cluster.files, cluster.loop).delete_unused_files([cluster.worker], "running")
     assert len(await list_names(cluster)) == len(expected) + 2
     cleanup = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop)
-    await cleanup.delete_unused_builds([cluster.worker], "running")
+    await cleanup.delete_unused_files([cluster.worker], "running")
     assert await list_names(cluster) == expected
 
 
 async def test_full_disk_loses_export_files_oldest_first_and_never_serving_files(cluster):
     cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop), await list_names(cluster)
-    await cleanup.delete_unused_builds([cluster.worker], None)
+    await cleanup.delete_unused_files([cluster.worker], None)
     for free_bytes, deleted in (500, set()), (499, {"previous/edges"}), (0, {"current/edges"}), (0, set()):
         await cleanup.evict_export_files({cluster.worker: free_bytes})
         names -= deleted

@@ -177,7 +177,7 @@ class DaskExecutor:
         for other in run.running.values():
             if other.index == attempt.index and other.started_at < attempt.started_at:
                 self._penalties[other.worker] += 1
-                self._quarantine.add_suspicion(other.worker)
+                self._quarantine.observe_overtaking(other, run.durations, now)
         self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), now - run.start_time))
 
     def _record_failure(self, run: _StageRun, attempt: Attempt, error: Exception) -> None:

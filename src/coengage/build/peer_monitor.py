@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import statistics
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass, field
 
@@ -33,6 +33,9 @@ class PeerMonitor:
         self.healthy: frozenset[str] = frozenset()  # Responsive, and not quarantined.
         self._requests: dict[str, _PeerRequests] = defaultdict(_PeerRequests)
         self._reported_at = time.monotonic()
+        self._slow_peers: set[str] = set()
+        self._received_bytes: Counter[str] = Counter()
+        self._peak_rate = 1.0  # Bytes per second.
 
     def set_peers(self, responsive: Collection[str], healthy: Collection[str]) -> None:
         """Apply the controller's decision, and fail the pending requests to peers that are no longer healthy."""
@@ -58,15 +61,24 @@ class PeerMonitor:
                         requests.timeouts.remove(timeout)
         raise PeerError(f"worker {peer} is unresponsive or quarantined")
 
-    def report_slow_peers(self) -> list[str]:
-        """Return the peers for which requests have waited much longer than for the others since the last call."""
+    def report_slow_peers(self, received_bytes: Counter[str]) -> dict[str, float]:
+        """Return the peers with much longer waits than the others, in both of the last two intervals between calls.
+
+        A value is the rate received from that peer, as a share of this worker's peak rate from all peers together.
+        `received_bytes` holds the totals by peer so far.
+        """
+        start_time, self._reported_at = self._reported_at, time.monotonic()
+        seconds = self._reported_at - start_time
+        new_bytes, self._received_bytes = received_bytes - self._received_bytes, received_bytes.copy()
+        self._peak_rate = max(self._peak_rate, new_bytes.total() / seconds)
+        previous_slow_peers, self._slow_peers = self._slow_peers, self._collect_slow_peers(seconds)
+        return {peer: new_bytes[peer] / seconds / self._peak_rate for peer in self._slow_peers & previous_slow_peers}
+
+    def _collect_slow_peers(self, interval: float) -> set[str]:
         wait_seconds = {}
         for peer, requests in self._requests.items():
             requests.update_wait_seconds()
             wait_seconds[peer], requests.wait_seconds = requests.wait_seconds, 0.0
-        start_time, self._reported_at = self._reported_at, time.monotonic()
-        min_seconds = max(
-            _MIN_WAIT_SHARE * (self._reported_at - start_time),
-            _MIN_WAIT_RATIO * statistics.median_low(wait_seconds.values() or [0]),
-        )
-        return [peer for peer, seconds in wait_seconds.items() if seconds > min_seconds]
+        median_seconds = statistics.median_low(wait_seconds.values() or [0])
+        min_seconds = max(_MIN_WAIT_SHARE * interval, _MIN_WAIT_RATIO * median_seconds)
+        return {peer for peer, seconds in wait_seconds.items() if seconds > min_seconds}

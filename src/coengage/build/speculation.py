@@ -11,10 +11,11 @@ _GRACE_SECONDS = 0.5
 _SLOW_SECONDS_WITHOUT_MEDIAN = 20.0
 _MAX_CONCURRENT_ATTEMPTS = 2
 _STRAGGLER_FACTOR = 4  # Like _SLOW_FACTOR, for quarantining the attempt's worker.
+_OVERTAKEN_FACTOR = 2  # Like _STRAGGLER_FACTOR, once a duplicate has finished.
 _MIN_REPORT_SHARE = 1 / 3  # Of the workers, which must report a peer as slow for its quarantine.
 _MIN_REPORT_COUNT = 2
+_MAX_SLOW_RATE_SHARE = 0.2  # Of a worker's peak rate. A reported peer that sends faster is busy, not slow.
 _WORKERS_PER_QUARANTINED = 16
-_MIN_HEALTHY_WORKERS = 2
 
 
 @dataclass(frozen=True)
@@ -30,28 +31,32 @@ class Quarantine:
 
     _suspicions: Counter[str] = field(default_factory=Counter)
 
-    def add_suspicion(self, worker: str) -> None:
-        self._suspicions[worker] += 1
+    def observe_overtaking(self, attempt: Attempt, durations: Sequence[float], now: float) -> None:
+        """A later duplicate has finished before `attempt`, which may be cancelled before it counts as a straggler."""
+        if now - attempt.started_at > _OVERTAKEN_FACTOR * statistics.median(durations) + _GRACE_SECONDS:
+            self._suspicions[attempt.worker] += 1
 
     def observe_attempts(self, running: Collection[Attempt], durations: Sequence[float], now: float) -> None:
         max_seconds = _STRAGGLER_FACTOR * statistics.median(durations or [math.inf]) + _GRACE_SECONDS
         self._suspicions.update(attempt.worker for attempt in running if now - attempt.started_at > max_seconds)
 
-    def observe_reports(self, slow_peers: Collection[Collection[str]]) -> None:
-        """`slow_peers` holds each worker's report. A slow peer delays all tasks, so its own may not stand out."""
-        counts = Counter(peer for report in slow_peers for peer in report)
-        min_count = max(_MIN_REPORT_SHARE * len(slow_peers), _MIN_REPORT_COUNT)
-        self._suspicions.update({peer: count for peer, count in counts.items() if count >= min_count})
+    def observe_reports(self, reports: Collection[Mapping[str, float]]) -> None:
+        """Read each worker's `report_slow_peers`. A slow peer delays all tasks, so its own may not stand out."""
+        min_count = max(_MIN_REPORT_SHARE * len(reports), _MIN_REPORT_COUNT)
+        for peer, count in Counter(peer for report in reports for peer in report).items():
+            if count >= min_count and sum(report.get(peer, 0) for report in reports) < _MAX_SLOW_RATE_SHARE:
+                self._suspicions[peer] += count
 
     def observe_result(self, attempt: Attempt, durations: Sequence[float], now: float) -> None:
         """Release the worker of a finished attempt that was not slow."""
-        if durations and now - attempt.started_at <= _SLOW_FACTOR * statistics.median(durations):
+        if now - attempt.started_at <= _SLOW_FACTOR * statistics.median(durations or [math.inf]):
             del self._suspicions[attempt.worker]
 
     def select_healthy(self, workers: Collection[str]) -> list[str]:
         """Return `workers` without the most suspected few, so that a wrong suspicion costs little."""
         counts = Counter({worker: count for worker, count in self._suspicions.items() if worker in workers})
-        limit = math.ceil((len(workers) - _MIN_HEALTHY_WORKERS) / _WORKERS_PER_QUARANTINED)
+        # One more than the share, so that a wrong suspicion does not displace a right one, but always a minority.
+        limit = min(math.ceil(len(workers) / _WORKERS_PER_QUARANTINED) + 1, (len(workers) - 1) // 2)
         quarantined = dict(counts.most_common(limit))
         return [worker for worker in workers if worker not in quarantined]
 

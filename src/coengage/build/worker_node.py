@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import ctypes
+import functools
+import gc
 import os
 import pickle
 import time
 import zlib
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from typing import Any
 
 import pyarrow as pa
 import structlog
@@ -46,19 +49,28 @@ class TaskOutcome:
 
 
 @dataclass
+class _ReceivedStage:
+    compressed_stage: bytes
+    cancellation: Future[None] = field(default_factory=Future)
+
+    @functools.cached_property
+    def function_and_inputs(self) -> Any:
+        return pickle.loads(zlib.decompress(self.compressed_stage))
+
+
+@dataclass
 class _TaskContext:
     """What the tasks of one scheduler connection share."""
 
     exchange: FileExchange
-    # By stage ID: the compressed pickle of the function and its inputs, and the cancellation of its attempts.
-    stages: dict[str, tuple[bytes, Future[None]]] = field(default_factory=dict)
+    stages: dict[str, _ReceivedStage] = field(default_factory=dict)
 
     def add_stage(self, stage_id: str, compressed_stage: bytes) -> None:
-        self.stages[stage_id] = compressed_stage, Future()
+        self.stages[stage_id] = _ReceivedStage(compressed_stage)
 
     def remove_stage(self, stage_id: str) -> None:
         if stage_id in self.stages:
-            self.stages.pop(stage_id)[1].set_result(None)
+            self.stages.pop(stage_id).cancellation.set_result(None)
 
     def close(self) -> None:
         """Dask calls this when the worker closes."""
@@ -71,9 +83,9 @@ def execute_task(stage_id: str, index: int, build_id: str) -> TaskOutcome | Exce
     start_time, start_cpu_time = time.monotonic(), time.thread_time()
     context = get_worker().extensions[_CONTEXT_EXTENSION]
     try:
-        compressed_stage, cancellation = context.stages[stage_id]
-        task, inputs = pickle.loads(zlib.decompress(compressed_stage))
-        store = RemoteStore(context.exchange, build_id, cancellation)
+        stage = context.stages[stage_id]
+        task, inputs = stage.function_and_inputs
+        store = RemoteStore(context.exchange, build_id, stage.cancellation)
         result = pickle.dumps(task(store, inputs, index))
     except Exception as error:
         if stage_id in context.stages:
@@ -96,7 +108,7 @@ def _create_worker(config: Config, scheduler_address: str, exchange: FileExchang
         memory_limit=0,  # Dask holds no data that it could spill.
         heartbeat_interval="500ms",
         metrics={
-            "slow_peers": lambda _: exchange.peers.report_slow_peers(),
+            "slow_peers": lambda _: exchange.peers.report_slow_peers(exchange.client.received_bytes),
             "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
         },
         **configure_dask(config),
@@ -148,6 +160,7 @@ def _retain_freed_memory() -> None:
 
 async def run_node(config: Config) -> None:
     _retain_freed_memory()
+    gc.freeze()  # A full collection of the imported modules would pause all tasks for 0.2 s.
     LogCut.process_config = config
     async with (
         EtcdClient(config) as etcd,

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import io
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeAlias, TypeVar
@@ -48,6 +48,7 @@ class FileClient:
         self._hedge_delay, self._timeout = hedge_delay, timeout
         self._session = create_peer_session(config, timeout)
         self._slow_until: dict[str, float] = {}
+        self.received_bytes: Counter[str] = Counter()  # By address.
 
     async def __aenter__(self) -> Self:
         return self
@@ -126,7 +127,7 @@ class FileClient:
 
         async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
             async with self._request("GET", address, f"files/{file.name}") as response:
-                await receive_file(_track_chunks(response, progress), file, path, sync=sync)
+                await receive_file(self._track_chunks(address, response, progress), file, path, sync=sync)
             return [None]
 
         await self._fetch_all([file], fetch)
@@ -232,7 +233,7 @@ class FileClient:
         data = io.BytesIO(query) if len(query) > _MAX_INLINE_BYTES else query or None
         async with self._request(method, address, route, data=data) as response:
             body, position = np.empty(response.content_length or 0, np.uint8).data, 0
-            async for chunk in _track_chunks(response, progress):
+            async for chunk in self._track_chunks(address, response, progress):
                 body[position : position + len(chunk)] = chunk
                 position += len(chunk)
             return body
@@ -250,12 +251,14 @@ class FileClient:
         except (aiohttp.ClientError, OSError) as error:
             raise PeerError(f"file service {address}: {str(error) or type(error).__name__}") from error
 
-
-async def _track_chunks(response: aiohttp.ClientResponse, progress: Progress) -> AsyncIterator[bytes]:
-    async for chunk in iterate_chunks(response.content):
-        progress.record()
-        yield chunk
-    progress.finish()  # The local checksum and fsync that follow are no reason to hedge.
+    async def _track_chunks(
+        self, address: str, response: aiohttp.ClientResponse, progress: Progress
+    ) -> AsyncIterator[bytes]:
+        async for chunk in iterate_chunks(response.content):
+            progress.record()
+            self.received_bytes[address] += len(chunk)
+            yield chunk
+        progress.finish()  # The local checksum and fsync that follow are no reason to hedge.
 
 
 def _combine_errors(errors: list[PeerError]) -> PeerError:

@@ -88,7 +88,8 @@ class BuildRunner:
 
     async def delete_unused_builds(self) -> None:
         """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
-        await self._cleanup.delete_unused_builds(self._scheduler.get_free_threads(), None)
+        await self._cleanup.delete_unused_manifests()
+        await self._cleanup.delete_unused_files(self._scheduler.get_free_threads(), None)
 
     async def _build_with_restarts(self, reason: str) -> GraphSummary:
         for _ in range(MAX_RESTARTS):
@@ -175,7 +176,8 @@ class BuildRunner:
         free_bytes = self._scheduler.get_metric("free_disk_bytes")
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(DISK_CHECK_INTERVAL):
-                await self._cleanup.delete_unused_builds(free_bytes, None)
+                await self._cleanup.delete_unused_manifests()
+                await self._cleanup.delete_unused_files(free_bytes, None)
                 if self.status.failure_count:  # A full disk can fail a build before its first disk check.
                     await self._cleanup.evict_export_files(free_bytes)
                 return set(free_bytes)
@@ -190,7 +192,7 @@ class BuildRunner:
             with contextlib.suppress(UnavailableError):
                 await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in clean_workers})
                 if new_workers := free_bytes.keys() - clean_workers:
-                    await self._cleanup.delete_unused_builds(new_workers, build_id)
+                    await self._cleanup.delete_unused_files(new_workers, build_id)
                     clean_workers |= new_workers
 
     def _reset_progress(self) -> None:

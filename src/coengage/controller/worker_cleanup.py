@@ -38,22 +38,24 @@ class WorkerCleanup:
         self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need, oldest first.
         self._evictions: set[tuple[str, str]] = set()  # (build ID, worker)
 
-    async def delete_unused_builds(self, workers: Collection[str], running_build_id: str | None) -> None:
+    async def delete_unused_manifests(self) -> None:
+        """Call this only between builds."""
+        keep = {record.graph.build_id for record in self._publication_loop.publication.get_records()}
+        chunks = await self._leadership.etcd.range(MANIFESTS_PREFIX, prefix=True, keys_only=True)
+        if unused := {_get_build_id(item.key.removeprefix(MANIFESTS_PREFIX)) for item in chunks.items} - keep:
+            await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused])
+
+    async def delete_unused_files(self, workers: Collection[str], running_build_id: str | None) -> None:
         """Remove all but the files of `running_build_id` and the copies that the versions' manifests list.
 
         The caller must cancel this before it starts another build.
         """
-        etcd = self._leadership.etcd
         graphs = [record.graph for record in self._publication_loop.publication.get_records()]
         self._builds = {
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)
             for graph in sorted(graphs, key=lambda graph: (graph.log_offset, graph.cut_time_ms))
         }
         self._evictions = {eviction for eviction in self._evictions if eviction[0] in self._builds}
-        chunks = await etcd.range(MANIFESTS_PREFIX, prefix=True, keys_only=True)
-        stored = {_get_build_id(item.key.removeprefix(MANIFESTS_PREFIX)) for item in chunks.items}
-        if unused := stored - {*self._builds, running_build_id}:
-            await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused])
         await asyncio.gather(*(self._clean_worker(worker, running_build_id) for worker in workers))
 
     async def evict_export_files(self, free_bytes: Mapping[str, int]) -> None:
