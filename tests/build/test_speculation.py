@@ -45,6 +45,16 @@ def test_worker_of_a_straggler_is_quarantined_until_it_finishes_a_task_in_time()
     assert quarantine.select_healthy("abc") == ["a", "b", "c"]
 
 
+def test_second_release_needs_more_timely_attempts():
+    quarantine, attempt = Quarantine(), Attempt(0, "a", 0)
+    for attempt_count in 1, 9:
+        quarantine.observe_attempts([attempt], [1], now=9)
+        for _ in range(attempt_count):
+            assert "a" not in quarantine.select_healthy("abc")
+            quarantine.observe_result(attempt, [1], now=1)
+        assert "a" in quarantine.select_healthy("abc")
+
+
 def test_worker_is_quarantined_if_a_third_of_the_workers_wait_for_it_and_it_sends_little():
     quarantine = Quarantine()
     quarantine.observe_reports([{"a": 0.03}] * 2 + [{}] * 7)

@@ -27,6 +27,10 @@ def configure_dask(config: Config) -> dict[str, Any]:
             "distributed.worker.profile.enabled": False,
             "distributed.admin.tick.interval": "500ms",
             "distributed.admin.system-monitor.interval": "5s",
+            # These logs serve only Dask's dashboard and debugging, and they retain task messages.
+            "distributed.admin.system-monitor.log-length": 10,
+            "distributed.admin.low-level-log-length": 10,
+            "distributed.diagnostics.computations.max-history": 1,
         }
     )
     logging.getLogger("distributed").setLevel(logging.WARNING)
@@ -45,6 +49,7 @@ def configure_dask(config: Config) -> dict[str, Any]:
         "port": config.node.port + 1,
         "protocol": "tls" if tls_files else "tcp",
         "security": security,
+        "extensions": {},  # The spans extension keeps the task groups of all builds.
         "dashboard": False,
         "dashboard_address": f"127.0.0.1:{config.node.port + 2}",
     }

@@ -33,7 +33,7 @@ class PeerMonitor:
         self.healthy: frozenset[str] = frozenset()  # Responsive, and not quarantined.
         self._requests: dict[str, _PeerRequests] = defaultdict(_PeerRequests)
         self._reported_at = time.monotonic()
-        self._slow_peers: set[str] = set()
+        self._slow_peers: dict[str, float] = {}  # With their wait seconds.
         self._received_bytes: Counter[str] = Counter()
         self._peak_rate = 1.0  # Bytes per second.
 
@@ -72,13 +72,17 @@ class PeerMonitor:
         new_bytes, self._received_bytes = received_bytes - self._received_bytes, received_bytes.copy()
         self._peak_rate = max(self._peak_rate, new_bytes.total() / seconds)
         previous_slow_peers, self._slow_peers = self._slow_peers, self._collect_slow_peers(seconds)
-        return {peer: new_bytes[peer] / seconds / self._peak_rate for peer in self._slow_peers & previous_slow_peers}
+        return {
+            peer: new_bytes[peer] / wait_seconds / self._peak_rate
+            for peer, wait_seconds in self._slow_peers.items()
+            if peer in previous_slow_peers
+        }
 
-    def _collect_slow_peers(self, interval: float) -> set[str]:
+    def _collect_slow_peers(self, interval: float) -> dict[str, float]:
         wait_seconds = {}
         for peer, requests in self._requests.items():
             requests.update_wait_seconds()
             wait_seconds[peer], requests.wait_seconds = requests.wait_seconds, 0.0
         median_seconds = statistics.median_low(wait_seconds.values() or [0])
         min_seconds = max(_MIN_WAIT_SHARE * interval, _MIN_WAIT_RATIO * median_seconds)
-        return {peer for peer, seconds in wait_seconds.items() if seconds > min_seconds}
+        return {peer: seconds for peer, seconds in wait_seconds.items() if seconds > min_seconds}

@@ -34,6 +34,7 @@ class RemoteStore:
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
         file, chunks = encode_output(self.build_id, name, arrays)
+        self._check_cancellation()
         holders = []
         if self.exchange.address:
             self.exchange.disk.write(file.name, chunks, sync=False)
@@ -93,6 +94,10 @@ class RemoteStore:
     def _wait_for_result(self, transfer: Future[Result]) -> Result:
         futures: list[Future[Any]] = [transfer, self.cancellation]
         wait(futures, return_when=FIRST_COMPLETED)
-        if transfer.cancel():
-            raise UnavailableError("the attempt's stage has ended")
+        transfer.cancel()
+        self._check_cancellation()
         return transfer.result()
+
+    def _check_cancellation(self) -> None:
+        if self.cancellation.done():
+            raise UnavailableError("the attempt's stage has ended")

@@ -9,12 +9,14 @@ from dataclasses import dataclass, field
 _SLOW_FACTOR = 1.5  # An attempt is slow after this multiple of the stage's median duration, plus the grace period.
 _GRACE_SECONDS = 0.5
 _SLOW_SECONDS_WITHOUT_MEDIAN = 20.0
+_SLOW_SECONDS_OF_SINGLE_TASK = 5.0  # Its stage never has a median, and one duplicate costs little.
 _MAX_CONCURRENT_ATTEMPTS = 2
 _STRAGGLER_FACTOR = 4  # Like _SLOW_FACTOR, for quarantining the attempt's worker.
 _OVERTAKEN_FACTOR = 2  # Like _STRAGGLER_FACTOR, once a duplicate has finished.
 _MIN_REPORT_SHARE = 1 / 3  # Of the workers, which must report a peer as slow for its quarantine.
 _MIN_REPORT_COUNT = 2
 _MAX_SLOW_RATE_SHARE = 0.2  # Of a worker's peak rate. A reported peer that sends faster is busy, not slow.
+_ATTEMPTS_PER_RELEASE = 8  # A worker that sends slowly may still finish its own tasks in time.
 _WORKERS_PER_QUARANTINED = 16
 
 
@@ -30,6 +32,8 @@ class Quarantine:
     """Tracks slow workers. They get no copies, are read last, and no stage waits for their attempts."""
 
     _suspicions: Counter[str] = field(default_factory=Counter)
+    _release_counts: Counter[str] = field(default_factory=Counter)
+    _timely_counts: Counter[str] = field(default_factory=Counter)  # Attempts that were not slow, while suspected.
 
     def observe_overtaking(self, attempt: Attempt, durations: Sequence[float], now: float) -> None:
         """A later duplicate has finished before `attempt`, which may be cancelled before it counts as a straggler."""
@@ -41,16 +45,20 @@ class Quarantine:
         self._suspicions.update(attempt.worker for attempt in running if now - attempt.started_at > max_seconds)
 
     def observe_reports(self, reports: Collection[Mapping[str, float]]) -> None:
-        """Read each worker's `report_slow_peers`. A slow peer delays all tasks, so its own may not stand out."""
+        """Read the busy workers' `report_slow_peers`. A slow peer delays all tasks, so its own may not stand out."""
         min_count = max(_MIN_REPORT_SHARE * len(reports), _MIN_REPORT_COUNT)
         for peer, count in Counter(peer for report in reports for peer in report).items():
             if count >= min_count and sum(report.get(peer, 0) for report in reports) < _MAX_SLOW_RATE_SHARE:
-                self._suspicions[peer] += count
+                self._suspicions[peer] += 1
 
     def observe_result(self, attempt: Attempt, durations: Sequence[float], now: float) -> None:
-        """Release the worker of a finished attempt that was not slow."""
-        if now - attempt.started_at <= _SLOW_FACTOR * statistics.median(durations or [math.inf]):
-            del self._suspicions[attempt.worker]
+        """Release the worker after an attempt that was not slow, or after several if it was released before."""
+        worker, max_seconds = attempt.worker, _SLOW_FACTOR * statistics.median(durations or [math.inf])
+        if worker in self._suspicions and now - attempt.started_at <= max_seconds:
+            self._timely_counts[worker] += 1
+            if self._timely_counts[worker] > _ATTEMPTS_PER_RELEASE * self._release_counts[worker]:
+                self._release_counts[worker] += 1
+                del self._suspicions[worker], self._timely_counts[worker]
 
     def select_healthy(self, workers: Collection[str]) -> list[str]:
         """Return `workers` without the most suspected few, so that a wrong suspicion costs little."""
@@ -79,7 +87,7 @@ def plan_attempts(
     for attempt in running:
         if attempt.worker in free_threads:
             attempts_by_index[attempt.index].append(attempt)
-    slow_seconds = _SLOW_SECONDS_WITHOUT_MEDIAN
+    slow_seconds = _SLOW_SECONDS_WITHOUT_MEDIAN if len(unfinished) > 1 else _SLOW_SECONDS_OF_SINGLE_TASK
     if durations:
         slow_seconds = _SLOW_FACTOR * statistics.median(durations) + _GRACE_SECONDS
     queues = defaultdict(list)

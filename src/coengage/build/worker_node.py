@@ -9,7 +9,7 @@ import os
 import pickle
 import time
 import zlib
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -161,6 +161,8 @@ def _retain_freed_memory() -> None:
 async def run_node(config: Config) -> None:
     _retain_freed_memory()
     gc.freeze()  # A full collection of the imported modules would pause all tasks for 0.2 s.
+    # The default size counts all cores of the machine, not those of this node.
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_get_thread_count(config) + 4))
     LogCut.process_config = config
     async with (
         EtcdClient(config) as etcd,
