@@ -45,7 +45,7 @@ def generate_outliers(nodes, part, output_directory):
 @main.command(help="Print the resource counters of a node and its machine, until the node exits.")
 @click.argument("pid", type=int)
 def record_usage(pid):
-    node = psutil.Process(pid)
+    node, initial_disk_bytes = psutil.Process(pid), psutil.disk_usage("/").used
     while node.is_running():
         with contextlib.suppress(psutil.NoSuchProcess):
             machine, memory, network = psutil.cpu_times(), node.memory_info(), psutil.net_io_counters(pernic=True)
@@ -56,6 +56,7 @@ def record_usage(pid):
                 "iowait_seconds": machine.iowait,
                 "private_memory": memory.rss - memory.shared,
                 "resident_memory": memory.rss,
+                "root_disk": psutil.disk_usage("/").used - initial_disk_bytes,
             }
             print(json.dumps(sample | {name: counters.bytes_sent for name, counters in network.items()}), flush=True)
         time.sleep(0.5)
@@ -126,7 +127,7 @@ def summarize_build(build, usages, interface):
     for name, counter, scale in ("cpu_microseconds", "cpu_seconds", 1e6), ("network_bytes", interface, 1):
         totals = {role: sum_increases(nodes, counter, *interval) * scale for role, nodes in usages.items()}
         summary[f"{name}_per_node"] = {role: round(total / build["node_count"], 1) for role, total in totals.items()}
-    for name in "private_memory", "resident_memory":
+    for name in "private_memory", "resident_memory", "root_disk":
         samples = [usage[name][slice(*np.searchsorted(usage["time"], interval))] for usage in usages["worker"]]
         peaks = [max(values) >> 20 for values in samples if values]
         summary[f"worker_peak_{name}_mib"] = {"median": np.median(peaks), "max": max(peaks)}
