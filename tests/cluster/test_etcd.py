@@ -58,6 +58,22 @@ async def test_txn_runs_the_branch_that_its_compares_select(etcd):
     assert deleted.succeeded and deleted.ranges[0].items == []
 
 
+async def test_stalled_read_is_repeated_through_the_raft_log(etcd, monkeypatch):
+    revision, send_call = await etcd.put("/stalled", b"value"), etcd.call
+
+    async def stall_reads(path, request, **options):
+        if "delete" not in str(request):
+            await asyncio.Event().wait()
+        return await send_call(path, request, **options)
+
+    monkeypatch.setattr("coengage.cluster.etcd._STALLED_READ_SECONDS", 0.01)
+    monkeypatch.setattr(etcd, "call", stall_reads)
+    result = await etcd.range("/stalled")
+    assert (result.revision, result.items[0].value) == (revision, b"value")
+    txn_result = await etcd.txn([Compare("/stalled", "version", "==", 0)], [], [Range("/stalled")])
+    assert (txn_result.succeeded, txn_result.ranges) == (False, [result])
+
+
 async def test_revoked_lease_deletes_its_keys(etcd):
     lease = await etcd.grant_lease(60)
     await etcd.put("/key", b"", lease=lease)

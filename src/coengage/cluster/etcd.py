@@ -48,6 +48,10 @@ RequestKind = Literal["read", "idempotent_write", "write"]
 _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
 # A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
 _UNHEDGED_TIMEOUT = 2.0
+# A new leader of etcd 3.4 drops read requests until its first commit, which blocks all of a member's reads for 7 s.
+# A transaction that contains a write goes through the Raft log instead.
+_STALLED_READ_SECONDS = 1.2
+_EMPTY_WRITE = Delete("/absent")
 _REPORT_INTERVAL = 1.0
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
@@ -100,6 +104,7 @@ class EtcdClient:
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         )
+        self._has_selected_members = bool(addresses)
         self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
         self._highest_revisions: dict[str, int] = {}  # By cluster ID.
         self._report_task: asyncio.Task[None] | None = None
@@ -116,7 +121,9 @@ class EtcdClient:
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
         """Read `Range(key, **options)`."""
-        response = await self.call("kv/range", Range(key, **options).encode(), timeout=timeout)
+        response = await self._read("kv/range", Range(key, **options).encode(), timeout)
+        if "responses" in response:
+            return decode_txn(response).ranges[0]
         return decode_range(response, decode_revision(response))
 
     async def get(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> KeyValue | None:
@@ -139,15 +146,14 @@ class EtcdClient:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> TxnResult:
         """Apply `success` if all `compares` hold, else `failure`. Writes are sent again only if `idempotent`."""
-        kind: RequestKind = "idempotent_write" if idempotent else "write"
-        if all(isinstance(operation, Range) for operation in (*success, *failure)):
-            kind = "read"
         request = {
             "compare": [compare.encode() for compare in compares],
             "success": [encode_operation(operation) for operation in success],
             "failure": [encode_operation(operation) for operation in failure],
         }
-        return decode_txn(await self.call("kv/txn", request, kind, timeout))
+        if all(isinstance(operation, Range) for operation in (*success, *failure)):
+            return decode_txn(await self._read("kv/txn", request, timeout))
+        return decode_txn(await self.call("kv/txn", request, "idempotent_write" if idempotent else "write", timeout))
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         return int((await self.call("lease/grant", {"TTL": ttl_seconds}, "idempotent_write"))["ID"])
@@ -173,6 +179,19 @@ class EtcdClient:
         except TimeoutError:
             self._avoid_member(call.first_index)
             raise call.create_error() from None
+
+    async def _read(self, path: str, request: Message, timeout: float) -> Message:
+        """Call `path`. If that stalls, the response may be that of an equivalent transaction in the Raft log."""
+        if self._has_selected_members or timeout <= _STALLED_READ_SECONDS:
+            return await self.call(path, request, timeout=timeout)
+
+        async def read_through_log(_: Progress) -> Message:
+            txn: Message = request if path == "kv/txn" else {"success": [{"request_range": request}], "failure": []}
+            txn = txn | {"failure": [*txn["failure"], encode_operation(_EMPTY_WRITE)]}
+            return await self.call("kv/txn", txn, timeout=timeout - _STALLED_READ_SECONDS)
+
+        attempts = [lambda _: self.call(path, request, timeout=timeout), read_through_log]
+        return await run_hedged(attempts, _STALLED_READ_SECONDS, UnavailableError)
 
     async def _run_attempt(self, call: _Call, attempt_number: int, _: Progress) -> Message:
         index = (call.first_index + attempt_number) % len(self._urls)

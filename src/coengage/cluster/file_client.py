@@ -26,6 +26,7 @@ from coengage.core.rows import Buffer
 Result = TypeVar("Result")
 # Returns one result for each of the given request indexes, from one address.
 _Fetch: TypeAlias = Callable[[str, list[int], Progress], Awaitable[list[Result]]]
+_Pace: TypeAlias = Callable[[int], Awaitable[None]]
 
 _MAX_INLINE_BYTES = 1 << 20  # aiohttp expects larger request bodies as streams.
 _BULK_HEDGE_DELAY = 1.0
@@ -42,8 +43,11 @@ class MissingFileError(_CopyError):
 
 
 class FileClient:
-    def __init__(self, config: Config, *, hedge_delay: float = 0.25, timeout: float = 10.0) -> None:
-        """`hedge_delay` and `timeout` are seconds without progress."""
+    def __init__(
+        self, config: Config, *, hedge_delay: float = 0.25, timeout: float = 10.0, pace_download: _Pace | None = None
+    ) -> None:
+        """`hedge_delay` and `timeout` are seconds without progress. Downloads await `pace_download(byte_count)`."""
+        self._pace_download = pace_download
         self._own_address = config.node.address
         self._hedge_delay, self._timeout = hedge_delay, timeout
         self._session = create_peer_session(config, timeout)
@@ -127,7 +131,8 @@ class FileClient:
 
         async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
             async with self._request("GET", address, f"files/{file.name}") as response:
-                await receive_file(self._track_chunks(address, response, progress), file, path, sync=sync)
+                chunks = self._track_chunks(address, response, progress, self._pace_download)
+                await receive_file(chunks, file, path, sync=sync)
             return [None]
 
         await self._fetch_all([file], fetch)
@@ -252,9 +257,12 @@ class FileClient:
             raise PeerError(f"file service {address}: {str(error) or type(error).__name__}") from error
 
     async def _track_chunks(
-        self, address: str, response: aiohttp.ClientResponse, progress: Progress
+        self, address: str, response: aiohttp.ClientResponse, progress: Progress, pace: _Pace | None = None
     ) -> AsyncIterator[bytes]:
         async for chunk in iterate_chunks(response.content):
+            if pace:
+                progress.finish()  # This wait is no reason to hedge.
+                await pace(len(chunk))
             progress.record()
             self.received_bytes[address] += len(chunk)
             yield chunk

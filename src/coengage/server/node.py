@@ -18,6 +18,7 @@ from coengage.core.config import Config
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
 from coengage.server.app.application import create_app
+from coengage.server.download_pacing import DownloadPacer
 from coengage.server.listener import open_listener
 from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.server.node_context import NodeContext
@@ -84,13 +85,14 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         node_state, directory = settings.node_state, config.node.data_directory / "files"
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
         etcd = await stack.enter_async_context(EtcdClient(config))
-        files = await stack.enter_async_context(FileClient(config))
+        metrics = SharedMetrics(node_state.metrics_path, config.serving.processes)
+        pacer = DownloadPacer(lambda: sum(metrics.read_totals().responses.values()))
+        files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
         await stack.enter_async_context(FileService(config, directory))
         log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
         tailer = await stack.enter_async_context(LogTailer(config, etcd, files))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
-        metrics = SharedMetrics(node_state.metrics_path, config.serving.processes)
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
         host = GraphHost(config.serving, node_state.clock, pool, shards, tailer, tasks)
         agent = VersionAgent(config, etcd, files, directory, host, serving_state)
