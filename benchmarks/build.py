@@ -2,7 +2,6 @@
 
 import json
 import re
-import signal
 import threading
 import time
 from functools import partial
@@ -10,15 +9,12 @@ from pathlib import Path
 
 import click
 
+from benchmarks.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
 from coengage.api.synthetic import Population
-from coengage.core.files import compute_checksum
-from coengage.core.manifest import Manifest
 
-FAULTS = "kill", "pause", "slow"
 FAULT_NODE = "worker-0"
-FAULT_STAGE = "item-edges"
 
 
 def print_stages(stages):
@@ -31,23 +27,8 @@ def print_stages(stages):
         )
 
 
-def run_fault(send_signal, fault, is_finished):
-    """Kill a worker, pause it, or let it run a tenth of the time, until `is_finished` is set."""
-    while not is_finished.is_set():
-        send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
-        is_finished.wait(0.18 if fault == "slow" else None)
-        send_signal(signal.SIGCONT)
-        time.sleep(0.02)
-
-
 def get_peak_memory_mib(node):
     return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10
-
-
-def get_output_checksum(client):
-    manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
-    groups = manifest.common_files, manifest.export_files, *manifest.shard_files
-    return compute_checksum(file.checksum.encode() for files in groups for file in files)
 
 
 def measure_build(cluster, node_count, fault):

@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
-from benchmarks.build import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
+from benchmarks.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
 from benchmarks.build_stages import describe_lists
 from coengage.api.synthetic import LOG_DURATION_MS, Population
 from coengage.cli.options import pass_client

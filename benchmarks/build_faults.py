@@ -1,0 +1,25 @@
+"""Worker faults during a build, and the checksum that they must not change."""
+
+import signal
+import time
+
+from coengage.core.files import compute_checksum
+from coengage.core.manifest import Manifest
+
+FAULTS = "kill", "pause", "slow"
+FAULT_STAGE = "item-edges"
+
+
+def run_fault(send_signal, fault, is_finished):
+    """Kill a worker, pause it, or let it run a tenth of the time, until `is_finished` is set."""
+    while not is_finished.is_set():
+        send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+        is_finished.wait(0.18 if fault == "slow" else None)
+        send_signal(signal.SIGCONT)
+        time.sleep(0.02)
+
+
+def get_output_checksum(client):
+    manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
+    groups = manifest.common_files, manifest.export_files, *manifest.shard_files
+    return compute_checksum(file.checksum.encode() for files in groups for file in files)
