@@ -31,8 +31,7 @@ the point that the search had reached.
 
 A trial builds the I-I graph of the sample with the production kernels, encodes serving files and ranks the validation
 users with the serving engine. Each round scores the neighboring grid values of every parameter in parallel, and moves
-all improving parameters at once, so four rounds replace about 25 sequential steps. Parameters that only requests read
-share one graph.
+all improving parameters at once. [tuning-speed.md](tuning-speed.md) has the search's cost and its variants.
 
 - **Objective.** Equal weights on log recall@20 and @200 followed noise on movielens (610 users): it chose 8 seeds and
   gave 16.0 / 47.1. Weights of 0.2, 0.2 and 0.6 on @20, @50 and @200 gave 14.5 / 49.6.
@@ -70,9 +69,9 @@ search stopped early, and movielens fell to 14.6 / 46.4. Its recall@200 moved be
 
 ## Cost
 
-Tuning takes 55 to 100 CPU-s for 1M events, several times the rest of that build, and 2 CPU-s for a log whose sample is
-too sparse (5M nodes). So the controller reuses a result for a day while the log's size stays within a tenth. The first
-build of a log still pays in full.
+Tuning first took 55 to 100 CPU-s for 1M events, and 2 CPU-s for a log whose sample is too sparse (5M nodes). So the
+controller reuses a result for a day while the log's size stays within a tenth. [tuning-speed.md](tuning-speed.md)
+records how the first build of a log became faster.
 
 ## The replay target
 

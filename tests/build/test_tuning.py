@@ -88,7 +88,8 @@ def test_newest_items_are_held_out_of_the_training_histories():
     assert len(sample.histories.items) == 9
 
 
-def test_short_lived_items_get_a_half_life_and_configured_values_win():
+def test_short_lived_items_get_a_half_life_and_configured_values_win(monkeypatch):
+    monkeypatch.setattr("coengage.build.tuning_sample.MAX_CLUSTERED_USERS", 1500)
     config = {"ranking": {"popularity_exponent": 0.123, "backward_weight": 1}}
     ranking = Recommender.fit(generate_news_log(), config).manifest.ranking
     assert ranking.half_life < 30 * DAY_MS / 1000

@@ -22,6 +22,7 @@ from coengage.model.quantizer import assign_user_codes, train_quantizer
 MAX_SAMPLE_EVENTS = 3_000_000
 MIN_VALIDATION_USERS = 300
 MAX_VALIDATION_USERS = 8000
+MAX_CLUSTERED_USERS = 50_000  # The first users get codes. The validation users are among them.
 HELD_OUT_SHARE = 0.2
 # A sample of users thins out every item's engagers. Below this median degree it no longer resembles the graph.
 MIN_SAMPLED_DEGREE = 16
@@ -49,7 +50,8 @@ def _select_entries(histories: Histories, is_selected: NDArray[np.bool_]) -> His
 def hold_out_items(aggregate: Aggregate) -> ValidationSample:
     """Hold out the newest items of some users. Both users and items of equal time are in pseudorandom order."""
     offsets, degrees = aggregate.histories.offsets, np.diff(aggregate.histories.offsets)
-    users = np.flatnonzero((degrees > 1) & find_trusted_users(aggregate.histories))[:MAX_VALIDATION_USERS]
+    is_eligible = (degrees > 1) & find_trusted_users(aggregate.histories)
+    users = np.flatnonzero(is_eligible[:MAX_CLUSTERED_USERS])[:MAX_VALIDATION_USERS]
     held_out_counts = np.zeros_like(degrees)
     held_out_counts[users] = np.maximum(degrees[users] * HELD_OUT_SHARE, 1)
     is_held_out = get_entry_positions(offsets) < repeat_rows(held_out_counts, offsets)
@@ -85,11 +87,16 @@ def compute_time_span(histories: Histories) -> float:
     return float(np.ptp(np.quantile(times[times > 0], [0.05, 0.95])) / 1000) if times.any() else 0.0
 
 
+def get_clustered_histories(sample: ValidationSample) -> Histories:
+    offsets = sample.histories.offsets[: MAX_CLUSTERED_USERS + 1]
+    return Histories._make([offsets, *(column[: offsets[-1]] for column in sample.histories[1:])])
+
+
 def cluster_users(histories: Histories) -> NDArray[np.uint32]:
     """Return the users' codes. Subspace iteration on the U-I matrix replaces the encoder, at a tenth of its cost."""
     degrees = np.bincount(histories.items).astype(np.float32)
     offsets, items, *_ = truncate_histories(histories, MAX_NEIGHBORS)
-    edges, users = NeighborLists(offsets, items, (degrees**-0.5)[items]), np.arange(len(offsets) - 1, dtype=np.uint32)
+    edges, users = NeighborLists(offsets, items, degrees[items] ** -0.5), np.arange(len(offsets) - 1, dtype=np.uint32)
     vectors = np.random.default_rng(0).standard_normal((len(users), DIMENSION), np.float32)
     for _ in range(_ITERATION_COUNT):
         item_vectors = np.zeros((len(degrees), DIMENSION), np.float32)

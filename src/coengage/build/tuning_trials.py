@@ -18,7 +18,13 @@ from coengage.build.local_executor import LocalStore
 from coengage.build.serving_stages import compute_cluster_terms, rank_cluster_items
 from coengage.build.tables import read_columns, write_columns
 from coengage.build.tuning_graph import ListBlock, SharedJoin, get_budgets, plan_item_lists, prepare_join
-from coengage.build.tuning_sample import ValidationSample, cluster_users, compute_time_span, read_validation_sample
+from coengage.build.tuning_sample import (
+    ValidationSample,
+    cluster_users,
+    compute_time_span,
+    get_clustered_histories,
+    read_validation_sample,
+)
 from coengage.core.array_file import Arrays
 from coengage.core.config import Config
 from coengage.core.config.ranking import RankingConfig
@@ -74,14 +80,14 @@ def write_trial_data(store: Store, inputs: tuple[EventSource, Config], task: int
         return None
     with ThreadPoolExecutor(1) as pool:
         join = pool.submit(prepare_join, sample)
-        data = _TrialData(sample, cluster_users(sample.histories), join.result())
+        data = _TrialData(sample, cluster_users(get_clustered_histories(sample)), join.result())
     return SampleSummary(write_columns(store, "trial-data", task, data), compute_time_span(sample.histories))
 
 
 def _encode_other_tables(data: _TrialData, statistics: ItemStatistics, ranking: RankingConfig) -> list[Arrays]:
     """Return all serving files except the item lists."""
     sample, codes, _ = data
-    histories, item_count, user_count = sample.histories, sample.item_ids.row_count, len(sample.users)
+    histories, item_count, user_count = get_clustered_histories(sample), sample.item_ids.row_count, len(sample.users)
     (sampling, budget), cluster_count = get_budgets(sample), codes[:, 0].max() + 1
     cluster_terms = compute_cluster_terms(histories, codes[:, 0], histories.timestamps.max(), ranking, sampling)
     popularity = NeighborLists(np.array([0, item_count]), np.arange(item_count, dtype=np.uint32), statistics.popularity)

@@ -1,0 +1,86 @@
+# Tuning within a 15-second build
+
+**Problem.** A build of 1M events took 6 to 10 s with a cached tuning result, and 45 s when it tuned (8 threads, busy).
+
+The profile, on 1M generated events: the sample 0.6 s, the sample's cluster codes 4.2 s (serial, 3.1 s of it encoder
+training), then four rounds of graphs at 1.4 CPU-s and evaluations at 0.3 CPU-s each, then one more graph and nine serial
+evaluations for `head_limit`. Only 0.5 to 0.6 s of a graph is the I-I kernel, and 0.08 s of an evaluation the ranking
+kernel. Those two are the roofline of an exact trial.
+
+Scores below are differences of the validation objective in percent (log recall). Designs were chosen by those, not by
+the test splits. Times are from a busy machine, where the same code varies by a factor of 1.5.
+
+## Cheaper trials
+
+| Change | Its own gain |
+| --- | --- |
+| Sample and group the engagements once; a trial only reweights the join's operands | 0.2 s per graph |
+| Compute lists only for the validation users' items | 13% of the sources on generated data, 7% on gowalla, none on tmall |
+| `edge_exponent` is applied after the join, so its values share one | 2 of 11 joins per round |
+| Hits from a per-item marker array instead of a hash set | 0.07 to 0.15 s per evaluation became under 0.02 s |
+| No `Request` object for a bare user ID; no directory sync for a trial's files | 0.03 s per evaluation, with the GIL held; 0.05 to 0.19 s of waiting per graph |
+| A graph is 16 blocks of sources on 4 threads | No CPU; a round has only about 10 graphs for 32 threads |
+| The `head_limit` bisection ranks 2,000 users, and no other trial computes a head share | A quarter of the users in 8 evaluations |
+| Only the first 50,000 users get codes | With about 800,000 users: 50.7 to 33.3 CPU-s in all, and 11.2 to 2.1 in the serial stage |
+
+The last stage still builds the winner's graph again. Computing a limit in every trial that might win costs more than
+that one graph, and the stage now also scores the last round's combined move, which used to be discarded.
+
+**Rejected: a sample of the target items.** Keeping a quarter of the targets, with a quarter of the list lengths, entry
+budget and cutoffs, halves a trial. But the few most popular items decide the popularity parameters, and a sample has or
+lacks them:
+
+| Score change | All items | Three different quarters |
+| --- | --: | --- |
+| generated, `popularity_exponent` 0.2 | 8.2 | 2.3, 3.0, 23.2 |
+| generated, `user_exponent` 0.75 | -4.5 | -6.5, -7.2, 2.5 |
+| gowalla, `popularity_exponent` 0.2 | -0.2 | 0.6, 0.2, 0.2 |
+
+## Codes without training
+
+Trials need cluster lists only to weigh them against the other sources. Four subspace iterations on the U-I matrix give
+about the same curve as the trained encoder. Cells are the score at `cluster_weight` 0.05 / 0.15 / 0.3 / 0.6, and seconds.
+
+| | Trained encoder | Subspace iteration |
+| --- | --- | --- |
+| gowalla | 0.4 / 0.7 / 0.5 / -2.6 in 2.3 s | 0.7 / 1.1 / 1.1 / -1.4 in 0.24 s |
+| tmall | -0.1 / -0.2 / -1.9 / -8.6 in 1.5 s | 0.0 / -0.2 / -1.5 / -7.4 in 0.12 s |
+| generated | 10.5 / 16.1 / 17.1 / 16.8 in 1.6 s | 11.6 / 16.2 / 16.7 / 16.5 in 0.13 s |
+| tiktok | 1.8 / 4.1 / 5.0 / 5.8 in 0.5 s | 1.1 / 3.9 / 3.5 / 1.2 in 0.04 s |
+
+It understates the clusters on sparse tiktok. On the other three, the cluster source alone scored 4 to 21 points better
+than with the encoder that the sample used to train, so this may be a good initialization for the real encoder. That
+was not tried.
+
+## Fewer trials
+
+Cells are the final score, and in parentheses the joins. "+1" is the evaluation of the last combined move. The small
+datasets stand in for large logs whose optimum is far from the defaults.
+
+| Search | gowalla | tmall | generated 1 | generated 2 | deskdrop | tiktok | movielens |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before: 4 rounds, the first two with two steps each way | 0.35 (14) | 4.96 (22) | 7.58 (44) | 7.82 (44) | 16.6 (45) | 108.9 (22) | 3.8 (46) |
+| Its first 2 rounds | 0.35 (14) | 4.96 (14) | 7.00 (28) | 6.70 (28) | 14.1 (28) | 105.6 (15) | 2.2 (28) |
+| 3+1 rounds of one step | 0.35 (8) | 4.84 (12) | 7.58 (26) | 7.39 (27) | 18.0 (27) | 101.0 (15) | 2.7 (27) |
+| **3+1 rounds, and a second step where a parameter just moved** | 0.35 (8) | 4.84 (14) | 7.58 (29) | 7.39 (29) | 19.8 (30) | 108.9 (16) | 2.7 (29) |
+| The same with 2+1 rounds | 0.35 (8) | 4.84 (10) | 7.58 (21) | 6.97 (21) | 14.9 (20) | 100.8 (12) | 2.7 (20) |
+| 3+1, dropping join parameters that did not move | | | 6.55 (21) | 6.75 (19) | | | |
+
+Dropping fails because `backward_weight` pays only after other parameters have moved. Single steps can stop on a narrow
+ridge that two steps would cross. Logs of up to 300,000 events keep 8 rounds.
+
+## Quality
+
+Recall@20 / recall@200 on test data, before and after.
+
+| | Before | After | After, with four other seeds of the sample's quantizer |
+| --- | --- | --- | --- |
+| gowalla | 18.69 / 48.6 | 18.72 / 48.7 | |
+| tmall | 15.44 / 40.3 | 15.54 / 40.2 | |
+| deskdrop | 30.96 / 68.2 | 30.22 / 67.5 | 31.2 to 31.4 / 68.0 to 68.2 |
+| tiktok | 10.02 / 31.8 | 10.07 / 32.0 | 10.0 to 10.1 / 31.8 to 32.0 |
+| movielens | 14.23 / 48.5 | 14.83 / 48.8 | 14.7 to 15.1 / 48.1 to 48.8 |
+| Replay of generated logs, seeds 11, 12 and 13 | 19.56 / 45.6, 19.42 / 45.8, 19.71 / 45.8 | 19.61 / 45.8, 19.55 / 45.9, 19.86 / 45.8 | |
+
+The shipped seed is the worst of five on deskdrop, and one of the five is below 98% of the baseline's recall@200 on
+movielens (48.2). Both datasets have too few users to separate the final candidates, and the seed was not chosen by them.
