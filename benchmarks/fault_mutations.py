@@ -3,60 +3,107 @@
 import os
 import shutil
 import tempfile
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
+import click
 import uvloop
 
 from benchmarks.faults import create_isolated_deployment
-from benchmarks.host_faults import partition_from_storage
+from benchmarks.host_faults import partition_from_storage, start_with_clock_ahead
 from tests.faults.checker import check_history
 from tests.faults.history import read_history
 from tests.faults.scenario import Step, run_scenario
 
-# The check that must fail: the file, the original text and its replacement.
+
+class Mutation(NamedTuple):
+    check_name: str  # The check that must fail.
+    file_name: str
+    original: str
+    replacement: str
+    config_name: str = "flag"
+    fault: Callable = partition_from_storage
+    node_groups: tuple = (("server-0",), ("server-1",))  # Each group gets `fault` in turn.
+
+
+CONTROLLERS = (("controller-0", "controller-1"),)
 MUTATIONS = {
-    "saved_events": (
+    "lost_event": Mutation(
+        "saved_events",
         "log/writer.py",
         "tables.append(rows)",
         "tables.append(rows[len(rows) == 9 and deadline % 1 < 0.02 :])",
     ),
-    "single_version": (
-        "server/shard_service.py",
+    "short_window": Mutation(
+        "saved_events", "log/cut.py", "history_window * 1000", "history_window * 900", "retention"
+    ),
+    "window_after_outage": Mutation(
+        "saved_events",
+        "log/cut.py",
+        "Window(published_log_offset",
+        "Window(1 << 60",
+        "retention",
+        node_groups=CONTROLLERS,
+    ),
+    "mixed_versions": Mutation(
+        "single_version",
+        "server/shards/service.py",
         "_versions.get(version)",
         "_versions.get(max(self._versions, default=0))",
     ),
-    "monotonic_versions": ("server/version_state.py", "read_clock() < self.lease_deadline", "self.version > 0"),
-    "pool": ("server/loaded_version.py", "self.get_pool_lag() > self._max_lag", "False"),
-    "staleness": ("server/retriever.py", "get_age() >", "get_age() - 1 >"),
-    "hidden_items": ("retrieval/live_writer.py", "== Action.HIDE_ITEM", "is None"),
-    "deleted_users": ("server/live_feed.py", "if chunk.directives.num_rows:", "if False:"),
+    "unlimited_lease": Mutation(
+        "monotonic_versions", "server/versions/state.py", "read_clock() < self.lease_deadline", "self.version > 0"
+    ),
+    "unreported_lag": Mutation(
+        "pool", "server/versions/loaded_version.py", "self.get_pool_lag() > self._max_lag", "False"
+    ),
+    "local_clock": Mutation(
+        "pool",
+        "log/commit_times.py",
+        "(await self._clock.read_time()).expiry_ms",
+        "int(1000 * time.time())",
+        fault=start_with_clock_ahead,
+    ),
+    "late_stale_flag": Mutation("staleness", "server/retriever.py", "get_age() >", "get_age() - 1 >"),
+    "no_stale_refusal": Mutation("staleness", "server/retriever.py", '== "refuse"', "is None", "refuse"),
+    "ignored_hide": Mutation("hidden_items", "retrieval/live_writer.py", "== Action.HIDE_ITEM", "is None"),
+    "ignored_directives": Mutation(
+        "deleted_users", "server/versions/live_feed.py", "if chunk.directives.num_rows:", "if False:"
+    ),
 }
 
 
-def count_violations(directory):
+def count_violations(directory, mutation):
     directory.mkdir()
-    deployment = create_isolated_deployment(directory)
-    steps = [Step([(partition_from_storage, node)], 18) for node in deployment.get_nodes("server")[:2]]
-    uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl", seed=0))
-    verdicts = check_history(read_history(directory / "history.jsonl"))
+    deployment = create_isolated_deployment(directory, mutation.config_name)
+    steps = [
+        Step([(mutation.fault, node) for node in deployment.nodes if node.name in names], 22)
+        for names in mutation.node_groups
+    ]
+    uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", seed=0))
+    verdicts = check_history(read_history(directory / "history.jsonl.gz"))
     return {name: len(verdict.violations) for name, verdict in verdicts.items() if verdict.violations}
 
 
-def main():
+@click.command(help=__doc__)
+@click.argument("names", nargs=-1, type=click.Choice(list(MUTATIONS)))
+def main(names):
     with tempfile.TemporaryDirectory() as directory:
         source_directory = shutil.copytree(Path(__file__).parents[1] / "src", Path(directory, "src"))
         os.environ["PYTHONPATH"] = str(source_directory)
-        for check_name, (file_name, original, replacement) in MUTATIONS.items():
-            path = source_directory / "coengage" / file_name
+        for name in names or MUTATIONS:
+            mutation = MUTATIONS[name]
+            path = source_directory / "coengage" / mutation.file_name
             source = path.read_text()
-            assert original in source, f"{file_name} no longer contains {original!r}"
-            path.write_text(source.replace(original, replacement))
+            assert mutation.original in source, f"{mutation.file_name} no longer contains {mutation.original!r}"
+            path.write_text(source.replace(mutation.original, mutation.replacement))
             with ProcessPoolExecutor(1) as pool:  # Its namespaces end with the process.
-                violation_counts = pool.submit(count_violations, Path(directory, check_name)).result()
+                violation_counts = pool.submit(count_violations, Path(directory, name), mutation).result()
             path.write_text(source)
-            print(check_name, violation_counts, flush=True)
-            assert check_name in violation_counts, f"the checker missed the mutation of {file_name}"
+            print(name, violation_counts, flush=True)
+            assert mutation.check_name in violation_counts, f"the checker missed mutation {name}"
 
 
 if __name__ == "__main__":

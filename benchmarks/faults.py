@@ -14,24 +14,42 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.host_faults import HOST_FAULTS, fill_disk, get_host, isolate_nodes, partition_node
+from benchmarks.host_faults import (
+    HOST_FAULTS,
+    fill_disk,
+    get_host,
+    isolate_nodes,
+    partition_node,
+    start_with_clock_ahead,
+    start_with_clock_behind,
+)
+from coengage.core.config import parse_config
 from tests.faults.checker import check_history, get_statuses
+from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
 from tests.faults.history import read_history, select_successes
-from tests.faults.process_faults import PROCESS_FAULTS, erase_disk, kill_node, pause_node
+from tests.faults.process_faults import (
+    PROCESS_FAULTS,
+    erase_disk,
+    kill_node,
+    overwrite_open_files,
+    pause_node,
+    truncate_open_files,
+)
 from tests.faults.scenario import Step, run_scenario
 from tests.faults.workload import record_workload
 
-NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 2}
+NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
 ROLES = ("storage", "server", "controller", "worker")
 FAULTS = PROCESS_FAULTS + HOST_FAULTS
+FILE_FAULTS = (overwrite_open_files, truncate_open_files)
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
 
 
-def create_isolated_deployment(directory):
+def create_isolated_deployment(directory, config_name):
     hosts = map(get_host, itertools.count())
     hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in NODE_COUNTS.items()}
-    deployment = Deployment(directory.resolve(), hosts_by_option, 8400)
+    deployment = Deployment(directory.resolve(), hosts_by_option, 8400, config_name)
     isolate_nodes(deployment.nodes)
     return deployment
 
@@ -50,6 +68,12 @@ def generate_steps(deployment, generator):
         ]
         for fault in (kill_node, pause_node, partition_node, fill_disk):
             groups.append([(fault, node) for node in generator.sample(deployment.get_nodes("storage"), 2)])
+        groups += [[(fault, choose_node(role))] for fault in FILE_FAULTS for role in ("server", "worker")]
+        groups += [[(fault, node) for node in deployment.get_nodes("server")] for fault in FILE_FAULTS]
+        for fault in (kill_node, pause_node, erase_disk):
+            groups.append([(fault, node) for node in generator.sample(deployment.get_nodes("worker"), 2)])
+        for fault in (start_with_clock_ahead, start_with_clock_behind):  # One of them becomes the leader.
+            groups.append([(fault, node) for node in deployment.get_nodes("controller")])
         groups.append([(kill_node, node) for node in deployment.nodes])
         groups.append([(erase_disk, node) for node in deployment.nodes if node.role != "storage"])
         for faults in generator.sample(groups, len(groups)):
@@ -88,27 +112,35 @@ def summarize_failover(history):
     return {"requests": len(latencies), "failed": latencies.count(math.inf), "p99_seconds": p99_seconds}
 
 
-def report_history(history_path):
-    history = read_history(history_path)
-    verdicts, faults = check_history(history), select_successes(history, "fault")
+def report_verdicts(history, verdicts, **figures):
+    """Print a JSON summary, and fail with each check's first violation."""
     violations = {name: verdict.violations for name, verdict in verdicts.items() if verdict.violations}
     summary = {
         "operations": len(history),
         "versions": len({status.result["version"] for status in get_statuses(history)}),
-        "faults": len(faults),
-        "faults_during_switch": sum(fault.result["during_switch"] for fault in faults),
         "checked": {name: verdict.checked_count for name, verdict in verdicts.items()},
         "violations": {name: len(operations) for name, operations in violations.items()},
-        "ingest_gap_seconds": compute_ingest_gaps(history),
-        "server_failover": summarize_failover(history),
     }
-    click.echo(json.dumps(summary))
+    click.echo(json.dumps(summary | figures))
     if violations:
         raise click.ClickException("\n".join(f"{name}: {operations[0]}" for name, operations in violations.items()))
 
 
-async def record_remote_cluster(urls, api_key, history_path, seed):
-    async with record_workload(urls.split(","), api_key, history_path, seed):
+def report_history(history_path):
+    history = read_history(history_path)
+    faults = select_successes(history, "fault")
+    report_verdicts(
+        history,
+        check_history(history),
+        faults=len(faults),
+        faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
+        ingest_gap_seconds=compute_ingest_gaps(history),
+        server_failover=summarize_failover(history),
+    )
+
+
+async def record_remote_cluster(urls, api_key, history_path, config, seed):
+    async with record_workload(urls.split(","), api_key, history_path, config, seed):
         click.echo("Inject faults now. Close stdin once the cluster is healthy again.", err=True)
         await asyncio.to_thread(sys.stdin.read)
 
@@ -118,21 +150,28 @@ async def record_remote_cluster(urls, api_key, history_path, seed):
     "--output-directory", type=click.Path(path_type=Path), default=tempfile.mkdtemp, help="An empty directory."
 )
 @click.option("--fault-count", default=256, show_default=True)
+@click.option(
+    "--fault-pattern", default="", help="A regular expression that selects the faults, such as 'clock.*server'."
+)
+@click.option("--config", "config_name", type=click.Choice(list(CONFIGS)), default="flag", show_default=True)
 @click.option("--seed", default=0)
 @click.option(
     "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
 )
 @click.option("--api-key", envvar="COENGAGE_API_KEY", help="The admin key for --urls.")
-def main(output_directory, fault_count, seed, urls, api_key):
+def main(output_directory, fault_count, fault_pattern, config_name, seed, urls, api_key):
     """Record clients while a local cluster fails, and check their history. This needs root (see host_faults.py)."""
     output_directory.mkdir(parents=True, exist_ok=True)
     click.echo(f"The history and node logs are in {output_directory}", err=True)
-    history_path = output_directory / "history.jsonl"
+    history_path = output_directory / "history.jsonl.gz"
     if urls:
-        uvloop.run(record_remote_cluster(urls, api_key, history_path, seed))
+        uvloop.run(record_remote_cluster(urls, api_key, history_path, parse_config(CONFIGS[config_name]), seed))
     else:
-        deployment = create_isolated_deployment(output_directory)
-        steps = itertools.islice(generate_steps(deployment, random.Random(seed)), fault_count)
+        deployment = create_isolated_deployment(output_directory, config_name)
+        steps = generate_steps(deployment, random.Random(seed))
+        steps = itertools.islice(
+            (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
+        )
         uvloop.run(run_scenario(deployment, steps, history_path, seed))
         click.echo(json.dumps({"restarts": Counter(deployment.restarted_names)}))
     report_history(history_path)

@@ -10,6 +10,8 @@ from pathlib import Path
 _CLIENT_ADDRESS = "10.0.1.1"
 _NODE_SUBNET = "10.0.0.0/24"
 _DISK_BYTES = 4 << 30
+_CLOCK_OFFSETS = (90, 3600, 10 * 3600)
+_START_SECONDS = 15  # Long enough for a restarted node to rejoin, and to take part in a version switch.
 _CLONE_NEWNS, _CLONE_NEWNET = 0x20000, 0x40000000
 # libfaketime 0.9.10 shifts absolute monotonic deadlines, which breaks `time.sleep`. This bypasses its wrapper.
 _SLEEP_SOURCE = """
@@ -109,9 +111,27 @@ def _set_clock_offset(node, seconds):
 
 @contextlib.asynccontextmanager
 async def shift_clock(node, generator):
-    _set_clock_offset(node, generator.choice([-1, 1]) * generator.choice([90, 3600, 10 * 3600]))
+    _set_clock_offset(node, generator.choice([-1, 1]) * generator.choice(_CLOCK_OFFSETS))
     yield
     _set_clock_offset(node, 0)
+
+
+@contextlib.asynccontextmanager
+async def _start_with_clock_offset(node, seconds):
+    node.kill_process()
+    _set_clock_offset(node, seconds)
+    node.start_process()
+    await asyncio.sleep(_START_SECONDS)
+    yield
+    _set_clock_offset(node, 0)
+
+
+def start_with_clock_ahead(node, generator):
+    return _start_with_clock_offset(node, generator.choice(_CLOCK_OFFSETS))
+
+
+def start_with_clock_behind(node, generator):
+    return _start_with_clock_offset(node, -generator.choice(_CLOCK_OFFSETS))
 
 
 HOST_FAULTS = (
@@ -121,4 +141,6 @@ HOST_FAULTS = (
     drop_one_way_connections,
     fill_disk,
     shift_clock,
+    start_with_clock_ahead,
+    start_with_clock_behind,
 )

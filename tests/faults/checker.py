@@ -12,16 +12,30 @@ from tests.faults import dataset
 from tests.faults.history import group_by_key, select_successes
 
 _RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "hideable", "deleted_user")
-READ_KINDS = (*_RECOMMENDATION_KINDS, "similar", "batch_neighbors")
-WRITE_KINDS = ("base", "batch", "live", "delete", "hide", "unhide")
+READ_KINDS = (*_RECOMMENDATION_KINDS, "similar", "imported_similar", "batch_neighbors")
+_EVENT_KINDS = ("import", "load", "base", "batch", "live", "delete")
+WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide")
+GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
+_FRESHNESS_DEADLINE = 4 * 3600
 _MAX_WRITE_DELAY = 60  # A failed directive is assumed to take effect within this time, or never.
 _CHECKSUM_MODULUS = 1 << 64
+_MAX_AMBIGUOUS_COUNT = 40  # A version that needs further ambiguous writes to explain it fails the check.
 
 
 class Verdict(NamedTuple):
     checked_count: int
     violations: list
+
+
+class Write(NamedTuple):
+    """All attempts to save one batch. It was first saved at an offset from `lowest` to `highest`, which is
+    infinite if no attempt was acknowledged. `effect` is what it adds to `event_count` and `event_checksum`."""
+
+    lowest: int
+    highest: float
+    effect: tuple
+    attempts: list
 
 
 class RunningMaximum:
@@ -47,82 +61,173 @@ def _get_log_offsets(history):
     return {status.result["version"]: status.result["log_offset"] for status in get_statuses(history)}
 
 
-def _compute_effect(kind, key):
-    """Return what a write adds to `event_count` and `event_checksum`."""
-    if kind == "delete":
-        events = dataset.generate_batch_events(key, user_count=1)
+def _get_graph(status):
+    return tuple(status.result[name] for name in GRAPH_FIELDS)
+
+
+def _select_distinct_statuses(history):
+    return {_get_graph(status): status for status in get_statuses(history)}.values()
+
+
+def _get_setting(history, name):
+    return select_successes(history, "settings")[0].result[name]
+
+
+def _compute_effect(attempt):
+    if attempt.kind in ("import", "load"):  # These events are not from `dataset`, so the key has their effect.
+        return attempt.key
+    if attempt.kind == "delete":
+        events = dataset.generate_batch_events(attempt.key, user_count=1)
         return -len(events), -dataset.compute_checksum(events)
     generators = {"batch": dataset.generate_batch_events, "live": dataset.generate_live_events}
-    events = dataset.generate_base_events() if kind == "base" else generators[kind](key)
+    events = dataset.generate_base_events() if attempt.kind == "base" else generators[attempt.kind](attempt.key)
     return len(events), dataset.compute_checksum(events)
 
 
-def _get_offset_range(attempts, offsets):
-    """Return bounds on the offset at which a write was first saved. The library can send several attempts."""
-    highest = attempts[-1].result["offset"] if attempts[-1].result else math.inf
-    is_exact = len(attempts) == 1 and attempts[0].client == "plain" and attempts[0].result
-    return highest if is_exact else offsets.get_value(attempts[0].start) + 1, highest
+def collect_writes(history):
+    """Return a Write by kind and key. One call of the library can send several attempts."""
+    offsets, writes = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset"), {}
+    for kind in _EVENT_KINDS:
+        for key, attempts in group_by_key(history, kind).items():
+            highest = min((attempt.result["offset"] for attempt in attempts if attempt.result), default=math.inf)
+            is_exact = attempts[0].client == "plain" and attempts[0].result
+            lowest = highest if is_exact else offsets.get_value(attempts[0].start) + 1
+            writes[kind, key] = Write(lowest, highest, _compute_effect(attempts[0]), attempts)
+    return writes
 
 
 def _add_effects(effects):
     return sum(count for count, _ in effects), sum(checksum for _, checksum in effects) % _CHECKSUM_MODULUS
 
 
+def compute_remainder(status, writes):
+    """Return the count and checksum that a version has beyond the `writes` acknowledged up to its offset."""
+    _, log_offset, event_count, event_checksum = _get_graph(status)
+    count, checksum = _add_effects([write.effect for write in writes if write.highest <= log_offset])
+    return _add_effects([(event_count, int(event_checksum, 16)), (-count, -checksum)])
+
+
+def _has_subset_sum(effects, total):
+    """Search by meeting in the middle, and stop at the first prefix of `effects` that has such a subset."""
+    sums, remainders = {(0, 0)}, {total}
+    for index, (count, checksum) in enumerate(effects[:_MAX_AMBIGUOUS_COUNT]):
+        if not sums.isdisjoint(remainders):
+            break
+        values, sign = (remainders, -1) if index % 2 else (sums, 1)
+        values |= {_add_effects([value, (sign * count, sign * checksum)]) for value in values}
+    return not sums.isdisjoint(remainders)
+
+
+def _rank_ambiguity(write):
+    """Failed and slow writes are the likeliest to be saved below their acknowledged offset."""
+    return write.highest < math.inf, write.attempts[0].start - write.attempts[-1].end
+
+
 def check_saved_events(history):
     """A version holds each write acknowledged up to its offset once, and each ambiguous write whole or not at all."""
-    offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
+    if _get_setting(history, "history_window"):
+        yield from _check_window_counts(history)
+        return
     unsaved = {("batch", read.key) for read in select_successes(history, "abandoned_batch") if not read.result["count"]}
-    writes = [
-        (*_get_offset_range(attempts, offsets), _compute_effect(kind, key))
-        for kind in ("base", "batch", "live", "delete")
-        for key, attempts in group_by_key(history, kind).items()
-        if (kind, key) not in unsaved
-    ]
-    for status in {tuple(status.result.values()): status for status in get_statuses(history)}.values():
+    writes = [write for key, write in collect_writes(history).items() if key not in unsaved]
+    for status in _select_distinct_statuses(history):
+        log_offset, remainder = status.result["log_offset"], compute_remainder(status, writes)
+        ambiguous = [write for write in writes if write.lowest <= log_offset < write.highest]
+        yield status, _has_subset_sum([write.effect for write in sorted(ambiguous, key=_rank_ambiguity)], remainder)
+
+
+def _find_windows(history):
+    """Return by `log_offset` the previous cut, and a time after which every acknowledgement is in the window."""
+    offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
+    served_offsets = RunningMaximum(get_statuses(history), "log_offset")
+    window, windows = _get_setting(history, "history_window") or math.inf, {}
+    for previous_offset, log_offset in itertools.pairwise([0, *sorted(set(_get_log_offsets(history).values()))]):
+        latest_cut_time = min(offsets.find_time_above(log_offset), served_offsets.find_time_above(log_offset - 1))
+        windows[log_offset] = previous_offset, latest_cut_time - window
+    return windows
+
+
+def _must_be_read(write, log_offset, windows):
+    previous_offset, start_time = windows[log_offset]
+    return any(
+        attempt.result["offset"] > previous_offset or attempt.start > start_time
+        for attempt in write.attempts
+        if attempt.result and attempt.result["offset"] <= log_offset
+    )
+
+
+def _check_window_counts(history):
+    """Clients don't know the exact start of a history window, so `event_count` is bounded from both sides."""
+    writes, windows = collect_writes(history), _find_windows(history)
+    for status in _select_distinct_statuses(history):
         log_offset = status.result["log_offset"]
-        totals = {_add_effects([effect for _, highest, effect in writes if highest <= log_offset])}
-        remainders = {(status.result["event_count"], int(status.result["event_checksum"], 16))}
-        ambiguous_effects = [effect for lowest, highest, effect in writes if lowest <= log_offset < highest]
-        # Meet-in-the-middle search for a subset of the ambiguous writes.
-        for effect in ambiguous_effects[::2]:
-            totals |= {_add_effects([total, effect]) for total in totals}
-        for count, checksum in ambiguous_effects[1::2]:
-            remainders |= {_add_effects([remainder, (-count, -checksum)]) for remainder in remainders}
-        yield status, not totals.isdisjoint(remainders)
+        possible = {key: write for key, write in writes.items() if write.lowest <= log_offset}
+        required = {key for key, write in possible.items() if _must_be_read(write, log_offset, windows)}
+        min_count = sum(
+            write.effect[0]
+            for (kind, key), write in possible.items()
+            if ("batch" if kind == "delete" else kind, key) in required
+        )
+        max_count = sum(write.effect[0] for write in possible.values() if write.effect[0] > 0)
+        yield status, min_count <= status.result["event_count"] <= max_count
 
 
 def check_offsets(history):
-    """Offsets grow in real time, and the last version has read every acknowledged event."""
+    """Offsets grow in real time."""
     writes = select_successes(history, *WRITE_KINDS)
-    offsets, last_log_offset = RunningMaximum(writes, "offset"), max(_get_log_offsets(history).values(), default=0)
+    offsets = RunningMaximum(writes, "offset")
     for write in writes:
-        yield write, offsets.get_value(write.start) < write.result["offset"] <= last_log_offset
+        yield write, offsets.get_value(write.start) < write.result["offset"]
+
+
+def compute_publication_delays(history):
+    """Yield each acknowledged write, and the seconds until a status showed it in a version (infinite if none did)."""
+    served_offsets = RunningMaximum(get_statuses(history), "log_offset")
+    for write in select_successes(history, *WRITE_KINDS):
+        yield write, served_offsets.find_time_above(write.result["offset"] - 1) - write.end
+
+
+def check_publication(history):
+    for write, delay in compute_publication_delays(history):
+        yield write, delay <= _FRESHNESS_DEADLINE
+
+
+def _find_versions_without_base(history):
+    """Return the versions that may precede the base events, or whose history window may have left them."""
+    base, windows = collect_writes(history)["base", 0], _find_windows(history)
+    return {
+        version for version, offset in _get_log_offsets(history).items() if not _must_be_read(base, offset, windows)
+    }
 
 
 def check_single_version(history):
     """A list stays within its group, and is the same in every response of its version."""
-    first_results = {}
-    for read in select_successes(history, "u2i2i", "similar"):
+    first_results, versions_without_base = {}, _find_versions_without_base(history)
+    for read in select_successes(history, "u2i2i", "similar", "imported_similar"):
         digest = first_results.setdefault((read.kind, read.key, read.result["version"]), read.result["digest"])
-        yield read, read.result["groups"] == [read.key] and read.result["digest"] == digest
+        is_in_group = read.kind == "imported_similar" or read.result["groups"] == [read.key]
+        is_unknown_id = read.result["version"] in versions_without_base and not read.result["count"]
+        yield read, (is_in_group or is_unknown_id) and read.result["digest"] == digest
     for status in get_statuses(history):
-        yield status, status.result == first_results.setdefault(status.result["version"], status.result)
+        yield status, _get_graph(status) == first_results.setdefault(status.result["version"], _get_graph(status))
 
 
 def check_full_responses(history):
+    versions_without_base = _find_versions_without_base(history)
     for read in select_successes(history, "candidates"):
-        yield read, read.result["count"] == 200
+        if read.result["version"] not in versions_without_base:
+            yield read, read.result["count"] == 200
 
 
 def check_version_tags(history):
     """A batch's item has neighbors exactly if the tagged version has read that batch."""
-    offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
-    log_offsets, batches = _get_log_offsets(history), group_by_key(history, "batch")
+    writes, log_offsets, windows = collect_writes(history), _get_log_offsets(history), _find_windows(history)
     for read in select_successes(history, "batch_neighbors"):
-        lowest, highest = _get_offset_range(batches[read.key], offsets)
-        log_offset = log_offsets.get(read.result["version"])
-        if log_offset is not None and not lowest <= log_offset < highest:
-            yield read, read.result["groups"] == ([read.key % dataset.GROUP_COUNT] if highest <= log_offset else [])
+        if log_offset := log_offsets.get(read.result["version"]):
+            if log_offset < writes["batch", read.key].lowest:
+                yield read, read.result["groups"] == []
+            elif _must_be_read(writes["batch", read.key], log_offset, windows):
+                yield read, read.result["groups"] == [read.key % dataset.GROUP_COUNT]
 
 
 def check_monotonic_versions(history):
@@ -148,13 +253,22 @@ def check_pool(history):
             yield read, read.result["has_item"]
 
 
-def check_staleness(history):
+def compute_min_ages(history, reads):
     """A version's cut precedes the acknowledgement of any higher offset, which bounds its age from below."""
     offsets, log_offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset"), _get_log_offsets(history)
-    for read in select_successes(history, *READ_KINDS):
-        latest_cut_time = offsets.find_time_above(log_offsets.get(read.result["version"], math.inf))
-        if read.start > latest_cut_time + dataset.STALE_AFTER:
-            yield read, read.result["stale"]
+    for read in reads:
+        yield read, read.start - offsets.find_time_above(log_offsets.get(read.result["version"], math.inf))
+
+
+def check_staleness(history):
+    """A response from a stale graph is flagged. With stale_policy="refuse", there is no such response."""
+    stale_after, is_refused = _get_setting(history, "stale_after"), _get_setting(history, "stale_policy") == "refuse"
+    for read, min_age in compute_min_ages(history, select_successes(history, *READ_KINDS)):
+        if min_age > stale_after or (is_refused and read.result["stale"]):
+            yield read, read.result["stale"] and not is_refused
+    for operation in history:
+        if "stale_after" in operation.error:
+            yield operation, is_refused
 
 
 def _find_directive_in_force(directives, read):
@@ -168,12 +282,13 @@ def _find_directive_in_force(directives, read):
 
 
 def check_hidden_items(history):
-    directives = group_by_key(history, "hide", "unhide")
+    directives, versions_without_base = group_by_key(history, "hide", "unhide"), _find_versions_without_base(history)
     for read in select_successes(history, "hideable", "candidates"):
         present_items = set(read.result["hideable"])
         # Only the "hideable" request lists every item that is not hidden.
         for item in directives.keys() if read.kind == "hideable" else directives.keys() & present_items:
-            if kind := _find_directive_in_force(directives[item], read):
+            kind = _find_directive_in_force(directives[item], read)
+            if kind == "hide" or (kind and read.result["version"] not in versions_without_base):
                 yield read, (item in present_items) == (kind == "unhide")
 
 
@@ -191,16 +306,17 @@ def check_refusals(history):
             yield operation, operation.status == 503 and not operation.error.startswith("no Retry-After")
 
 
-_CHECKS = (
-    *(check_saved_events, check_offsets, check_single_version, check_version_tags, check_monotonic_versions),
-    *(check_full_responses, check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
+CHECKS = (
+    *(check_saved_events, check_offsets, check_publication),
+    *(check_single_version, check_version_tags, check_full_responses, check_monotonic_versions),
+    *(check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
 )
 
 
-def check_history(history):
+def check_history(history, checks=CHECKS):
     """Return a Verdict for each check, by name."""
     verdicts = {}
-    for check in _CHECKS:
+    for check in checks:
         outcomes = list(check(history))
         violations = [operation for operation, is_valid in outcomes if not is_valid]
         verdicts[check.__name__.removeprefix("check_")] = Verdict(len(outcomes), violations)

@@ -6,17 +6,31 @@ others, so a response that mixed two versions would list items of another group.
 
 import random
 
+import numpy as np
+
 GROUP_COUNT = 8
 BASE_NODE_COUNT = 40  # Users, and also items, per group.
 HIDEABLE_ITEM_COUNT = 30
 KNOWN_ACTIVE_USER_COUNT = 64
 STALE_AFTER = 15
+HISTORY_WINDOW = 20
 POOL_MAX_LAG = 1
 # With this cluster_weight, an item's score exceeds MIN_POOL_SCORE only if the item is in a queue.
 MIN_POOL_SCORE = 1e-5
-CONFIG = {"ranking": {"tune": False, "cluster_weight": 1e-6}, "serving": {"stale_after": f"{STALE_AFTER}s"}}
+_BASE_CONFIG = {"ranking": {"tune": False, "cluster_weight": 1e-6}, "serving": {"stale_after": f"{STALE_AFTER}s"}}
+CONFIGS = {
+    "flag": _BASE_CONFIG,
+    "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},
+    "retention": {
+        **_BASE_CONFIG,
+        "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s"},
+        "build": {"history_window": f"{HISTORY_WINDOW}s"},
+        "log": {"retention": f"{HISTORY_WINDOW}s"},
+    },
+}
 
 _FIRST_TIMESTAMP = 1_700_000_000_000
+_TEXT_FIELDS = ("user_id", "item_id", "event_type")
 _MASK = (1 << 64) - 1
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 
@@ -75,23 +89,37 @@ def generate_live_events(index):
 
 def _mix_words(state, words):
     for word in words:
-        state ^= word
+        state = state ^ word
         state = (state ^ state >> 30) * 0xBF58476D1CE4E5B9 & _MASK
         state = (state ^ state >> 27) * 0x94D049BB133111EB & _MASK
         state ^= state >> 31
     return state
 
 
-def _hash_text(text):
+def hash_text(text):
     data = text.encode()
     words = [int.from_bytes(data[start : start + 8], "little") for start in range(0, len(data), 8)]
     return _mix_words((len(data) + 1) * _GOLDEN_RATIO & _MASK, words)
 
 
+def _hash_event(user_hash, item_hash, type_hash, timestamp):
+    return _mix_words(_GOLDEN_RATIO, [_mix_words(_GOLDEN_RATIO, [user_hash, item_hash]), type_hash, timestamp])
+
+
 def compute_checksum(events):
     """Return the `event_checksum` of distinct `events`, without using the product's code."""
-    checksum = 0
-    for event in events:
-        pair_hash = _mix_words(_GOLDEN_RATIO, [_hash_text(event["user_id"]), _hash_text(event["item_id"])])
-        checksum += _mix_words(_GOLDEN_RATIO, [pair_hash, _hash_text(event["event_type"]), event["timestamp"]])
-    return checksum & _MASK
+    hashes = (_hash_event(*(hash_text(event[name]) for name in _TEXT_FIELDS), event["timestamp"]) for event in events)
+    return sum(hashes) & _MASK
+
+
+def _hash_short_texts(column):
+    texts = column.cast("string").cast("binary").to_numpy().astype("S")
+    assert texts.itemsize <= 8, f"a text of {texts.itemsize} bytes exceeds one word"
+    states = (np.char.str_len(texts) + 1).astype(np.uint64) * _GOLDEN_RATIO
+    return _mix_words(states, [texts.astype("S8").view("<u8")])
+
+
+def compute_table_checksum(events):
+    """Return `compute_checksum` of an Arrow table whose IDs and event types have at most 8 bytes."""
+    timestamps = events["timestamp"].to_numpy().astype(np.uint64)
+    return int(_hash_event(*(_hash_short_texts(events[name]) for name in _TEXT_FIELDS), timestamps).sum())

@@ -10,7 +10,7 @@ import sys
 import tomli_w
 
 from coengage.core.config import load_config
-from tests.faults.dataset import CONFIG
+from tests.faults.dataset import CONFIGS
 
 _COMMAND = [sys.executable, "-m", "coengage"]
 _RESTART_DELAY = 1
@@ -43,9 +43,9 @@ class Node:
 class Deployment:
     """`hosts` maps each of `init`'s role options to a list of hosts."""
 
-    def __init__(self, directory, hosts, first_port):
+    def __init__(self, directory, hosts, first_port, config_name="flag"):
         settings_path, config_directory = directory / "settings.toml", directory / "config"
-        settings_path.write_text(tomli_w.dumps(CONFIG | {"node": {"threads": 2}}))
+        settings_path.write_text(tomli_w.dumps(CONFIGS[config_name] | {"node": {"threads": 2}}))
         options = {"output-directory": config_directory, "data-directory": directory / "data", "config": settings_path}
         options |= {"port": first_port, "internal-port": first_port + 10}
         options |= {option: ",".join(values) for option, values in hosts.items()}

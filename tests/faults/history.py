@@ -1,5 +1,6 @@
-"""A history: what clients sent and received, one JSON line per operation."""
+"""A history: what clients sent and received, as gzipped JSON lines."""
 
+import zlib
 from typing import Any
 
 import msgspec
@@ -20,7 +21,9 @@ class Operation(msgspec.Struct, omit_defaults=True):
 
 
 def read_history(path):
-    return msgspec.json.Decoder(Operation).decode_lines(path.read_bytes().rpartition(b"\n")[0])
+    """The file may still be open, or its writer may have been killed."""
+    lines = zlib.decompressobj(16 + zlib.MAX_WBITS).decompress(path.read_bytes())
+    return msgspec.json.Decoder(Operation).decode_lines(lines.rpartition(b"\n")[0])
 
 
 def select_successes(history, *kinds):

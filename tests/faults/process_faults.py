@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import psutil
 
@@ -75,21 +77,50 @@ async def restore_old_disk(node, generator):
         yield
 
 
-def _overwrite_random_bytes(directory, generator):
-    for path in sorted(directory.rglob("*")):
-        # etcd preallocates its log with zeros.
-        if path.is_file() and generator.random() < 0.5 and (size := len(path.read_bytes().rstrip(b"\0"))):
-            with path.open("r+b") as file:
-                for _ in range(8):
-                    file.seek(generator.randrange(size))
-                    file.write(generator.randbytes(1))
+def _overwrite_random_bytes(file, size, generator, count=8):
+    for _ in range(count):
+        file.seek(generator.randrange(size))
+        file.write(generator.randbytes(1))
+
+
+def _overwrite_one_percent(file, size, generator):
+    _overwrite_random_bytes(file, size, generator, min(size // 100 + 1, 1000))
+
+
+def _truncate_file(file, size, generator):
+    file.truncate(generator.randrange(size))
+
+
+def _damage_files(directory, damage_file, generator):
+    """Damage half of the files, and keep their modification times."""
+    paths = sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):  # A running node removes files concurrently.
+            # etcd preallocates its log with zeros.
+            if path.is_file() and generator.random() < 0.5 and (size := len(path.read_bytes().rstrip(b"\0"))):
+                metadata = path.stat()
+                with path.open("r+b") as file:
+                    damage_file(file, size, generator)
+                os.utime(path, ns=(metadata.st_atime_ns, metadata.st_mtime_ns))
 
 
 @contextlib.asynccontextmanager
 async def corrupt_disk(node, generator):
     async with kill_node(node, generator):
         yield
-        await asyncio.to_thread(_overwrite_random_bytes, node.data_directory, generator)
+        await asyncio.to_thread(_damage_files, node.data_directory, _overwrite_random_bytes, generator)
+
+
+@contextlib.asynccontextmanager
+async def overwrite_open_files(node, generator):
+    await asyncio.to_thread(_damage_files, node.data_directory, _overwrite_one_percent, generator)
+    yield
+
+
+@contextlib.asynccontextmanager
+async def truncate_open_files(node, generator):
+    await asyncio.to_thread(_damage_files, node.data_directory, _truncate_file, generator)
+    yield
 
 
 PROCESS_FAULTS = (

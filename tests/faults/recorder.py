@@ -9,12 +9,13 @@ from coengage import CoengageError, UnavailableError
 from tests.faults.history import Operation
 
 REQUEST_TIMEOUT = 2.0
+_FLUSH_INTERVAL = 5.0
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
 
 def read_time():
     """Return Unix seconds that never step."""
-    return _CLOCK_OFFSET + time.monotonic()
+    return round(_CLOCK_OFFSET + time.monotonic(), 5)
 
 
 class Recorder:
@@ -22,6 +23,7 @@ class Recorder:
 
     def __init__(self, session, history_file):
         self._session, self._history_file = session, history_file
+        self._flush_time = 0
 
     async def send_request(self, kind, key, endpoint, path, summarize=dict, timeout=REQUEST_TIMEOUT, **options):
         operation = Operation(kind, key, "plain", read_time(), endpoint=endpoint)
@@ -47,10 +49,13 @@ class Recorder:
         except CoengageError as error:
             operation.error, operation.status = str(error), 503 if isinstance(error, UnavailableError) else 500
         if operation.result and scheduled_time:
-            operation.result["latency"] = read_time() - scheduled_time
+            operation.result["latency"] = round(read_time() - scheduled_time, 4)
         return self.append_operation(operation)
 
     def append_operation(self, operation):
         operation.end = read_time()
         self._history_file.write(msgspec.json.encode(operation) + b"\n")
+        if operation.end > self._flush_time + _FLUSH_INTERVAL:
+            self._flush_time = operation.end
+            self._history_file.flush()
         return operation.result

@@ -65,7 +65,7 @@ async def wait_for_recovery(deployment):
 async def run_scenario(deployment, steps, history_path, seed):
     """Record the workload, and each step as a "fault" operation that lasts until the cluster has recovered."""
     generator = random.Random(seed)
-    workload = record_workload(deployment.endpoints, deployment.api_key, history_path, seed)
+    workload = record_workload(deployment.endpoints, deployment.api_key, history_path, deployment.nodes[0].config, seed)
     async with asyncio.timeout(BUILD_TIMEOUT) as start_timeout, deployment.run_nodes(), workload as recorder:
         start_timeout.reschedule(None)
         await wait_for_recovery(deployment)

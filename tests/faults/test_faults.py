@@ -27,8 +27,8 @@ def history(tmp_path_factory):
             Step([(kill_node, nodes["controller-0"]), (corrupt_disk, nodes["server-1"])], 1, during_switch=True),
             Step([(kill_node, nodes["storage-1"]), (pause_node, nodes["storage-2"])], 7),
         ]
-        uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl", seed=0))
-    return read_history(directory / "history.jsonl")
+        uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", seed=0))
+    return read_history(directory / "history.jsonl.gz")
 
 
 def test_guarantees_hold_under_faults(history):
@@ -52,7 +52,7 @@ def test_checker_detects_a_wrongly_saved_batch(history, user_count, sign):
     [
         (checker.check_saved_events, {"event_checksum": "1"}),
         (checker.check_offsets, {"offset": 1}),
-        (checker.check_offsets, {"offset": 1 << 60}),
+        (checker.check_publication, {"offset": 1 << 60}),
         (checker.check_single_version, {"groups": [0, 1]}),
         (checker.check_single_version, {"digest": 0}),
         (checker.check_full_responses, {"count": 199}),

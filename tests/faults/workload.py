@@ -1,8 +1,9 @@
-"""Ingest, requests, directives, builds and rollbacks against a new cluster that uses `dataset.CONFIG`."""
+"""Ingest, requests, directives, builds and rollbacks against a new cluster that uses one of `dataset.CONFIGS`."""
 
 import asyncio
 import contextlib
 import functools
+import gzip
 import itertools
 import random
 import zlib
@@ -11,6 +12,8 @@ import aiohttp
 
 from coengage import AsyncClient
 from tests.faults import dataset
+from tests.faults.checker import GRAPH_FIELDS
+from tests.faults.history import Operation
 from tests.faults.recorder import Recorder, read_time
 
 BUILD_TIMEOUT = 600  # The first build compiles kernels.
@@ -33,28 +36,35 @@ def summarize_response(body, expected_item=None):
 
 
 class Workload:
-    def __init__(self, recorder, client, endpoints, seed):
-        self._recorder, self._client, self._endpoints = recorder, client, endpoints
+    """Batches and live events are numbered from `first_index`."""
+
+    recent_batch_count = 400  # Spans the history window, and several versions.
+
+    def __init__(self, recorder, client, endpoints, config, seed, first_index=0):
+        self._recorder, self._client, self._endpoints, self._config = recorder, client, endpoints, config
         self._random = random.Random(seed)
-        self._batch_indexes = itertools.count()
+        self._first_index, self._batch_indexes = first_index, itertools.count(first_index)
         self._saved_batches, self._abandoned_batches, self._live_indexes = [], [], []
         self._deletable_batches, self._deleted_batches = [], []
         self._completed_request_id = 0
         self._is_stopping = False
 
     @contextlib.asynccontextmanager
-    async def run_clients(self, library_rate):
+    async def run_clients(self):
         """Load the cluster while the context is open. On exit, the cluster must be healthy."""
-        await self._write_until_saved("base", 0, "/v1/events?backfill=true", dataset.generate_base_events())
+        await self._write_base_events(0)
+        await self._write_directive("hide", dataset.HIDEABLE_ITEM_COUNT - 1)  # It must outlast the log's retention.
         async with asyncio.TaskGroup() as readers:
             loops = [readers.create_task(self._repeat_request(readers, self._read_status, 4))]
             await self._build_version()
             await self._write_library_batch(0)  # The first call imports PyArrow, which blocks the event loop.
-            rates = {self._read_library: library_rate, self._read_graph: 60, self._read_recent_batch: 20}
+            rates = {self._read_library: 50, self._read_graph: 60, self._read_recent_batch: 20}
             rates |= {self._read_pool: 20, self._read_hideable_items: 10, self._read_deleted_user: 10}
             loops += [readers.create_task(self._repeat_request(readers, *entry)) for entry in rates.items()]
             intervals = {self._write_library_batch: 0.1, self._write_plain_batch: 0.1, self._write_live_events: 0.8}
             intervals |= {self._toggle_item: 1, self._delete_user: 2, self._change_version: 0}
+            if window := self._config.build.history_window:
+                intervals[self._write_base_events] = window / 10
             async with asyncio.TaskGroup() as writers:
                 for write, interval in intervals.items():
                     writers.create_task(self._repeat_write(write, interval))
@@ -83,6 +93,9 @@ class Workload:
             await asyncio.sleep(_RETRY_DELAY)
         return result
 
+    async def _write_base_events(self, _index):
+        await self._write_until_saved("base", 0, "/v1/events?backfill=true", dataset.generate_base_events())
+
     async def _write_library_batch(self, _index):
         batch = next(self._batch_indexes)
         events = dataset.generate_batch_events(batch)
@@ -104,12 +117,15 @@ class Workload:
 
     async def _write_live_events(self, index):
         """Few users are active, so no queue overflows and a request draws every entry of its cluster."""
+        index += self._first_index
         await self._write_until_saved("live", index, "/v1/events", dataset.generate_live_events(index))
         self._live_indexes.append(index)
 
     async def _toggle_item(self, index):
-        round_index, item = divmod(index, dataset.HIDEABLE_ITEM_COUNT)
-        action = "unhide" if round_index % 2 else "hide"
+        round_index, item = divmod(index, dataset.HIDEABLE_ITEM_COUNT - 1)
+        await self._write_directive("unhide" if round_index % 2 else "hide", item)
+
+    async def _write_directive(self, action, item):
         await self._write_until_saved(action, item, f"/v1/items/{action}", {"item_ids": [f"hideable-{item}"]})
 
     async def _delete_user(self, _index):
@@ -137,7 +153,7 @@ class Workload:
     async def _read_status(self, _scheduled_time):
         def summarize_status(status):
             self._completed_request_id = max(self._completed_request_id, status["build"]["completed_request_id"])
-            return {name: status[name] for name in ("version", "log_offset", "event_count", "event_checksum")}
+            return {name: status[name] for name in (*GRAPH_FIELDS, "graph_age_seconds")}
 
         await self._send_request("status", 0, "/v1/status", summarize=summarize_status)
 
@@ -169,7 +185,7 @@ class Workload:
         return await self._read_items(kind, batch, "/v1/similar-items", item_id=dataset.get_batch_item(batch))
 
     async def _read_recent_batch(self, _scheduled_time):
-        await self._read_batch(self._random.choice(self._saved_batches[-150:]))
+        await self._read_batch(self._random.choice(self._saved_batches[-self.recent_batch_count :]))
 
     async def _read_pool(self, _scheduled_time):
         if self._live_indexes:
@@ -191,7 +207,7 @@ class Workload:
         async with asyncio.timeout(BUILD_TIMEOUT):
             for batch in self._abandoned_batches:
                 while not await self._read_batch(batch, "abandoned_batch"):
-                    await asyncio.sleep(_RETRY_DELAY)
+                    await self._build_version()  # The version may have been refused as stale.
 
 
 def create_session(api_key):
@@ -201,9 +217,13 @@ def create_session(api_key):
 
 
 @contextlib.asynccontextmanager
-async def record_workload(endpoints, api_key, history_path, seed=0, library_rate=50):
-    with history_path.open("wb") as history_file:
+async def record_workload(endpoints, api_key, history_path, config, seed, create_workload=Workload):
+    """`config` has the cluster's settings, which the history records for the checker."""
+    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy")}
+    settings["history_window"] = config.build.history_window
+    with gzip.open(history_path, "wb") as history_file:
         async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
             recorder = Recorder(session, history_file)
-            async with Workload(recorder, client, endpoints, seed).run_clients(library_rate):
+            recorder.append_operation(Operation("settings", 0, "", read_time(), result=settings))
+            async with create_workload(recorder, client, endpoints, config, seed).run_clients():
                 yield recorder
