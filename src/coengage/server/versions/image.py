@@ -16,7 +16,7 @@ from coengage.retrieval.memory import HUGE_PAGE_SIZE, collapse_pages, map_aligne
 from coengage.retrieval.shard_files import compute_image_offsets
 from coengage.server.shared_memory import SharedFile
 
-_THREAD_COUNT = 4
+_THREAD_COUNT = max(len(os.sched_getaffinity(0)) // 4, 1)  # Requests need the other cores.
 _CHUNK_SIZE = 1 << 20
 _SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW
 
