@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import random
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Self
@@ -50,7 +51,7 @@ _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
 _UNHEDGED_TIMEOUT = 2.0
 # A new leader of etcd 3.4 drops read requests until its first commit, which blocks all of a member's reads for 7 s.
 # A transaction that contains a write goes through the Raft log instead.
-_STALLED_READ_SECONDS = 1.2
+_STALLED_READ_SECONDS, _READ_STALL_DURATION = 1.2, 7.5
 _EMPTY_WRITE = Delete("/absent")
 _REPORT_INTERVAL = 1.0
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
@@ -105,6 +106,7 @@ class EtcdClient:
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         )
         self._has_selected_members = bool(addresses)
+        self._reads_stalled_until = 0.0
         self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
         self._highest_revisions: dict[str, int] = {}  # By cluster ID.
         self._report_task: asyncio.Task[None] | None = None
@@ -184,11 +186,15 @@ class EtcdClient:
         """Call `path`. If that stalls, the response may be that of an equivalent transaction in the Raft log."""
         if self._has_selected_members or timeout <= _STALLED_READ_SECONDS:
             return await self.call(path, request, timeout=timeout)
+        if time.monotonic() < self._reads_stalled_until:
+            return await self.call("kv/txn", _add_empty_write(path, request), timeout=timeout)
 
         async def read_through_log(_: Progress) -> Message:
-            txn: Message = request if path == "kv/txn" else {"success": [{"request_range": request}], "failure": []}
-            txn = txn | {"failure": [*txn["failure"], encode_operation(_EMPTY_WRITE)]}
-            return await self.call("kv/txn", txn, timeout=timeout - _STALLED_READ_SECONDS)
+            response = await self.call(
+                "kv/txn", _add_empty_write(path, request), timeout=timeout - _STALLED_READ_SECONDS
+            )
+            self._reads_stalled_until = time.monotonic() + _READ_STALL_DURATION
+            return response
 
         attempts = [lambda _: self.call(path, request, timeout=timeout), read_through_log]
         return await run_hedged(attempts, _STALLED_READ_SECONDS, UnavailableError)
@@ -240,6 +246,11 @@ class EtcdClient:
 
         async with create_peer_session(self._config, _REPORT_INTERVAL) as session:
             await asyncio.gather(asyncio.sleep(_REPORT_INTERVAL), *map(send_report, self._config.cluster.storage_nodes))
+
+
+def _add_empty_write(path: str, read: Message) -> Message:
+    txn: Message = read if path == "kv/txn" else {"success": [{"request_range": read}], "failure": []}
+    return txn | {"failure": [*txn["failure"], encode_operation(_EMPTY_WRITE)]}
 
 
 def _handle_error_response(call: _Call, response: Message) -> None:
