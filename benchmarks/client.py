@@ -1,11 +1,7 @@
-"""The Python clients' CPU cost, and their latency while a server is paused or killed."""
+"""The Python clients' CPU cost."""
 
 import asyncio
-import gc
-import json
-import os
 import random
-import signal
 import tempfile
 import time
 from pathlib import Path
@@ -13,9 +9,8 @@ from pathlib import Path
 import aiohttp
 import click
 import msgspec
-import numpy as np
 
-from coengage import AsyncClient, Client, CoengageError
+from coengage import AsyncClient, Client
 from coengage.api.synthetic import Population
 from coengage.cli.supervisor import LocalClusterOptions, run_local_cluster
 from coengage.core.results import Recommendations
@@ -60,34 +55,9 @@ def measure_blocking_client(client, request_count=2000):
     print(f"Client: {rate:.0f} requests per CPU-second, {milliseconds:.2f} ms each")
 
 
-async def measure_latency(endpoints, process_id, signal_number, rate, seconds):
-    """Send Poisson arrivals, signal the server after a tenth of the time, and count from the scheduled send time."""
-    latencies = []
-
-    async def send_request(scheduled_at):
-        try:
-            assert len((await client.recommend(draw_user_id())).items) == 200
-            latencies.append(1000 * (time.monotonic() - scheduled_at))
-        except CoengageError:
-            latencies.append(np.inf)
-
-    asyncio.get_running_loop().call_later(seconds / 10, os.killpg, process_id, signal_number)
-    async with AsyncClient(endpoints) as client, asyncio.TaskGroup() as requests:
-        scheduled_at = time.monotonic()
-        for _ in range(rate * seconds):
-            scheduled_at += random.expovariate(rate)
-            if scheduled_at > time.monotonic():
-                await asyncio.sleep(scheduled_at - time.monotonic())
-            requests.create_task(send_request(scheduled_at))
-    p50, p99, p999, maximum = np.percentile(latencies, [50, 99, 99.9, 100], method="higher")
-    return f"{latencies.count(np.inf)} of {len(latencies)} failed; {p50=:.1f} {p99=:.1f} {p999=:.1f} {maximum=:.1f} ms"
-
-
 @click.command(context_settings={"show_default": True})
 @click.option("--port", default=8400, help="The first port of the temporary cluster.")
-@click.option("--rate", default=2000, help="Requests per second during the faults.")
-@click.option("--seconds", default=20, help="Duration of each fault run.")
-def main(port, rate, seconds):
+def main(port):
     with (
         tempfile.TemporaryDirectory() as directory,
         run_local_cluster(LocalClusterOptions(Path(directory), port)) as cluster,
@@ -95,17 +65,9 @@ def main(port, rate, seconds):
     ):
         client.send_events(POPULATION.generate_chunk(0, get_time_ms()), backfill=True)
         client.build()
-        gc.freeze()  # A full collection of the imported modules would add 50 ms to the measured latencies.
         asyncio.run(compare_async_clients(cluster.endpoints))
         for _ in range(REPEAT_COUNT):
             measure_blocking_client(client)
-        nodes = json.loads(Path(directory, "cluster.json").read_text())["nodes"]
-        process_id = next(node["pid"] for node in nodes if node["role"] == "server")
-        faults = {"no fault": 0, "paused": signal.SIGSTOP, "resumed": signal.SIGCONT, "killed": signal.SIGKILL}
-        for name, signal_number in faults.items():
-            print(
-                f"{name}: {asyncio.run(measure_latency(cluster.endpoints, process_id, signal_number, rate, seconds))}"
-            )
 
 
 if __name__ == "__main__":

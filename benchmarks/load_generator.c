@@ -9,6 +9,7 @@
 //   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS in all.
 //   --route       Prefer the endpoints whose /readyz lists the user's slot, unless they are much busier than others.
 // Other options:
+//   --preconnect  Open a third of the connections during the ramp, as a long-running load balancer would have.
 //   --pipeline N  Allow N outstanding requests on a connection.
 //   --poll-us N   Sleep for N microseconds when no socket is ready.
 #define _GNU_SOURCE
@@ -75,13 +76,13 @@ typedef struct {
 
 static Endpoint endpoints[MAX_ENDPOINTS];
 static int endpoint_count, connections_per_endpoint, epoll_descriptor, pipeline_depth = 1, is_retrying, is_routing;
-static int poll_microseconds = 50;
+static int poll_microseconds = 50, is_preconnecting;
 static char **targets;
 static const char *api_key;
 static long target_count, highest_version, unfinished_count;
 static Request *queued_requests;
 static Window *windows;
-static double start_time, next_sample_time, peak_count, median_latency = 0.01;
+static double start_time, ramp_seconds, next_sample_time, peak_count, median_latency = 0.01;
 
 static double get_elapsed_seconds(void) {
     struct timespec time;
@@ -255,7 +256,10 @@ static bool dispatch_request(double now) {
     if (endpoint->outstanding_count++ == 0) endpoint->progressed_at = now;
     request->attempt_count++;
     request->last_endpoint = endpoint;
-    Connection *connection = endpoint->available[endpoint->available_count - 1];
+    Connection **top = &endpoint->available[endpoint->available_count - 1];
+    Connection **chosen = is_preconnecting && now < ramp_seconds ? top - lrand48() % (endpoint->available_count / 3 + 1) : top;
+    Connection *connection = *chosen;
+    *chosen = *top, *top = connection;
     endpoint->available_count -= connection->attempt_count + 1 == pipeline_depth;
     send_attempt(connection, request);
     return true;
@@ -394,6 +398,7 @@ static void print_window(int second) {
 int main(int argument_count, char **arguments) {
     const struct option options[] = {
         {"retry", no_argument, &is_retrying, 1}, {"route", no_argument, &is_routing, 1},
+        {"preconnect", no_argument, &is_preconnecting, 1},
         {"pipeline", required_argument, NULL, 'p'}, {"poll-us", required_argument, NULL, 'u'}, {0},
     };
     for (int option; (option = getopt_long(argument_count, arguments, "", options, NULL)) != -1;)
@@ -412,7 +417,7 @@ int main(int argument_count, char **arguments) {
     int duration = atoi(arguments[3]);
     connections_per_endpoint = atoi(arguments[4]);
     srand48(atol(arguments[6]));
-    double ramp_seconds = atof(arguments[7]);
+    ramp_seconds = atof(arguments[7]);
     api_key = getenv("COENGAGE_API_KEY");
     for (int index = 8; index < argument_count; index++) add_endpoint(arguments[index]);
     windows = calloc(duration, sizeof(Window));

@@ -41,6 +41,7 @@ class Workload:
     viral_item_share: float = MIXED_TRAFFIC.viral_share
     first_ingest_endpoint: int = 0
     failover_ms: int = 2000  # The silence after which the generator stops using an endpoint.
+    client_options: tuple = ()  # Those of load_generator.c.
     disturb: Callable = lambda cluster: None  # Called in a thread when the measurement starts.
 
 
@@ -62,7 +63,8 @@ def measure_serving(cluster, workload):
     user_ids = sample_user_ids(workload.population, rate * duration, seed, workload.hot_user_share)
     bodies, send_times = generate_event_bodies(workload, duration)
     with ThreadPoolExecutor() as pool:
-        load = RequestLoad(cluster.endpoints, user_ids, rate, duration, workload.failover_ms, seed, WARMUP_SECONDS - 1)
+        options = workload.failover_ms, seed, WARMUP_SECONDS - 1, workload.client_options
+        load = RequestLoad(cluster.endpoints, user_ids, rate, duration, *options)
         endpoints = cluster.endpoints[workload.first_ingest_endpoint :]
         ingest = pool.submit(uvloop.run, send_batches(endpoints, bodies, ARROW_MEDIA_TYPE, send_times))
         time.sleep(WARMUP_SECONDS)

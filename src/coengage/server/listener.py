@@ -17,7 +17,7 @@ from coengage.core.tasks import start_task
 from coengage.server.shared_memory import SharedFile, map_shared_file
 
 _BACKLOG = 65535
-_ACCEPTS_PER_ITERATION = 4  # Limits a burst of connections to about a sixth of a busy process's time.
+_ACCEPTS_PER_ITERATION = 8  # Limits a burst of connections to about a sixth of a busy process's time.
 _logger = structlog.get_logger(__name__)
 
 

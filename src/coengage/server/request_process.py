@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import gc
 import os
 import signal
@@ -25,6 +26,7 @@ from coengage.server.control_channel import ControlChannel
 from coengage.server.http.access import AccessPolicy
 from coengage.server.http.connection import ConnectionGroup, HttpConnection
 from coengage.server.http.proxy import ApplicationProxy
+from coengage.server.http.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.server.listener import Acceptor, ListenerHandles
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node_state import NodeState
@@ -140,6 +142,8 @@ def main() -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates the shutdown.
     sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
+    # In a process with threads, each doubling of the descriptor table blocks for an RCU grace period. Grow it now.
+    os.close(fcntl.fcntl(0, fcntl.F_DUPFD, min(os.sysconf("SC_OPEN_MAX"), DESCRIPTOR_LIMIT) - 1))
     gc.freeze()  # A collection that scans the imported modules takes longer than the latency budget.
     gc.set_threshold(700, 10, 1000)  # So does one that scans thousands of connections: make those rare.
     uvloop.run(_run_process(socket.socket(fileno=int(sys.argv[1]))))

@@ -20,7 +20,8 @@ from coengage.server.versions.state import ServingState, SharedServingState
 
 Result = TypeVar("Result")
 
-_SLICE_SIZE = 64  # A peer's read waits for at most this many requests.
+_SLICE_SIZE = 128  # A peer's read waits for at most this many requests.
+_SINGLE_SHARD_SLICE_SIZE = 256
 
 
 class Retriever:
@@ -90,7 +91,8 @@ class ServingSnapshot:
     async def recommend_packed(self, batch: Batch, send_responses: Callable[[PackedResponses], None]) -> None:
         """Call `send_responses` with the HTTP responses of consecutive slices of `batch`."""
         now_ms, get_envelope = self._retriever.clock.get_time_ms(), lambda: self._create_envelope(JSON_RESPONSE_HEAD)
-        exchange = self.loaded.engine.recommend_packed(*batch, get_envelope, now_ms, send_responses, _SLICE_SIZE)
+        slice_size = _SLICE_SIZE if self.loaded.manifest.shard_count > 1 else _SINGLE_SHARD_SLICE_SIZE
+        exchange = self.loaded.engine.recommend_packed(*batch, get_envelope, now_ms, send_responses, slice_size)
         await self._run_exchange(exchange)
 
     async def explain(self, request: Request) -> dict[str, Any]:

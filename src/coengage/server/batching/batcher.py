@@ -93,11 +93,14 @@ class Batcher:
         self._schedule_cycle()
 
     def _schedule_cycle(self) -> None:
-        seconds = self._interval.seconds if self._read_at >= self._overloaded_until else 0.0
-        self._is_scheduled = self._queue.length > 0 or seconds > 0
+        # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
+        is_polling = self._queue.length > 0 or self._read_at < self._overloaded_until
+        seconds = self._interval.seconds
+        self._is_scheduled = is_polling or seconds > 0
         self._watch_sockets(not self._is_scheduled)
-        if self._queue.length:
-            self._loop.call_later(0 if self._running_count < _MAX_RUNNING_BATCHES else 0.001, self._run_cycle)
+        if is_polling:
+            can_start = self._queue.length and self._running_count < _MAX_RUNNING_BATCHES
+            self._loop.call_later(0 if can_start else 0.001, self._run_cycle)
         elif seconds:
             # Intervals end at multiples of the system time. All servers then exchange their messages together,
             # so that no message waits while its receiver ranks a batch.

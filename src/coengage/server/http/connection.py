@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 import select
-from collections.abc import AsyncGenerator
+from collections import deque
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from types import AsyncGeneratorType
 from typing import Protocol, cast
@@ -22,6 +23,7 @@ MAX_PIPELINED_REQUESTS = 256
 MAX_BUFFERED_BODY_BYTES = 512 << 20  # Over all connections of a process.
 IDLE_TIMEOUT = 75.0
 MIN_BODY_BYTES_PER_SECOND = 16 << 10
+_HANDOVERS_PER_ITERATION = 16  # More than are accepted per iteration.
 
 # A generator is started only when all earlier responses have been written.
 Response = bytes | AsyncGenerator[bytes, None]
@@ -46,6 +48,19 @@ class ConnectionGroup:
         self.connection_ids = itertools.count(1)
         self.sockets = DirectSockets()
         self.buffered_body_bytes = 0
+        self._handovers: deque[Callable[[], None]] = deque()
+
+    def defer_handover(self, leave_direct_mode: Callable[[], None]) -> None:
+        """Call `leave_direct_mode` soon. Closing thousands of connections at once would stall all requests."""
+        if not self._handovers:
+            asyncio.get_running_loop().call_soon(self._run_handovers)
+        self._handovers.append(leave_direct_mode)
+
+    def _run_handovers(self) -> None:
+        for _ in range(min(len(self._handovers), _HANDOVERS_PER_ITERATION)):
+            self._handovers.popleft()()
+        if self._handovers:
+            asyncio.get_running_loop().call_soon(self._run_handovers)
 
     async def enforce_timeouts(self) -> None:
         """Time is counted in checks, so that a pause of this process is not attributed to its clients."""
@@ -247,6 +262,9 @@ class HttpConnection(asyncio.Protocol):
             self._request_count, self._parsed_count, self._idle_seconds = request_count, 0, 0.0
 
     def _handle_mismatch(self, data: bytes) -> None:
+        if not data:
+            self._group.defer_handover(self._leave_direct_mode)
+            return
         self._leave_direct_mode()
         self._template = None
         self.data_received(data)

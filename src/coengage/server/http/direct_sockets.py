@@ -3,6 +3,7 @@
 import functools
 import select
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -55,6 +56,8 @@ class DirectSockets:
         poller = fill_struct(POLLER, epoll=self.epoll.fileno(), sockets=self._sockets_address, **addresses)
         self._poller, self._poller_address = poller[0], poller.ctypes.data
         self._registrations: dict[int, tuple[RequestTemplate, Callable[[bytes], None]]] = {}
+        self._executor = ThreadPoolExecutor(1)
+        self._background_write: Future[bool] | None = None
         # Calls without work compile the kernels before the first request.
         receive_requests(self._poller_address, 0, 0, 0.0)
         self.write_responses(0, np.zeros((0, 2), np.int64))
@@ -72,17 +75,20 @@ class DirectSockets:
         on_mismatch: Callable[[bytes], None],
     ) -> None:
         """`counts` is as in `get_counts`. `on_mismatch` gets the unmatched input, and must remove the socket."""
+        self._wait_for_background_write()
         self._sockets[descriptor] = connection_id, *counts, *template.fields
         self._registrations[descriptor] = template, on_mismatch
         self.epoll.register(descriptor, _EVENT_MASK)
 
     def remove_socket(self, descriptor: int) -> None:
+        self._wait_for_background_write()
         self.epoll.unregister(descriptor)
         self._sockets[descriptor] = 0
         del self._registrations[descriptor]
 
     def get_counts(self, descriptor: int) -> tuple[int, int]:
         """Return the numbers of the socket's received requests and sent responses."""
+        self._wait_for_background_write()
         _, request_count, response_count, *_ = self._sockets.item(descriptor)
         return request_count, response_count
 
@@ -107,3 +113,16 @@ class DirectSockets:
         """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
         count = len(vectors)
         return send_responses(self._sockets_address, records_address, count, get_address(vectors)) == count
+
+    def write_in_background(self, records: NDArray[np.void], vectors: NDArray[np.int64]) -> Future[bool]:
+        """Run `write_responses` in a thread.
+
+        The event loop may write meanwhile, because only the holder of a socket's next response writes to it.
+        """
+        self._background_write = self._executor.submit(lambda: self.write_responses(records.ctypes.data, vectors))
+        return self._background_write
+
+    def _wait_for_background_write(self) -> None:
+        if self._background_write:
+            self._background_write.result()
+            self._background_write = None

@@ -1,0 +1,56 @@
+"""Overload on real sockets. The engine is replaced by one that slowly echoes user IDs."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+
+from coengage.core.intrinsics import get_address
+from coengage.server.batching.batcher import Batcher
+from coengage.server.batching.responder import Responder
+from coengage.server.http.access import AccessPolicy
+from coengage.server.http.connection import ConnectionGroup, HttpConnection
+from coengage.server.http.problems import encode_json_response
+from coengage.server.router import Router
+from tests.support.http_socket import HttpSocket, encode_request
+from tests.support.waiting import wait_until_async
+
+
+async def echo_user_ids(batch, send_responses):
+    await asyncio.sleep(0.005)
+    responses = [encode_json_response(int(user_id)) for user_id in batch.records["user_id"]]
+    vectors = np.array([(get_address(response), len(response)) for response in responses])
+    send_responses(SimpleNamespace(vectors=vectors, degraded_count=0))
+
+
+def collect_statuses(port, pipeline_depth):
+    statuses = set()
+    with HttpSocket(port) as connection:
+        for start in range(10_000, 10_000 + 30 * pipeline_depth, pipeline_depth):
+            users = range(start, start + pipeline_depth)
+            connection.send_bytes(b"".join(encode_request(f"/v1/recommendations?user_id={user}") for user in users))
+            for user in users:
+                response = connection.read_response()
+                assert response.body == b"%d" % user if response.status == 200 else b"overloaded" in response.body
+                statuses.add(response.status)
+    return statuses
+
+
+async def test_each_request_gets_its_own_response_or_a_refusal_in_order(monkeypatch):
+    monkeypatch.setattr("coengage.server.batching.batcher.MAX_BATCH_SIZE", 4)
+    monkeypatch.setattr("coengage.server.batching.batcher._BACKLOG_SECONDS", 0)
+    snapshot = SimpleNamespace(recommend_packed=echo_user_ids, is_stale=lambda: False)
+    retriever, clients = Mock(get_snapshot=lambda _: snapshot), ConnectionGroup(Mock(), 100, 10.0)
+    batcher = Batcher(clients.sockets, Responder(retriever, clients), 0.01)
+    router = Router(AccessPolicy({}), retriever, batcher, Mock(), Mock())
+    server = await asyncio.get_running_loop().create_server(lambda: HttpConnection(clients, router), "127.0.0.1", 0)
+    async with server:
+        port = server.sockets[0].getsockname()[1]
+        statuses = await asyncio.gather(*(asyncio.to_thread(collect_statuses, port, depth) for depth in (1, 1, 3, 40)))
+
+        async def has_no_connections():
+            return not clients.connections
+
+        await wait_until_async(has_no_connections, "the closing of all connections")
+    assert set.union(*statuses) == {200, 503}
