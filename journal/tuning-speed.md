@@ -84,3 +84,5 @@ Recall@20 / recall@200 on test data, before and after.
 
 The shipped seed is the worst of five on deskdrop, and one of the five is below 98% of the baseline's recall@200 on
 movielens (48.2). Both datasets have too few users to separate the final candidates, and the seed was not chosen by them.
+Deskdrop's loss comes from a last move that gains 0.01 on validation. Requiring 0.1 for every new best ranking gave
+31.40 / 68.2 there, but 15.28 / 40.3 on tmall. That only moves test noise around, so it was not kept.
