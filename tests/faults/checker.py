@@ -20,7 +20,7 @@ _ACTIVE_SECONDS = 60
 _FRESHNESS_DEADLINE = 4 * 3600
 _MAX_WRITE_DELAY = 60  # A failed directive is assumed to take effect within this time, or never.
 _CHECKSUM_MODULUS = 1 << 64
-_MAX_AMBIGUOUS_COUNT = 40  # A version that needs further ambiguous writes to explain it fails the check.
+_MAX_SEARCH_SIZE = 1 << 21  # A version fails if this many partial sums of its ambiguous writes don't explain it.
 
 
 class Verdict(NamedTuple):
@@ -110,17 +110,19 @@ def compute_remainder(status, writes):
 def _has_subset_sum(effects, total):
     """Search by meeting in the middle, and stop at the first prefix of `effects` that has such a subset."""
     sums, remainders = {(0, 0)}, {total}
-    for index, (count, checksum) in enumerate(effects[:_MAX_AMBIGUOUS_COUNT]):
-        if not sums.isdisjoint(remainders):
+    deleted_count = -sum(count for count, _ in effects if count < 0)
+    for index, (count, checksum) in enumerate(effects):
+        if not sums.isdisjoint(remainders) or len(sums) + len(remainders) > _MAX_SEARCH_SIZE:
             break
         values, sign = (remainders, -1) if index % 2 else (sums, 1)
-        values |= {_add_effects([value, (sign * count, sign * checksum)]) for value in values}
+        new_values = [_add_effects([value, (sign * count, sign * checksum)]) for value in values]
+        values.update(value for value in new_values if -deleted_count <= value[0] <= total[0] + deleted_count)
     return not sums.isdisjoint(remainders)
 
 
 def _rank_ambiguity(write):
-    """Failed and slow writes are the likeliest to be saved below their acknowledged offset."""
-    return write.highest < math.inf, write.attempts[0].start - write.attempts[-1].end
+    """The load generator has the most ambiguous writes. Its earliest are the likeliest to precede a cut."""
+    return write.attempts[0].kind == "load", write.attempts[0].start
 
 
 def check_saved_events(history):
