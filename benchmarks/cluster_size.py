@@ -19,7 +19,7 @@ import click
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.build import FAULT_STAGE
+from benchmarks.build_faults import FAULT_STAGE
 from benchmarks.request_load import RequestLoad, sample_user_ids
 from coengage import Client
 from coengage.api.synthetic import Population

@@ -46,7 +46,7 @@ class FileExchange:
         """Return the first `count` of `peers` that stored the file, or fewer if all others failed."""
 
         async def upload_copy(peer: str) -> None:
-            async with self.peers.track_request(peer):
+            async with self.peers.track_request(peer, is_read=False):
                 await self.client.put(peer, file, chunks, sync=False)
 
         remaining_peers = list(peers)
@@ -118,7 +118,7 @@ class FileExchange:
             healthy = self.peers.healthy
             healthy_files = [_select_holders(file, healthy) for file in files]
             with contextlib.suppress(PeerError):
-                async with self.peers.track_request(healthy_files[0].addresses[0]):
+                async with self.peers.track_request(healthy_files[0].addresses[0], is_read=True):
                     return await read(healthy_files)
         try:
             return await read(files)

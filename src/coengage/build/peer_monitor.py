@@ -17,12 +17,13 @@ _MIN_WAIT_RATIO = 3  # Relative to the median peer.
 @dataclass
 class _PeerRequests:
     timeouts: set[asyncio.Timeout] = field(default_factory=set)  # One for each pending request.
-    wait_seconds: float = 0.0  # With at least one pending request, until `updated_at`.
+    read_count: int = 0  # The pending requests that are reads.
+    wait_seconds: float = 0.0  # With at least one pending read, until `updated_at`.
     updated_at: float = 0.0
 
     def update_wait_seconds(self) -> None:
         now = time.monotonic()
-        if self.timeouts:
+        if self.read_count:
             self.wait_seconds += now - self.updated_at
         self.updated_at = now
 
@@ -45,20 +46,22 @@ class PeerMonitor:
         self.responsive, self.healthy = frozenset(responsive), frozenset(healthy)
 
     @contextlib.asynccontextmanager
-    async def track_request(self, peer: str) -> AsyncIterator[None]:
-        """Measure the enclosed request, and raise PeerError as soon as `peer` is not healthy."""
+    async def track_request(self, peer: str, *, is_read: bool) -> AsyncIterator[None]:
+        """Raise PeerError once `peer` is not healthy. Only reads are timed, since only their bytes are counted."""
         if peer in self.healthy:
             requests = self._requests[peer]
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(None) as timeout:
                     requests.update_wait_seconds()
                     requests.timeouts.add(timeout)
+                    requests.read_count += is_read
                     try:
                         yield
                         return
                     finally:
                         requests.update_wait_seconds()
                         requests.timeouts.remove(timeout)
+                        requests.read_count -= is_read
         raise PeerError(f"worker {peer} is unresponsive or quarantined")
 
     def report_slow_peers(self, received_bytes: Counter[str]) -> dict[str, float]:
