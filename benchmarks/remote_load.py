@@ -21,6 +21,7 @@ from coengage import AsyncClient
 from coengage.api.synthetic import Population
 from coengage.core.errors import UnavailableError
 from coengage.core.timestamps import get_time_ms
+from tests.faults.dataset import compute_table_checksum
 
 EVENTS_PER_BATCH = 2000
 MAX_DISTINCT_REQUESTS = 2_000_000
@@ -37,6 +38,7 @@ async def send_events(client, population, rate, seconds, seed, part):
         distinct_events = events.group_by(events.column_names, use_threads=False).aggregate([])
         batches.append(batch := {"second": round(send_time, 3), "distinct_count": len(distinct_events)})
         batch["sampled_users"] = sample_event_users(events)
+        batch["checksum"] = compute_table_checksum(distinct_events)
         with contextlib.suppress(UnavailableError):
             batch["offset"] = (await client.send_events(events)).offset
             batch["latency"] = round(time.monotonic() - start_time - send_time, 3)
@@ -62,18 +64,6 @@ async def record_statuses(client, seconds):
             statuses.append({"second": round(second, 1)} | status)
         await asyncio.sleep(STATUS_INTERVAL)
     return statuses
-
-
-def print_version_counts(statuses, batches, imported_count):
-    """Compare each version's event_count with the batches up to its log_offset. Unacknowledged ones may be saved."""
-    uncertain_count = sum(batch["distinct_count"] for batch in batches if "offset" not in batch)
-    for version, status in sorted({status["version"]: status for status in reversed(statuses)}.items()):
-        counts = [batch["distinct_count"] for batch in batches if batch.get("offset", np.inf) <= status["log_offset"]]
-        surplus_count = status["event_count"] - imported_count - sum(counts)
-        print(
-            f"version {version} from second {status['second']}: event_count={status['event_count']},",
-            f"{surplus_count=}, expected 0 to {uncertain_count}",
-        )
 
 
 def read_records(paths, *names):
@@ -134,14 +124,6 @@ def print_report(paths, window_seconds):
     print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
     if latencies:
         print("p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies, [0.5, 0.99, 1])))
-
-
-@main.command("check")
-@click.argument("paths", nargs=-1, type=click.Path(exists=True, path_type=Path))
-@click.option("--imported-count", type=int, required=True, help="The distinct events in the log before the first run.")
-def check_event_counts(paths, imported_count):
-    """Check the versions' event counts against the records of all runs."""
-    print_version_counts(*read_records(paths, "statuses", "batches"), imported_count)
 
 
 if __name__ == "__main__":
