@@ -24,7 +24,7 @@ from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.server.node_context import NodeContext
 from coengage.server.node_state import NodeState, SteadyClock
 from coengage.server.process_pool import ProcessPool
-from coengage.server.request_process import ProcessSettings, create_public_tls_context
+from coengage.server.request_process import ProcessSettings, create_public_tls_context, lower_background_priority
 from coengage.server.retriever import Retriever
 from coengage.server.shards.client import ShardClient
 from coengage.server.shards.service import SHARD_PORT_OFFSET
@@ -113,6 +113,7 @@ async def run_node(config: Config) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     gc.freeze()
+    lower_background_priority()
     stop_requested = asyncio.Event()
     server = asyncio.create_task(_run_server(config, stop_requested))
     try:

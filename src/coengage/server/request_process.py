@@ -9,6 +9,7 @@ import signal
 import socket
 import ssl
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import uvloop
@@ -38,6 +39,7 @@ from coengage.server.versions.loaded_version import LoadedVersion, VersionLocati
 from coengage.server.versions.routes import ShardRoute
 
 _DRAIN_TIMEOUT = 3.0
+_BACKGROUND_NICENESS = 10
 
 
 class ProcessSettings(NamedTuple):
@@ -46,6 +48,12 @@ class ProcessSettings(NamedTuple):
     application_socket_path: str
     http_listener: ListenerHandles
     shard_listener: ListenerHandles
+
+
+def lower_background_priority() -> None:
+    """Let requests preempt the default executor's threads, which load versions and replay the log."""
+    executor = ThreadPoolExecutor(initializer=os.nice, initargs=(_BACKGROUND_NICENESS,))  # Per thread on Linux.
+    asyncio.get_running_loop().set_default_executor(executor)
 
 
 def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None:
@@ -132,6 +140,7 @@ class RequestProcess:
 
 
 async def _run_process(control_socket: socket.socket) -> None:
+    lower_background_priority()
     channel = RequestProcess().channel
     await channel.attach_socket(control_socket)
     await channel.closed.wait()
