@@ -97,6 +97,9 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
 def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListResult:
     nodes = read_columns(store, inputs.nodes[NodeType.ITEM][partition], Nodes)
     neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.ITEM][NodeType.ITEM])
+    budget = inputs.plan.lists
+    lengths = get_lengths(nodes.degrees, budget.min_item_neighbors, budget.max_item_neighbors, budget.min_served_items)
+    neighbors = truncate_rows(neighbors, lengths)
     first_item, item_files = inputs.plan.get_first_index(NodeType.ITEM, partition), []
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
         arrays = encode_item_lists(first_item + start, slice_rows(neighbors, start, end))
@@ -104,7 +107,7 @@ def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListRe
     hot_count = min(int(len(nodes.degrees) * _HOT_SHARE), _MAX_HOT_ITEMS // inputs.plan.partition_count)
     hot_rows = sort_lexically(nodes.degrees)[::-1][: hot_count if inputs.shard_count > 1 else 0]
     hot_items = (hot_rows + first_item).astype(np.uint32)
-    hot_lists = _HotLists(hot_items, take_rows(neighbors, hot_rows, inputs.plan.lists.max_item_neighbors))
+    hot_lists = _HotLists(hot_items, take_rows(neighbors, hot_rows, budget.max_item_neighbors))
     hot_file = write_messages(store, "hot-lists", partition, [hot_lists])
     return ListResult(_write_user_lists(store, inputs, partition), item_files, hot_file)
 

@@ -30,6 +30,7 @@ class ListBudget(NamedTuple):
     min_item_neighbors: int
     max_item_neighbors: int
     neighbors: int  # Length of the other three PageRank lists.
+    min_served_items: int  # The served item lists of rare items shrink to this, below `min_item_neighbors`.
     min_served_users: int
     cluster_items: int
 
@@ -53,6 +54,7 @@ SMALL_LISTS = ListBudget(
     min_item_neighbors=300,
     max_item_neighbors=500,
     neighbors=100,
+    min_served_items=300,
     min_served_users=100,
     cluster_items=400,
 )
@@ -67,6 +69,7 @@ LARGE_LISTS = ListBudget(
     min_item_neighbors=50,
     max_item_neighbors=160,
     neighbors=50,
+    min_served_items=16,
     min_served_users=16,
     cluster_items=200,
 )
@@ -91,6 +94,11 @@ def get_list_budget(node_count: int, scale: float = 1.0) -> ListBudget:
     return _scale_limits(budget, math.sqrt(scale), "item_beam", "beam", "operand_edges")
 
 
-def get_lengths(degrees: NDArray[np.uint32], min_length: int, max_length: int) -> NDArray[np.int64]:
-    """Return list lengths that grow with the square root of degrees above 16."""
-    return (min_length / 4 * np.sqrt(degrees)).clip(min_length, max_length).astype(np.int64)
+def get_lengths(
+    degrees: NDArray[np.uint32], base_length: int, max_length: int, min_length: int = 0
+) -> NDArray[np.int64]:
+    """Return list lengths that grow with the square root of `degrees`, from `min_length` or else `base_length`.
+
+    A degree of 16 gets `base_length`.
+    """
+    return (base_length / 4 * np.sqrt(degrees)).clip(min_length or base_length, max_length).astype(np.int64)
