@@ -1,10 +1,15 @@
+import os
+import subprocess
+import sys
+
 import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from coengage.core.intrinsics import compile_entry
-from coengage.core.vectors import compress_lanes, load_packed, load_vector, sort_lanes, store_packed, store_vector
+from coengage.core.lane_compression import store_lanes, store_packed
+from coengage.core.vectors import load_packed, load_vector, sort_lanes, store_vector
 
 PACKED = np.dtype([("word", "<i4"), ("byte", "u1")])
 
@@ -18,7 +23,12 @@ def sort_in_place(address):
 def filter_in_place(address, minimum):
     words, fifth_bytes = load_packed(address)
     mask = (words >= minimum) & (fifth_bytes != 0)
-    store_packed(address, compress_lanes(words, mask), compress_lanes(fifth_bytes, mask))
+    store_packed(address, words, fifth_bytes, mask)
+
+
+@compile_entry
+def compress_in_place(address, mask):
+    store_lanes(address, load_vector(address), mask)
 
 
 @given(values=arrays(np.int32, 16, fill=st.nothing()))
@@ -33,3 +43,15 @@ def test_packed_records_are_filtered_in_order(records, minimum):
     expected = [(word, byte) for word, byte in records.tolist() if word >= minimum and byte]
     filter_in_place(records.ctypes.data, minimum)
     assert records.tolist()[: len(expected)] == expected
+
+
+def test_every_mask_selects_its_lanes_in_order():
+    values = np.tile(np.arange(16, dtype=np.int32), (1 << 16, 1))
+    for mask, row in enumerate(values):
+        compress_in_place(row.ctypes.data, mask)
+        assert row[: mask.bit_count()].tolist() == [lane for lane in range(16) if mask >> lane & 1]
+
+
+def test_compression_works_without_avx512():
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", __file__, "-k", "in_order"]
+    assert subprocess.run(command, env=os.environ | {"NUMBA_CPU_NAME": "generic"}).returncode == 0

@@ -42,6 +42,7 @@ def define_intrinsic(signature: Any, generate: Callable[..., Any]) -> Any:
         1: lambda _context, first: (signature, emit),
         2: lambda _context, first, second: (signature, emit),
         3: lambda _context, first, second, third: (signature, emit),
+        4: lambda _context, first, second, third, fourth: (signature, emit),
     }
     return intrinsic(typing_functions[len(signature.args)])
 

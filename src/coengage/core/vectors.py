@@ -23,12 +23,12 @@ _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
 _LANES, _FLOATS, _MASK = (ir.VectorType(lane, LANE_COUNT) for lane in (_INT32, ir.FloatType(), ir.IntType(1)))
 _BYTES = ir.VectorType(ir.IntType(8), VECTOR_SIZE)
 _VectorType = type("_VectorType", (types.Type,), {"__module__": __name__})
-_vector = _VectorType("int32x16")
-_pair = types.UniTuple(_vector, 2)
+VECTOR = _VectorType("int32x16")
+_pair = types.UniTuple(VECTOR, 2)
 register_model(_VectorType)(lambda manager, vector_type: models.PrimitiveModel(manager, vector_type, _LANES))
 
 
-def _shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any = None) -> Any:
+def emit_shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any = None) -> Any:
     """Select elements of `first`, followed by those of `second` or by zeros."""
     indexes = list(indexes)
     return builder.shuffle_vector(first, second or first.type(None), ir.VectorType(_INT32, len(indexes))(indexes))
@@ -36,7 +36,7 @@ def _shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any = Non
 
 def _broadcast(builder: Any, value: Any) -> Any:
     vector = builder.insert_element(ir.VectorType(value.type, LANE_COUNT)(None), value, _INT32(0))
-    return _shuffle(builder, vector, [0] * LANE_COUNT)
+    return emit_shuffle(builder, vector, [0] * LANE_COUNT)
 
 
 def _emit_comparison(symbol: str, builder: Any, left: Any, right: Any) -> Any:
@@ -47,43 +47,45 @@ def _define_operator(function: Any, result_type: Any, generate: Callable[[Any, A
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         operands = [
             value
-            if value_type == _vector
+            if value_type == VECTOR
             else _broadcast(builder, context.cast(builder, value, value_type, types.int32))
             for value, value_type in zip(arguments, signature.args, strict=True)
         ]
         return generate(builder, *operands)
 
-    type_callable(function)(lambda _context: lambda left, right: result_type if _vector in (left, right) else None)
-    for operand_types in ((_vector, _vector), (_vector, types.Integer), (types.Integer, _vector)):
+    type_callable(function)(lambda _context: lambda left, right: result_type if VECTOR in (left, right) else None)
+    for operand_types in ((VECTOR, VECTOR), (VECTOR, types.Integer), (types.Integer, VECTOR)):
         lower_builtin(function, *operand_types)(emit)
 
 
 for _name, _instruction in {"add": "add", "sub": "sub", "mul": "mul", "and_": "and_", "rshift": "lshr"}.items():
-    _define_operator(getattr(operator, _name), _vector, getattr(ir.IRBuilder, _instruction))
+    _define_operator(getattr(operator, _name), VECTOR, getattr(ir.IRBuilder, _instruction))
 for _name, _symbol in {"ge": ">=", "le": "<=", "ne": "!="}.items():
     _define_operator(getattr(operator, _name), types.int64, partial(_emit_comparison, _symbol))
 
 
-def _emit_load(builder: Any, address: Any, vector_type: Any = _LANES) -> Any:
+def emit_load(builder: Any, address: Any, vector_type: Any = _LANES) -> Any:
     return builder.load(cast_pointer(builder, address, vector_type), align=1)
 
 
-def _emit_store(builder: Any, address: Any, vector: Any) -> None:
+def emit_store(builder: Any, address: Any, vector: Any) -> None:
     builder.store(vector, cast_pointer(builder, address, vector.type), align=1)
 
 
 def _emit_load_halves(builder: Any, address: Any) -> Any:
-    words = _emit_load(builder, address, ir.VectorType(_INT32, 2 * LANE_COUNT))
-    return cgutils.pack_array(builder, [_shuffle(builder, words, range(half, 2 * LANE_COUNT, 2)) for half in (0, 1)])
+    words = emit_load(builder, address, ir.VectorType(_INT32, 2 * LANE_COUNT))
+    return cgutils.pack_array(
+        builder, [emit_shuffle(builder, words, range(half, 2 * LANE_COUNT, 2)) for half in (0, 1)]
+    )
 
 
 def _emit_load_packed(builder: Any, address: Any) -> Any:
     """Two overlapping loads cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
-    head, tail = (_emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
+    head, tail = (emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
     positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
     words, next_words = (
         builder.bitcast(
-            _shuffle(builder, head, (positions[start + index + index // 4] for index in range(VECTOR_SIZE)), tail),
+            emit_shuffle(builder, head, (positions[start + index + index // 4] for index in range(VECTOR_SIZE)), tail),
             _LANES,
         )
         for start in (0, 1)
@@ -92,8 +94,8 @@ def _emit_load_packed(builder: Any, address: Any) -> Any:
 
 
 def _emit_load_fourths(builder: Any, address: Any) -> Any:
-    words = _emit_load(builder, address, ir.VectorType(_INT32, 4 * LANE_COUNT))
-    return _shuffle(builder, words, range(3, 4 * LANE_COUNT, 4))
+    words = emit_load(builder, address, ir.VectorType(_INT32, 4 * LANE_COUNT))
+    return emit_shuffle(builder, words, range(3, 4 * LANE_COUNT, 4))
 
 
 def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
@@ -105,24 +107,20 @@ def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
         4 * lane + position % 4 + position // 4 * VECTOR_SIZE for lane in range(LANE_COUNT) for position in positions
     ]
 
-    def emit_store(builder: Any, address: Any, first: Any, second: Any) -> None:
+    def emit_records(builder: Any, address: Any, first: Any, second: Any) -> None:
         for start in range(0, len(indexes), VECTOR_SIZE):
             part = slice(start, start + VECTOR_SIZE)
-            records = _shuffle(builder, builder.bitcast(first, _BYTES), indexes[part], builder.bitcast(second, _BYTES))
+            records = emit_shuffle(
+                builder, builder.bitcast(first, _BYTES), indexes[part], builder.bitcast(second, _BYTES)
+            )
             records = builder.add(records, records.type(list((template * LANE_COUNT)[part])))
-            _emit_store(builder, builder.add(address, _INT64(start)), records)
+            emit_store(builder, builder.add(address, _INT64(start)), records)
 
-    return define_intrinsic(types.void(types.int64, _vector, _vector), emit_store)
+    return define_intrinsic(types.void(types.int64, VECTOR, VECTOR), emit_records)
 
 
-def _expand_mask(builder: Any, mask: Any) -> Any:
+def expand_mask(builder: Any, mask: Any) -> Any:
     return builder.bitcast(builder.trunc(mask, ir.IntType(LANE_COUNT)), _MASK)
-
-
-def _emit_compress(builder: Any, vector: Any, mask: Any) -> Any:
-    name = f"llvm.experimental.vector.compress.v{LANE_COUNT}i32"
-    function = cgutils.get_or_insert_function(builder.module, ir.FunctionType(_LANES, [_LANES, _MASK, _LANES]), name)
-    return builder.call(function, [vector, _expand_mask(builder, mask), vector])
 
 
 def _emit_scale(builder: Any, vector: Any, factor: Any) -> Any:
@@ -138,46 +136,43 @@ def _emit_network(distances: tuple[int, ...], builder: Any, vector: Any) -> Any:
     """For each distance, order every lane with lane `lane ^ distance`."""
     for distance in distances:
         partners = [lane ^ distance for lane in range(LANE_COUNT)]
-        larger, smaller = _emit_order(builder, vector, _shuffle(builder, vector, partners))
+        larger, smaller = _emit_order(builder, vector, emit_shuffle(builder, vector, partners))
         vector = builder.select(_MASK([lane < partner for lane, partner in enumerate(partners)]), larger, smaller)
     return vector
 
 
-load_vector = define_intrinsic(_vector(types.int64), _emit_load)
-store_vector = define_intrinsic(types.void(types.int64, _vector), _emit_store)
+load_vector = define_intrinsic(VECTOR(types.int64), emit_load)
+store_vector = define_intrinsic(types.void(types.int64, VECTOR), emit_store)
 # The low and the high halves of 16 consecutive 64-bit words.
 load_halves = define_intrinsic(_pair(types.int64), _emit_load_halves)
 # 16 consecutive records of a 32-bit word and a byte.
 load_packed = define_intrinsic(_pair(types.int64), _emit_load_packed)
-store_packed = define_record_store(bytes(5), range(5))
 # The last words of 16 consecutive records of four 32-bit words.
-load_fourths = define_intrinsic(_vector(types.int64), _emit_load_fourths)
+load_fourths = define_intrinsic(VECTOR(types.int64), _emit_load_fourths)
 # The lanes `first`, `first + 1`, and so on.
 number_lanes = define_intrinsic(
-    _vector(types.int32),
+    VECTOR(types.int32),
     lambda builder, first: builder.add(_broadcast(builder, first), _LANES(list(range(LANE_COUNT)))),
 )
-# Moves the lanes of a bit mask to the front.
-compress_lanes = define_intrinsic(_vector(_vector, types.int64), _emit_compress)
 # Sets the lanes of a bit mask to -1.
 invalidate_lanes = define_intrinsic(
-    _vector(_vector, types.int64),
-    lambda builder, vector, mask: builder.select(_expand_mask(builder, mask), _LANES([-1] * LANE_COUNT), vector),
+    VECTOR(VECTOR, types.int64),
+    lambda builder, vector, mask: builder.select(expand_mask(builder, mask), _LANES([-1] * LANE_COUNT), vector),
 )
-scale_lanes = define_intrinsic(_vector(_vector, types.float32), _emit_scale)
+scale_lanes = define_intrinsic(VECTOR(VECTOR, types.float32), _emit_scale)
 reverse_lanes = define_intrinsic(
-    _vector(_vector), lambda builder, vector: _shuffle(builder, vector, reversed(range(LANE_COUNT)))
+    VECTOR(VECTOR), lambda builder, vector: emit_shuffle(builder, vector, reversed(range(LANE_COUNT)))
 )
 limit_lanes = define_intrinsic(
-    _vector(_vector, types.int32),
+    VECTOR(VECTOR, types.int32),
     lambda builder, vector, limit: _emit_order(builder, vector, _broadcast(builder, limit))[1],
 )
 # The maximum and the minimum of each lane.
 order_vectors = define_intrinsic(
-    _pair(_vector, _vector), lambda builder, left, right: cgutils.pack_array(builder, _emit_order(builder, left, right))
+    _pair(VECTOR, VECTOR), lambda builder, left, right: cgutils.pack_array(builder, _emit_order(builder, left, right))
 )
 # Both sort in descending order.
-sort_lanes = define_intrinsic(_vector(_vector), partial(_emit_network, (1, 3, 1, 7, 2, 1, 15, 4, 2, 1)))
-sort_bitonic_lanes = define_intrinsic(_vector(_vector), partial(_emit_network, (8, 4, 2, 1)))
+sort_lanes = define_intrinsic(VECTOR(VECTOR), partial(_emit_network, (1, 3, 1, 7, 2, 1, 15, 4, 2, 1)))
+sort_bitonic_lanes = define_intrinsic(VECTOR(VECTOR), partial(_emit_network, (8, 4, 2, 1)))
 count_lanes = define_intrinsic(types.int64(types.int64), ir.IRBuilder.ctpop)
 find_first_lane = define_intrinsic(types.int64(types.int64), lambda builder, mask: builder.cttz(mask, cgutils.true_bit))

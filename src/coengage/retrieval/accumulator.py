@@ -27,10 +27,10 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
+from coengage.core.lane_compression import store_lanes
 from coengage.core.vectors import (
     LANE_COUNT,
     VECTOR_SIZE,
-    compress_lanes,
     count_lanes,
     find_first_lane,
     invalidate_lanes,
@@ -189,7 +189,7 @@ def _find_repeats(address: int) -> None:
         rows, positions = number_lanes(block), load_vector(scores + 4 * block)
         mask = rows != positions
         store_vector(scores + 4 * block, invalidate_lanes(load_vector(values + 4 * block), mask))
-        store_vector(repeats, compress_lanes(rows * _CAPACITY + positions, mask))
+        store_lanes(repeats, rows * _CAPACITY + positions, mask)
         repeats += 4 * count_lanes(mask)
     store_u32(repeats, -1)
 

@@ -19,8 +19,9 @@ from coengage.core.intrinsics import (
     to_int64,
     view_struct,
 )
+from coengage.core.lane_compression import store_packed
 from coengage.core.slots import SLOT_COUNT
-from coengage.core.vectors import compress_lanes, count_lanes, load_halves, store_packed
+from coengage.core.vectors import count_lanes, load_halves
 from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
 from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
 from coengage.retrieval.texts import get_slot
@@ -175,7 +176,7 @@ def _copy_block(target: int, block: int, mask: int, now: int, max_age: int, leve
     keys, times_and_levels = load_halves(block)
     levels = times_and_levels & 0xFF
     mask &= (levels != 0) & ((now - (times_and_levels >> 8)) & _TIME_MASK <= max_age)
-    store_packed(target, compress_lanes(keys, mask), compress_lanes((levels * level_factor + 255) >> 8, mask))
+    store_packed(target, keys, (levels * level_factor + 255) >> 8, mask)
     return target + ENTRY_SIZE * count_lanes(mask)
 
 

@@ -14,10 +14,10 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
+from coengage.core.lane_compression import store_lanes
 from coengage.core.vectors import (
     LANE_COUNT,
     VECTOR_SIZE,
-    compress_lanes,
     count_lanes,
     limit_lanes,
     load_vector,
@@ -89,8 +89,8 @@ def _select_positions(address: int, count: int) -> int:
     for block in range(0, end, LANE_COUNT):
         block_scores = load_vector(scores + 4 * block)
         mask = block_scores >= threshold << SCORE_SHIFT
-        store_vector(selected + 4 * selected_count, compress_lanes(number_lanes(block), mask))
-        store_vector(best_scores + 4 * selected_count, compress_lanes(block_scores, mask))
+        store_lanes(selected + 4 * selected_count, number_lanes(block), mask)
+        store_lanes(best_scores + 4 * selected_count, block_scores, mask)
         selected_count += count_lanes(mask)
     if selected_count <= count + _MAX_SURPLUS:
         return selected_count
