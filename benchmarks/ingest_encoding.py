@@ -6,7 +6,8 @@ import numpy as np
 
 from benchmarks.ingest_workload import EVENT_TYPES, MEDIA_TYPES, encode_body, generate_batch
 from coengage.core.event_decoding import decode_events
-from coengage.log.writer import encode_segment
+from coengage.log.committer import encode_segment
+from coengage.log.writer import combine_batches
 
 BATCHES_PER_SEGMENT = {1: 500, 100: 100, 1000: 20, 10_000: 5}  # By batch size.
 
@@ -15,7 +16,7 @@ def measure_rate(bodies: list[bytes], media_type: str) -> float:
     start_time, row_count = time.process_time(), 0
     while time.process_time() - start_time < 0.3:
         tables = [decode_events(body, media_type, EVENT_TYPES, 0) for body in bodies]
-        row_count += encode_segment(tables, "live", EVENT_TYPES)[0].row_count
+        row_count += encode_segment(combine_batches(tables), "live", EVENT_TYPES)[0].row_count
     return row_count / (time.process_time() - start_time)
 
 

@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.log.compaction_plan import MAX_MERGED_BYTES, plan_merges
+from coengage.log.compaction_plan import MAX_MERGED_BYTES, RECENT_SEGMENT_COUNT, plan_merges
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment, describe_blocks
 
 
@@ -21,6 +21,15 @@ def test_runs_are_consecutive_disjoint_and_bounded(shapes):
     for run in runs:
         assert run == segments[run[0].first_offset : run[-1].first_offset + 1]
         assert sum(segment.decoded_size for segment in run) <= MAX_MERGED_BYTES
+
+
+def test_old_segments_are_merged_once_more():
+    segments = [create_segment(offset, MAX_MERGED_BYTES - 1, True) for offset in range(RECENT_SEGMENT_COUNT + 84)]
+    for index in range(10):
+        (run,) = plan_merges(segments, 0)
+        assert run == segments[index : index + 8]
+        segments[index : index + 8] = [create_segment(run[0].first_offset, 8 * run[0].decoded_size, True)]
+    assert plan_merges(segments, 0) == []
 
 
 @pytest.mark.parametrize(("size", "max_rewrites"), [(100, 5), (1 << 20, 4), (100 << 20, 1)])

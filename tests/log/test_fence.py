@@ -69,7 +69,7 @@ async def test_directives_on_other_ids_refuse_no_write(log):
 async def test_relay_refuses_a_request_that_arrived_before_a_deletion(log):
     segment, (block,) = encode_segment(combine_batches([log.generate_events(1, "user")]), "live", (), len(ALL_SLOTS))
     arrival_ms = (await log.clock.read_time()).earliest_ms - 1000
-    request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block), arrival_ms)
+    request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block), arrival_ms, False)
     await log.delete_user("user")
     uploader = QuorumUploader(log.files)
     response = await AppendRelay(log.config, log.etcd, uploader, log.clock).handle_request(request)

@@ -109,6 +109,28 @@ async def test_backfill_waits_for_compaction_and_live_events_do_not(log, monkeyp
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
+async def test_full_catalog_refuses_events_but_not_deletions(log, monkeypatch):
+    monkeypatch.setattr(backpressure, "MAX_SEGMENT_COUNT", 1)
+    await log.append_events(10)
+    async with start_maintenance(log):
+        await wait_until_async(lambda: read_log_status(log.etcd), "the log's status")
+    for backfill in (True, False):
+        with pytest.raises(UnavailableError, match=r"log\.retention"):
+            await log.append_events(10, backfill=backfill)
+    await log.delete_user("user-1")
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_catalog_is_read_in_pages(log, monkeypatch):
+    monkeypatch.setattr("coengage.log.catalog._PAGE_SIZE", 1)
+    offsets = []
+    for _ in range(4):
+        await log.compact_log()
+        offsets.append(await log.append_events(10))
+    assert [segment.last_offset for segment in (await read_catalog(log.etcd)).segments] == offsets
+    assert [segment.last_offset for segment in (await read_catalog(log.etcd, offsets[1] - 1)).segments] == offsets[1:]
+
+
 async def test_nearly_full_disk_refuses_events_but_accepts_merges(tmp_path):
     config = {"node": {"reserved_disk_mib": int(0.7 * shutil.disk_usage(tmp_path).free) >> 20}}
     with StorageCluster(tmp_path, node_count=1, config=config) as storage:

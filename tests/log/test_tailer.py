@@ -169,7 +169,9 @@ async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(stora
         async with run_consumer(tailer) as consumer:
             await wait_until_async(is_relayed, "a read through the relay")
             storage_cluster.pause_node(0)
+            pause_time = time.monotonic()
             await wait_until_async(is_relayed, "a read through the next node's relay")
+            assert tailer._relay._connections[0].avoided_until > pause_time
 
 
 @pytest.mark.parametrize(("writer_error", "reader_error"), [(-36_000, 0), (36_000, 0), (0, -36_000), (0, 36_000)])

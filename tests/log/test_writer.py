@@ -140,6 +140,13 @@ def test_pacer_rarely_delays_a_sequential_client():
     assert sum(map(bool, delays)) <= 6
 
 
+def test_aligned_pacer_keeps_its_phase_across_idle_intervals():
+    pacer = CommitPacer(0.2)
+    pacer.record_commit(1.0, 1.0, 1.0)
+    pacer.align_commits()
+    assert [pacer.get_delay(now) for now in (1.05, 1.45, 9.05)] == pytest.approx([0.15, 0.15, 0])
+
+
 def test_pacer_groups_independent_clients():
     pacer, now, commit_count = CommitPacer(0.15), 0.0, 0
     while now < 60:  # A batch arrives every 20 ms.

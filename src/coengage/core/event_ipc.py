@@ -14,6 +14,8 @@ from coengage.core.events import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES, B
 
 MAX_DECODED_BYTES = 2 * MAX_BODY_BYTES
 MAX_MESSAGE_COUNT = 10_000
+_READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
+_FIELD_NAMES = frozenset(EVENT_SCHEMA.names)
 
 # Field indexes of the FlatBuffers tables Message, DictionaryBatch and RecordBatch.
 _MESSAGE_HEADER = 2
@@ -31,9 +33,10 @@ def read_event_stream(body: bytes) -> pa.Table:
     """Return the stream's event columns, with all their offsets, indexes and strings validated."""
     try:
         _check_decoded_size(body)
-        table = pa.ipc.open_stream(pa.BufferReader(body), options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
+        table = pa.ipc.open_stream(pa.BufferReader(body), options=_READ_OPTIONS).read_all()
         check_limit(table.num_rows, MAX_BATCH_ROWS, "events")
-        table = table.select([index for index, name in enumerate(table.schema.names) if name in EVENT_SCHEMA.names])
+        if not _FIELD_NAMES.issuperset(names := table.schema.names):
+            table = table.select([index for index, name in enumerate(names) if name in _FIELD_NAMES])
         table.validate(full=True)
     except InvalidInputError:
         raise

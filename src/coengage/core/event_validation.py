@@ -14,6 +14,7 @@ from coengage.core.timestamps import convert_timestamps
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
 _EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
+_DICTIONARY_TYPES = (_EVENT_TYPE_TYPE, pa.dictionary(pa.int8(), pa.string()))
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
 _MISSING_VALUE = "a value is required"
 
@@ -124,9 +125,9 @@ def _normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
 
 
 def _normalize_event_types(column: pa.ChunkedArray, event_types: Collection[str] | None) -> pa.DictionaryArray:
-    is_encoded = column.type == _EVENT_TYPE_TYPE and column.num_chunks == 1 and not column.null_count
-    if is_encoded and event_types and _has_only_types(column.chunk(0).dictionary, event_types):
-        return column.chunk(0)
+    is_encoded = column.type in _DICTIONARY_TYPES and column.num_chunks == 1 and not column.null_count
+    if is_encoded and event_types and _has_only_types((types := column.chunk(0)).dictionary, event_types):
+        return types if types.type == _EVENT_TYPE_TYPE else types.cast(_EVENT_TYPE_TYPE)
     if column.null_count == len(column):
         encoded = pa.DictionaryArray.from_arrays(np.zeros(len(column), np.int32), [DEFAULT_EVENT_TYPE])
     else:

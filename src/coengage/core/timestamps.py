@@ -48,6 +48,8 @@ def convert_timestamps(column: pa.ChunkedArray, default_timestamp: int) -> pa.Ar
     if is_invalid.any():
         row = int(is_invalid.argmax())
         raise InvalidEventError(row, "timestamp", f"{_EXPECTED}, got {integers[row]}")
+    if column.type == pa.int64() and not column.null_count:
+        return column
     milliseconds = pa.array(values.astype("int64", copy=False) * multiplier)
     return pc.if_else(column.is_valid(), milliseconds, default_timestamp) if column.null_count else milliseconds
 

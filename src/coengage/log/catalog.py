@@ -1,22 +1,23 @@
 """The log's keys in etcd, and reads of the committed segments."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
 
-from coengage.cluster.etcd import EtcdClient, KeyValue, get_prefix_end
+from coengage.cluster.etcd import EtcdClient, KeyValue, Range, get_prefix_end
 from coengage.core.errors import CorruptFileError
-from coengage.log.segment import Segment
+from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 
 SEGMENTS_PREFIX = "/log/segments/"  # + file name: the descriptor of every committed segment.
 EPOCHS_PREFIX = "/log/epochs/"  # + epoch ID: the file name of the epoch's last commit.
 RECENT_PREFIX = "/log/recent/"  # + epoch ID/index: copies of each writer's last descriptors, which tailers poll.
 COMMIT_COUNTER_KEY = f"{RECENT_PREFIX}counter"  # Its version counts the commits of all writers.
 NEWEST_KEY = "/log/newest"  # Its mod_revision is the offset of the last commit that changes a graph.
-PIN_KEY = "/log/pin"  # The file names that the running build reads, one per line. Empty: all files.
+PIN_KEY = "/log/pin"  # The revisions in the names of the running build's files, one per line. Empty: all files.
 
-_PAGE_SIZE = 2000
+_PAGE_SIZE = 500  # The gateway of etcd 3.4 refuses a response above 4 MiB.
 _SEGMENT_DECODER = msgspec.msgpack.Decoder(Segment)
 
 
@@ -40,18 +41,23 @@ def decode_catalog(revision: int, items: Iterable[KeyValue]) -> Catalog:
 
 
 async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
-    """Read the segments that were written or merged after `after_revision`. They hold all later offsets."""
+    """Read the segments that may hold an offset above `after_revision`."""
+    written_prefix, merged_prefix = (f"{SEGMENTS_PREFIX}{name}/" for name in (WRITTEN_DIRECTORY, MERGED_DIRECTORY))
+    # etcd loads a whole range to filter it by revision. A merged segment's name has a revision above its offsets.
+    starts = [(written_prefix, "", after_revision and after_revision + 1), (merged_prefix, f"{after_revision:012d}", 0)]
+    reads = [
+        Range(prefix + start, end=get_prefix_end(prefix), limit=_PAGE_SIZE, min_mod_revision=min_revision)
+        for prefix, start, min_revision in starts
+    ]
+    result = await etcd.txn([], reads)
     items: list[KeyValue] = []
-    start_key, end_key, revision = SEGMENTS_PREFIX, get_prefix_end(SEGMENTS_PREFIX), 0
-    while True:
-        page = await etcd.range(
-            start_key, end=end_key, limit=_PAGE_SIZE, revision=revision, min_mod_revision=after_revision + 1
-        )
+    for read, first_page in zip(reads, result.ranges, strict=True):
+        page = first_page
         items += page.items
-        revision = revision or page.revision
-        if not page.more:
-            return decode_catalog(revision, items)
-        start_key = f"{items[-1].key}\0"
+        while page.more:
+            (page,) = (await etcd.txn([], [replace(read, key=f"{items[-1].key}\0", revision=result.revision)])).ranges
+            items += page.items
+    return decode_catalog(result.revision, items)
 
 
 def _decode_segment(item: KeyValue) -> Segment:

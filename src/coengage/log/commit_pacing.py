@@ -3,6 +3,7 @@
 import math
 
 _RESEND_TIME = 0.03  # A client that waited for an acknowledgement sends its next batch within this time.
+_ALIGNED_INTERVAL_COUNT = 8
 _INITIAL_BACKOFF, _MAX_BACKOFF, _BACKOFF_FACTOR = 16, 256, 4
 
 
@@ -15,15 +16,18 @@ class CommitPacer:
 
     def __init__(self, interval: float) -> None:
         self._interval = interval
-        self._last_commit_time = -math.inf
+        self._last_commit_time = self._aligned_until = -math.inf
+        self.has_wait_helped = False  # Whether the last commit's group grew while it waited.
         self._backoff = self._immediate_count = _INITIAL_BACKOFF
 
     def get_delay(self, now: float) -> float:
+        if now < self._aligned_until:
+            return self._interval - (now - self._last_commit_time) % self._interval
         return 0.0 if self._immediate_count else max(0.0, self._last_commit_time + self._interval - now)
 
-    def get_aligned_delay(self, now: float) -> float:
-        """Return the delay that keeps the phase of the last commit, which other servers share."""
-        return (self._last_commit_time - now) % self._interval
+    def align_commits(self) -> None:
+        """For a while, commit only at multiples of the interval, so that other servers' commits include these."""
+        self._aligned_until = self._last_commit_time + _ALIGNED_INTERVAL_COUNT * self._interval
 
     def advance_schedule(self, seconds: float) -> None:
         self._last_commit_time -= seconds
@@ -31,9 +35,10 @@ class CommitPacer:
     def record_commit(self, wait_start: float, last_arrival_time: float, now: float) -> None:
         """Record that a commit starts at `now`, and could have started at `wait_start`."""
         self._last_commit_time = now
+        self.has_wait_helped = last_arrival_time > wait_start + _RESEND_TIME
         if self._immediate_count:
             self._immediate_count -= 1
-        elif last_arrival_time > wait_start + _RESEND_TIME:
+        elif self.has_wait_helped:
             self._backoff = 0
         elif now > wait_start + 2 * _RESEND_TIME:
             self._backoff = self._immediate_count = min(max(1, self._backoff * _BACKOFF_FACTOR), _MAX_BACKOFF)

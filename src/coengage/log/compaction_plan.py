@@ -1,11 +1,14 @@
 """The choice of segments to merge. Sizes are before compression."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterable, Iterator, Sequence
 
 from coengage.log.segment import Segment
 
-MAX_MERGED_BYTES = 192 << 20  # About 5M events. A segment of half this size is not merged again.
+MAX_MERGED_BYTES = 192 << 20  # About 6M events. A segment of half this size is merged again only in a long log.
+MAX_OLD_SEGMENT_BYTES = 8 * MAX_MERGED_BYTES
+RECENT_SEGMENT_COUNT = 1024  # All earlier segments are old. Merging them slows the growth of the catalog in etcd.
 MAX_INPUT_COUNT = 1000
 _MIN_GROWTH = 8  # Any other merge of merged segments is this much larger than each input, which bounds rewrites.
 
@@ -19,20 +22,37 @@ def plan_merges(segments: Sequence[Segment], overdue_offset: int) -> list[list[S
     for is_merged, group in itertools.groupby(segments, lambda segment: segment.is_merged):
         members = list(group)
         runs += _plan_merged_runs(members) if is_merged else _plan_written_runs(members, overdue_offset)
-    return runs
+    # One run of old segments at a time, because it takes 8 times as long and as much memory.
+    planned_offset = runs[0][0].first_offset if runs else math.inf
+    old_segments = itertools.takewhile(
+        lambda segment: segment.is_merged and segment.first_offset < planned_offset, segments[:-RECENT_SEGMENT_COUNT]
+    )
+    return [*runs, *itertools.islice(_plan_old_runs(old_segments), 1)]
 
 
-def _plan_written_runs(segments: list[Segment], overdue_offset: int) -> Iterator[list[Segment]]:
+def _split_runs(segments: Iterable[Segment], max_size: int) -> Iterator[list[Segment]]:
+    """Yield the longest runs within `max_size`. Only the last could take more segments."""
     run: list[Segment] = []
     run_size = 0
     for segment in segments:
-        if run and (run_size + segment.decoded_size > MAX_MERGED_BYTES or len(run) == MAX_INPUT_COUNT):
+        if run and (run_size + segment.decoded_size > max_size or len(run) == MAX_INPUT_COUNT):
             yield run
             run, run_size = [], 0
         run.append(segment)
         run_size += segment.decoded_size
-    if run[0].first_offset <= overdue_offset:
-        yield run
+    yield run
+
+
+def _plan_written_runs(segments: list[Segment], overdue_offset: int) -> Iterator[list[Segment]]:
+    *full_runs, last_run = _split_runs(segments, MAX_MERGED_BYTES)
+    yield from full_runs
+    if last_run[0].first_offset <= overdue_offset:
+        yield last_run
+
+
+def _plan_old_runs(segments: Iterable[Segment]) -> Iterator[list[Segment]]:
+    *full_runs, _ = _split_runs(segments, MAX_OLD_SEGMENT_BYTES)
+    return (run for run in full_runs if len(run) > 1)
 
 
 def _plan_merged_runs(segments: list[Segment]) -> Iterator[list[Segment]]:

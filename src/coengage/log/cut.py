@@ -16,6 +16,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.directives import remove_deleted
+from coengage.log.epoch import get_name_revision
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.segment import Segment
 
@@ -100,7 +101,7 @@ async def open_cut(
 
 async def _replace_pin(etcd: EtcdClient, fence: Compare, revision: int, segments: list[Segment]) -> int:
     """Replace the pin of `revision`, so that a delayed duplicate of this write has no effect."""
-    value = "\n".join(segment.name for segment in segments).encode()
+    value = "\n".join(get_name_revision(segment.name) for segment in segments).encode()
     conditions = [fence, Compare(PIN_KEY, "mod_revision", "==", revision)]
     result = await etcd.txn(conditions, [Put(PIN_KEY, value)], idempotent=True)
     if result.succeeded:

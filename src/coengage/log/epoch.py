@@ -75,6 +75,10 @@ class Epoch:
         return self.revision
 
 
+def get_name_revision(name: str) -> str:
+    return name.partition("/")[2].partition("-")[0]
+
+
 async def start_epoch(etcd: EtcdClient, previous: Epoch | None = None) -> Epoch:
     """Start an epoch and end `previous`, so that none of its delayed commits can follow a commit of the new one."""
     epoch = Epoch(secrets.token_hex(8), revision=0)

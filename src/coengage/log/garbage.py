@@ -10,7 +10,7 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import PIN_KEY, Catalog, read_catalog
-from coengage.log.epoch import Epoch, end_epoch, list_epochs
+from coengage.log.epoch import Epoch, end_epoch, get_name_revision, list_epochs
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 
 EPOCH_TIMEOUT = 180.0  # An epoch without a commit for this long is ended. It exceeds the timeout of a merge.
@@ -33,10 +33,13 @@ class GarbageCollector:
         pin = await self._etcd.get(PIN_KEY)
         if pin is None or pin.value:
             kept_names = {segment.name for segment in catalog.segments}
-            kept_names.update(pin.value.decode().splitlines() if pin else ())
+            pinned_revisions = set(pin.value.decode().splitlines() if pin else ())
             for directory in (WRITTEN_DIRECTORY, MERGED_DIRECTORY):
                 kept_names.update(epoch.get_next_name(directory) for epoch in epochs)
-            garbage = {address: set(names) - kept_names for address, names in listings.items()}
+            garbage = {
+                address: [name for name in set(names) - kept_names if get_name_revision(name) not in pinned_revisions]
+                for address, names in listings.items()
+            }
             await asyncio.gather(*(self._delete_files(address, names) for address, names in garbage.items() if names))
         await self._end_idle_epochs(epochs)
         return catalog

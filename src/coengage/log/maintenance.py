@@ -25,6 +25,7 @@ PASS_INTERVAL = 5.0
 MAX_UNMERGED_PASSES = 12  # A segment is merged after this many passes, however small the result.
 _BACKLOG_PASS_INTERVAL = 0.5
 _LISTING_TIMEOUT = 3.0
+_SECONDS_PER_SEGMENT = 1e-4  # Extends the interval and the timeout, because a pass reads the whole catalog.
 
 logger = structlog.get_logger(__name__)
 
@@ -40,7 +41,7 @@ async def run_maintenance(
         maintenance = _Maintenance(config, etcd, files, fence, tasks)
         while True:
             await _log_failure(maintenance.run_pass(get_retained_offset()))
-            await asyncio.sleep(_BACKLOG_PASS_INTERVAL if maintenance.has_backlog else PASS_INTERVAL)
+            await asyncio.sleep(maintenance.get_pass_interval())
 
 
 async def _log_failure(step: Awaitable[None]) -> None:
@@ -67,9 +68,9 @@ class _Maintenance:
         self._previous_names: set[str] | None = None
         self._status: LogStatus | None = None
 
-    @property
-    def has_backlog(self) -> bool:
-        return self._status is not None and self._status.unmerged_byte_count > 2 * MAX_MERGED_BYTES
+    def get_pass_interval(self) -> float:
+        has_backlog = self._status is not None and self._status.unmerged_byte_count > 2 * MAX_MERGED_BYTES
+        return (_BACKLOG_PASS_INTERVAL if has_backlog else PASS_INTERVAL) + self._get_catalog_seconds()
 
     async def run_pass(self, retained_offset: int) -> None:
         is_compacting = self._compaction_task and not self._compaction_task.done()
@@ -89,9 +90,12 @@ class _Maintenance:
         self._past_revisions.append(catalog.revision)
         await self._publish_status(catalog, self._start_repairs(catalog, listings))
 
+    def _get_catalog_seconds(self) -> float:
+        return _SECONDS_PER_SEGMENT * len(self._previous_names or ())
+
     async def _list_segments(self, address: str) -> dict[str, int] | None:
         try:
-            async with asyncio.timeout(_LISTING_TIMEOUT):
+            async with asyncio.timeout(_LISTING_TIMEOUT + self._get_catalog_seconds()):
                 sizes = await self._files.list_files(address)
         except (UnavailableError, TimeoutError):
             return None

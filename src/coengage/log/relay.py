@@ -40,17 +40,21 @@ class AppendRelay:
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
+        self._wait_helped_at = 0.0
         # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.
         asyncio.get_running_loop().run_in_executor(None, pa.array, [0])
 
     async def handle_request(self, request: AppendRequest) -> AppendResponse:
         # Servers are steered to send at multiples of the interval on this node's clock.
         lateness = (time.monotonic() + self._interval / 4) % self._interval - self._interval / 4
+        if request.has_wait_helped:
+            self._wait_helped_at = time.monotonic()
         if not self._requests:
             self._next_commit = asyncio.create_task(self._commit_requests())
         self._requests.append(request)
         offsets = await asyncio.shield(self._next_commit)
-        return AppendResponse(offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), lateness)
+        has_wait_helped = time.monotonic() - self._wait_helped_at < 2 * self._interval
+        return AppendResponse(offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), lateness, has_wait_helped)
 
     async def _commit_requests(self) -> dict[str, int]:
         """Return the offset by the name that each committed request's sender would have used."""

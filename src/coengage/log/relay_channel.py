@@ -41,11 +41,13 @@ class AppendRequest(msgspec.Struct, array_like=True):
     segment: Segment
     block: memoryview
     arrival_ms: int
+    has_wait_helped: bool  # See CommitPacer.
 
 
 class AppendResponse(msgspec.Struct, array_like=True):
     offset: int | None  # None if the request's epoch has changed.
     lateness: float  # Seconds by which the next request should be earlier, to arrive with those of other servers.
+    has_wait_helped: bool  # For any recent request.
 
 
 class TailRequest(msgspec.Struct, array_like=True):

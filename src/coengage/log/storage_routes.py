@@ -36,14 +36,15 @@ _MERGE_TIMEOUT = 120.0
 
 def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient) -> None:
     storage_nodes = config.cluster.storage_nodes
-    uploader = QuorumUploader(files)
+    # A large merged segment must not count toward the backlog at which commits skip a node.
+    uploader, merge_uploader = QuorumUploader(files), QuorumUploader(files)
 
     async def run_merge(request: MergeRequest) -> Segment | str | None:
         try:
             if not await is_merge_needed(files, storage_nodes, request):
                 return None
             segment, blocks = await merge_segments(files, storage_nodes, request)
-            await uploader.upload_file(segment.get_file(storage_nodes), blocks)
+            await merge_uploader.upload_file(segment.get_file(storage_nodes), blocks)
         except CoengageError as error:
             return str(error)
         return segment
@@ -65,7 +66,9 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
     service.application.middlewares.append(reserve_merge_space)
     append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files))
     tail_relay = TailRelay(config, etcd, service.store)
-    service.application.on_cleanup.extend([lambda _: uploader.close(), lambda _: tail_relay.close()])
+    service.application.on_cleanup.extend(
+        [lambda _: uploader.close(), lambda _: merge_uploader.close(), lambda _: tail_relay.close()]
+    )
     service.application.add_routes(
         [
             web.post(_MERGE_PATH, handle_merge),

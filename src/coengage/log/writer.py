@@ -59,6 +59,7 @@ class LogWriter:
     async def __aenter__(self) -> Self:
         await asyncio.to_thread(hash_ids, pa.array(["compile the kernel"]))
         self._tasks = [asyncio.create_task(queue.run()) for queue in self._queues.values()]
+        self._tasks.append(asyncio.create_task(self._backpressure.run()))
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -73,6 +74,7 @@ class LogWriter:
         """
         if backfill:
             await self._backpressure.wait_for_compaction()
+        self._backpressure.check_segment_count()
         return await self._append_rows("backfill" if backfill else "live", events, received_at)
 
     async def append_directives(self, action: Action, ids: Sequence[str], received_at: float | None = None) -> int:
@@ -157,10 +159,9 @@ class _CommitQueue:
 
     async def _collect_batches(self, group: _Group) -> bool:
         """Wait until the group is due. Return whether it waited for the commit interval."""
-        is_aligned = self._kind == "live" and self._relay.is_spread
         await group.is_nonempty.wait()
         wait_start = time.monotonic()
-        if delay := self._pacer.get_aligned_delay(wait_start) if is_aligned else self._pacer.get_delay(wait_start):
+        if delay := self._pacer.get_delay(wait_start):
             await wait_for_event(group.is_full, delay)
         self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
         return delay > 0 and not group.is_full.is_set()
@@ -175,11 +176,13 @@ class _CommitQueue:
         prefers_relay = is_paced or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
         if prefers_relay and epoch and self._kind == "live" and self._relay.is_connected():
             segment, (block,) = encode_group(SLOT_COUNT)
-            request = AppendRequest(epoch, segment, memoryview(block), arrival_ms)
+            request = AppendRequest(epoch, segment, memoryview(block), arrival_ms, self._pacer.has_wait_helped)
             response, _ = await self._relay.send_request(request) or (None, 0)
             if response and response.offset:
                 self._committer.record_relayed_commit(response.offset)
                 self._pacer.advance_schedule(response.lateness)
+                if response.has_wait_helped or self._relay.is_spread:
+                    self._pacer.align_commits()
                 return response.offset
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
         try:

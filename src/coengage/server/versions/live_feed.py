@@ -18,7 +18,7 @@ from coengage.server.shards.service import GRAPH_READ
 from coengage.server.versions.loaded_version import LoadedVersion
 
 _RETRY_DELAY = 0.25
-_MAX_INLINE_EVENTS = 10_000  # About 5 ms of work. For less, the switch to a thread is a large part of the cost.
+_MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
 _logger = structlog.get_logger(__name__)
 
 
