@@ -174,18 +174,24 @@ async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(stora
             assert tailer._relay._connections[0].avoided_until > pause_time
 
 
+def assert_times_since(times_ms, start_time):
+    assert start_time - 1 < min(times_ms) / 1000 <= max(times_ms) / 1000 < time.time() + 1
+
+
 @pytest.mark.parametrize(("writer_error", "reader_error"), [(-36_000, 0), (36_000, 0), (0, -36_000), (0, 36_000)])
 async def test_replay_keeps_recent_events_despite_a_wrong_clock(log, tailer, monkeypatch, writer_error, reader_error):
+    start_time = time.time()
     with monkeypatch.context() as patch:
         shift_clock(patch, writer_error)
         log_offset = await log.append_events(5)
     shift_clock(monkeypatch, reader_error)
     async with run_consumer(tailer, log_offset=log_offset) as consumer:
         assert await consumer.wait_for_rows() == log.get_expected_rows()
-    assert consumer.times_ms == pytest.approx([1000 * time.time()] * 5, abs=30_000)
+    assert_times_since(consumer.times_ms, start_time + reader_error)
 
 
 async def test_running_server_replays_recent_events_that_a_wrong_majority_has_stamped(log, tailer, monkeypatch):
+    start_time = time.time()
     async with run_consumer(tailer) as previous_consumer:
         await previous_consumer.wait_for_rows()
     with monkeypatch.context() as patch:
@@ -193,4 +199,4 @@ async def test_running_server_replays_recent_events_that_a_wrong_majority_has_st
         log_offset = await log.append_events(5)
     async with run_consumer(tailer, log_offset=log_offset) as consumer:
         assert await consumer.wait_for_rows() == log.get_expected_rows()
-    assert consumer.times_ms == pytest.approx([1000 * time.time()] * 5, abs=30_000)
+    assert_times_since(consumer.times_ms, start_time)
