@@ -7,6 +7,8 @@ latest entry for PROTECTED_SECONDS. First-level clusters and the trending sample
 overwrites the one at its hash position.
 """
 
+from typing import Any
+
 from coengage.core.intrinsics import (
     compile_helper,
     compile_inline,
@@ -21,7 +23,7 @@ from coengage.core.intrinsics import (
 )
 from coengage.core.lane_compression import store_packed
 from coengage.core.slots import SLOT_COUNT
-from coengage.core.vectors import count_lanes, load_halves
+from coengage.core.vectors import count_lanes, find_first_lane, load_halves
 from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
 from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
 from coengage.retrieval.texts import get_slot
@@ -171,11 +173,16 @@ def remove_from_pool(pool_address: int, cluster: int, user_hash: int) -> None:
 
 
 @compile_inline
+def _find_recent_lanes(times_and_levels: Any, now: int, max_age: int) -> int:
+    return (times_and_levels & 0xFF != 0) & ((now - (times_and_levels >> 8)) & _TIME_MASK <= max_age)
+
+
+@compile_inline
 def _copy_block(target: int, block: int, mask: int, now: int, max_age: int, level_factor: int) -> int:
     """Copy the entries in `mask` that are at most `max_age` old. A vector load doesn't tear an aligned word."""
     keys, times_and_levels = load_halves(block)
     levels = times_and_levels & 0xFF
-    mask &= (levels != 0) & ((now - (times_and_levels >> 8)) & _TIME_MASK <= max_age)
+    mask &= _find_recent_lanes(times_and_levels, now, max_age)
     store_packed(target, keys, (levels * level_factor + 255) >> 8, mask)
     return target + ENTRY_SIZE * count_lanes(mask)
 
@@ -190,17 +197,44 @@ def _locate_blocks(pool_address: int, codes: int, column: int) -> int:
     return pool.words + BLOCK_SIZE * pool.stripe_count * cluster if cluster != NO_INDEX else 0
 
 
+@compile_inline
+def _locate_overflow_block(pool_address: int, queue: int, header: int, choice: int) -> int:
+    """Return the overflow block that `choice` selects, or 0 if the queue has none."""
+    block_count = ((header & _OVERFLOW_MASK) + BLOCK_LENGTH - 1) // BLOCK_LENGTH
+    if block_count == 0:
+        return 0
+    index = _get_word_index(pool_address, queue, BLOCK_LENGTH * (1 + choice % block_count))
+    return view_struct(pool_address, POOL).words + 8 * index
+
+
+@compile_inline
+def _prefetch_blocks(blocks: int, stripe_mask: int) -> None:
+    while stripe_mask != 0 and blocks != 0:
+        prefetch(blocks + BLOCK_SIZE * find_first_lane(stripe_mask))
+        prefetch(blocks + BLOCK_SIZE * find_first_lane(stripe_mask) + CACHE_LINE_SIZE)
+        stripe_mask &= stripe_mask - 1
+
+
+@compile_inline
+def prefetch_home_blocks(pool: int, codes: int) -> None:
+    _prefetch_blocks(_locate_blocks(pool, codes, to_int64(0)), (1 << view_struct(pool, POOL).stripe_count) - 1)
+
+
 @compile_helper
-def prefetch_queues(pool: int, codes: int, first_column: int, end_column: int) -> None:
-    """Prefetch the queues of some columns. Those after the home cluster's are skipped for stripes that are full."""
-    home, size = _locate_blocks(pool, codes, to_int64(0)), BLOCK_SIZE * view_struct(pool, POOL).stripe_count
-    for column in range(first_column, end_column):
-        blocks = _locate_blocks(pool, codes, column)
-        for offset in range(0, size, BLOCK_SIZE):
-            is_full = column != 0 and load_u32(home + offset + BLOCK_SIZE - 4) != 0
-            block = (home if is_full | (blocks == 0) else blocks) + offset
-            prefetch(block)
-            prefetch(block + CACHE_LINE_SIZE)
+def prefetch_other_blocks(pool_address: int, codes: int, salt: int) -> None:
+    """Prefetch what `read_queues` reads after the home cluster's first blocks, which should already be cached."""
+    pool, short_stripes = view_struct(pool_address, POOL), to_int64(0)
+    now = load_acquire(pool.clock)
+    for stripe in range(pool.stripe_count):
+        queue = load_u32(codes) * pool.stripe_count + stripe
+        block = pool.words + BLOCK_SIZE * queue
+        _, times_and_levels = load_halves(block)
+        short_stripes |= (
+            count_lanes(_find_recent_lanes(times_and_levels, now, pool.window) | 1) < BLOCK_LENGTH
+        ) << stripe
+        _prefetch_blocks(_locate_overflow_block(pool_address, queue, load_acquire(block), salt + now), to_int64(1))
+    for column in range(1, CODE_COUNT + 1):
+        _prefetch_blocks(_locate_blocks(pool_address, codes, column), short_stripes)
 
 
 @compile_helper
@@ -217,11 +251,10 @@ def read_queues(pool_address: int, codes: int, salt: int, probe_factor: int, tar
         target = _copy_block(target, pool.words + BLOCK_SIZE * queue, to_int64(~1), now, window, unscaled)
         header = load_acquire(pool.words + BLOCK_SIZE * queue)
         is_degraded |= (header & EVICTED_FLAG != 0) & (_get_age(header, now) <= PROTECTED_SECONDS)
-        block_count = ((header & _OVERFLOW_MASK) + BLOCK_LENGTH - 1) // BLOCK_LENGTH
-        if block_count != 0:
-            index = _get_word_index(pool_address, queue, BLOCK_LENGTH * (1 + (salt + now) % block_count))
+        block = _locate_overflow_block(pool_address, queue, header, salt + now)
+        if block != 0:
             max_age = min(window, PROTECTED_SECONDS)
-            target = _copy_block(target, pool.words + 8 * index, to_int64(~0), now, max_age, unscaled)
+            target = _copy_block(target, block, to_int64(~0), now, max_age, unscaled)
         column = to_int64(1)
         while target < full_target and column <= CODE_COUNT and probe_factor != 0:
             blocks = _locate_blocks(pool_address, codes, column)

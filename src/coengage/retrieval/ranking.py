@@ -51,7 +51,7 @@ MAX_CLUSTER_LIST_LENGTH = 1024
 # The last code is the user's second interest. A prefix of its list gets a share of cluster_weight.
 SECOND_LIST_LENGTH = 64
 SECOND_LIST_SHARE = 0.3
-_PREFETCHED_REPLY_LINES = 10
+_REPLY_LINES_PER_REQUEST = 48
 MIN_POOL_WEIGHT = 32  # A lighter pool is normalized as if it had this many full entries, so that a few weigh little.
 
 
@@ -72,7 +72,7 @@ def _gather_lists(context_address: int, request_address: int) -> None:
             shard = view_struct(seed_list.part, PART).shard
             seed_list.row = cursors[shard]
             cursors[shard] += ROW_HEADER_SIZE + ENTRY_SIZE * view_struct(seed_list.row, ROW_HEADER).length
-    for line in range(1, _PREFETCHED_REPLY_LINES):
+    for line in range(1, 4 + _REPLY_LINES_PER_REQUEST // context.shard_count):
         prefetch_pointers(
             context.reply_cursors, context.reply_cursors + 16 * context.shard_count, 8, CACHE_LINE_SIZE * line
         )

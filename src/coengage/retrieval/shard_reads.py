@@ -54,7 +54,7 @@ from coengage.retrieval.messages import (
     READ_LISTS,
     READ_PROFILES,
 )
-from coengage.retrieval.pool import POOL, prefetch_queues, read_queues, read_trending_sample
+from coengage.retrieval.pool import POOL, prefetch_home_blocks, prefetch_other_blocks, read_queues, read_trending_sample
 from coengage.retrieval.profiles import find_users, write_profiles
 from coengage.retrieval.record_store import get_head, has_overrun_reader
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
@@ -198,14 +198,13 @@ def _draft_queues(live_state_address: int, message_address: int, target: int) ->
     live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
     queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
     queries = queries_end - QUEUE_QUERY_SIZE * message.queue_count
-    block_size = QUEUE_QUERY_SIZE * (32 // view_struct(live_state.pool, POOL).stripe_count)
+    block_size = QUEUE_QUERY_SIZE * (64 // view_struct(live_state.pool, POOL).stripe_count)
     for block in range(queries, queries_end, block_size):
         block_queries = range(block, min(block + block_size, queries_end), QUEUE_QUERY_SIZE)
         for query in block_queries:
-            prefetch_queues(live_state.pool, query, to_int64(0), to_int64(1))
-        if probe_factor != 0:
-            for query in block_queries:
-                prefetch_queues(live_state.pool, query, to_int64(1), CODE_COUNT + 1)
+            prefetch_home_blocks(live_state.pool, query)
+        for query in block_queries:
+            prefetch_other_blocks(live_state.pool, query, load_u16(query + CODES_SIZE))
         for query in block_queries:
             entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
             end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
