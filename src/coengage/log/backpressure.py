@@ -14,7 +14,7 @@ from coengage.log.status import read_log_status
 MAX_UNMERGED_BYTES = 8 * MAX_MERGED_BYTES  # Enough to keep all merges busy.
 REFUSAL_BYTES = 2 * MAX_UNMERGED_BYTES  # Many concurrent batches can outrun compaction despite the delay.
 MAX_DELAY = 1.5  # Per batch, so that an import continues, slowly, while no controller leads.
-# Their descriptors take a fifth of etcd's quota, and their names fit into one request, which a cut's pin needs.
+# Their descriptors take 40% of etcd's quota, and their names fit into one request, which a cut's pin needs.
 MAX_SEGMENT_COUNT = 200_000
 _STATUS_INTERVAL, _IDLE_STATUS_INTERVAL = 0.25, 60.0
 
