@@ -10,6 +10,7 @@ from coengage.core.events import Action
 from coengage.log.catalog import read_catalog
 from coengage.log.committer import encode_segment
 from coengage.log.epoch import Epoch, start_epoch
+from coengage.log.poller import EtcdPoller
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay
 from coengage.log.relay_channel import AppendRequest
@@ -72,7 +73,8 @@ async def test_relay_refuses_a_request_that_arrived_before_a_deletion(log):
     request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block), arrival_ms, False)
     await log.delete_user("user")
     uploader = QuorumUploader(log.files)
-    response = await AppendRelay(log.config, log.etcd, uploader, log.clock).handle_request(request)
+    relay = AppendRelay(log.config, log.etcd, uploader, log.clock, EtcdPoller(log.config, log.etcd))
+    response = await relay.handle_request(request)
     await uploader.close()
     assert response.offset is None
     assert await log.read_all_rows() == []

@@ -7,6 +7,7 @@ import pytest
 from coengage.cluster.clock import ClusterClock
 from coengage.log.commit_pacing import CommitPacer
 from coengage.log.epoch import start_epoch
+from coengage.log.poller import EtcdPoller
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay
 from coengage.log.relay_channel import APPEND_PATH, AppendResponse, RelayChannel
@@ -83,12 +84,26 @@ async def test_obsolete_request_does_not_fail_the_others_of_its_commit(log, monk
     obsolete_request = await wait_for_relay(log, monkeypatch)
     current_request = msgspec.structs.replace(obsolete_request, epoch=await start_epoch(log.etcd))
     uploader = QuorumUploader(log.files)
-    relay = AppendRelay(log.config, log.etcd, uploader, ClusterClock(log.config, log.files))
+    relay = AppendRelay(
+        log.config, log.etcd, uploader, ClusterClock(log.config, log.files), EtcdPoller(log.config, log.etcd)
+    )
     requests = map(relay.handle_request, (obsolete_request, current_request))
     refusal, response = await asyncio.gather(*requests)
     await uploader.close()
     assert refusal.offset is None
     assert [row[4] for row in set(await log.read_all_rows()) - set(log.get_expected_rows())] == [response.offset]
+
+
+async def test_commit_carries_the_waiting_poll(log, monkeypatch):
+    request = msgspec.structs.replace(await wait_for_relay(log, monkeypatch), epoch=await start_epoch(log.etcd))
+    uploader, poller = QuorumUploader(log.files), EtcdPoller(log.config, log.etcd)
+    relay = AppendRelay(log.config, log.etcd, uploader, ClusterClock(log.config, log.files), poller)
+    revision, poller.interval = (await poller.read_poll(0)).catalog.revision, 600
+    other_offset = await log.append_events(1)
+    async with asyncio.timeout(30):
+        poll, response = await asyncio.gather(poller.read_poll(revision), relay.handle_request(request))
+    await uploader.close()
+    assert [segment.last_offset for segment in poll.catalog.segments] == [other_offset, response.offset]
 
 
 async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):

@@ -5,11 +5,13 @@ import contextlib
 import math
 import threading
 import time
+from unittest.mock import AsyncMock
 
 from aiohttp import web
 
 from coengage.controller.ages import read_clock
 from coengage.core.config import parse_config
+from coengage.server.http.problems import encode_json_response
 from coengage.server.metrics import SharedMetrics
 from coengage.server.node import create_process_settings
 from coengage.server.process_pool import ProcessPool
@@ -56,7 +58,8 @@ class ControlledServer:
         await web.UnixSite(runner, settings.application_socket_path).start()
         self.accepting_flags = map_shared_file(settings.http_listener.rotation_path).cast("q")[:-1]
         self._pool = ProcessPool(settings)
-        self._task = asyncio.create_task(self._pool.run(self._confirm_version))
+        handlers = {"confirm": self._confirm_version, "save_events": AsyncMock(return_value=encode_json_response({}))}
+        self._task = asyncio.create_task(self._pool.run(handlers))
 
     async def stop(self):
         self._task.cancel()

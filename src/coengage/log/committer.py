@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Literal
 
 import msgspec
@@ -13,7 +13,7 @@ from coengage.cluster.etcd import EtcdClient, Operation, Put
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
-from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
+from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
 from coengage.log.fence import FencedWrite
 from coengage.log.quorum import QuorumUploader
 from coengage.log.segment import (
@@ -60,10 +60,15 @@ class Committer:
     """Saves one segment at a time."""
 
     def __init__(
-        self, etcd: EtcdClient, uploader: QuorumUploader, storage_nodes: Sequence[str], clock: ClusterClock
+        self,
+        etcd: EtcdClient,
+        uploader: QuorumUploader,
+        storage_nodes: Sequence[str],
+        clock: ClusterClock,
+        attach_read: Callable[[], AttachedRead | None] = lambda: None,
     ) -> None:
         self._etcd, self._uploader, self._storage_nodes = etcd, uploader, storage_nodes
-        self._clock = clock
+        self._clock, self._attach_read = clock, attach_read
         self._epoch: Epoch | None = None
         self._is_epoch_usable = False
         self._commit_count = 0
@@ -113,7 +118,7 @@ class Committer:
         while not offset:
             try:
                 offset = await self._epoch.commit_segment(
-                    self._etcd, segment, operations, [*conditions, write.condition]
+                    self._etcd, segment, operations, [*conditions, write.condition], self._attach_read()
                 )
             except CommitRejectedError:
                 if not await write.check_new_fences(self._etcd, self._clock):

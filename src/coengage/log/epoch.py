@@ -7,12 +7,13 @@ A relay's commit changes its senders' keys as their own commits would, so that o
 """
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
-from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range
+from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range, RangeResult
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment
@@ -23,6 +24,13 @@ _RESTART_TIMEOUT = 1.0  # After a failed commit, so that an outage of etcd gives
 
 class CommitRejectedError(UnavailableError):
     """The epoch has ended, or another condition of the commit no longer holds."""
+
+
+class AttachedRead(NamedTuple):
+    """A read that follows a commit's writes in the same transaction."""
+
+    operation: Range
+    receive_result: Callable[[RangeResult], object]
 
 
 @dataclass
@@ -54,20 +62,27 @@ class Epoch:
         return f"{directory}/{self.revision:012d}-{self.epoch_id}"
 
     async def commit_segment(
-        self, etcd: EtcdClient, segment: Segment, operations: Sequence[Operation], conditions: Sequence[Compare] = ()
+        self,
+        etcd: EtcdClient,
+        segment: Segment,
+        operations: Sequence[Operation],
+        conditions: Sequence[Compare] = (),
+        read: AttachedRead | None = None,
     ) -> int:
         """Store `segment` and apply `operations`. Return the revision of the one attempt that did so."""
         name = segment.name.encode()
         puts = [Put(self.key, name), Put(SEGMENTS_PREFIX + segment.name, msgspec.msgpack.encode(segment))]
         result = await etcd.txn(
             [self.unchanged_condition, *conditions],
-            [*puts, *operations],
+            [*puts, *operations, *([read.operation] if read else ())],
             [Range(self.key)],
             idempotent=True,
             timeout=_COMMIT_TIMEOUT,
         )
         if result.succeeded:
             self.revision = result.revision
+            if read:
+                read.receive_result(result.ranges[0])
         elif (items := result.ranges[0].items) and items[0].value == name:
             self.revision = items[0].mod_revision
         else:

@@ -35,9 +35,11 @@ _MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from th
 
 
 class AppendRelay:
-    def __init__(self, config: Config, etcd: EtcdClient, uploader: QuorumUploader, clock: ClusterClock) -> None:
+    def __init__(
+        self, config: Config, etcd: EtcdClient, uploader: QuorumUploader, clock: ClusterClock, poller: EtcdPoller
+    ) -> None:
         self._etcd, self._interval = etcd, config.log.commit_interval
-        self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock)
+        self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock, poller.create_attached_read)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
         self._wait_helped_at = 0.0
@@ -93,9 +95,8 @@ def _combine_segments(requests: Sequence[AppendRequest]) -> tuple[Segment, list[
 
 
 class TailRelay:
-    def __init__(self, config: Config, etcd: EtcdClient, store: FileStore) -> None:
-        self._store = store
-        self._poller = EtcdPoller(config, etcd)
+    def __init__(self, poller: EtcdPoller, store: FileStore) -> None:
+        self._poller, self._store = poller, store
         self._polls = SharedPolls(self._record_poll)
         self._history: deque[Poll] = deque(maxlen=_POLL_HISTORY_LENGTH)
 

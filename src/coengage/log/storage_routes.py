@@ -20,6 +20,7 @@ from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.log.local_files import StorageFileClient
 from coengage.log.merge import MergeRequest, is_merge_needed, merge_segments
+from coengage.log.poller import EtcdPoller
 from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay, TailRelay
 from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
@@ -64,8 +65,9 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
         return await handler(request)
 
     service.application.middlewares.append(reserve_merge_space)
-    append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files))
-    tail_relay = TailRelay(config, etcd, service.store)
+    poller = EtcdPoller(config, etcd)
+    append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files), poller)
+    tail_relay = TailRelay(poller, service.store)
     service.application.on_cleanup.extend(
         [lambda _: uploader.close(), lambda _: merge_uploader.close(), lambda _: tail_relay.close()]
     )

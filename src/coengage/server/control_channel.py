@@ -5,18 +5,19 @@ import itertools
 import pickle
 import socket
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
+from typing import Any, TypeAlias
 
 from coengage.core.tasks import start_task
 from coengage.server.frames import FrameProtocol
 
+Handlers: TypeAlias = Mapping[str, Callable[..., Awaitable[Any]]]
 _CALL, _RESULT, _ERROR = range(3)
 
 
 class ControlChannel(FrameProtocol):
     """The other side can call `handlers` by name. Calls start in the order in which they were made."""
 
-    def __init__(self, handlers: Mapping[str, Callable[..., Awaitable[Any]]]) -> None:
+    def __init__(self, handlers: Handlers) -> None:
         super().__init__()
         self.closed = asyncio.Event()
         self._handlers = handlers

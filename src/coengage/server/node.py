@@ -1,6 +1,7 @@
 """The main process of a server."""
 
 import asyncio
+import functools
 import gc
 import os
 import sys
@@ -18,6 +19,7 @@ from coengage.core.config import Config
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
 from coengage.server.app.application import create_app
+from coengage.server.app.event_routes import handle_event_call
 from coengage.server.download_pacing import DownloadPacer
 from coengage.server.listener import open_listener
 from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
@@ -99,7 +101,8 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
         context = NodeContext(config, etcd, files, log_writer, retriever, metrics)
         tasks.create_task(_serve_application(context, settings.application_socket_path))
-        tasks.create_task(pool.run(agent.confirm))
+        save_events = functools.partial(handle_event_call, context)
+        tasks.create_task(pool.run({"confirm": agent.confirm, "save_events": save_events}))
         tasks.create_task(Registration(etcd, config, "server").run())
         tasks.create_task(agent.run())
 

@@ -4,11 +4,11 @@ import asyncio
 import socket
 import subprocess
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
 
 import structlog
 
-from coengage.server.control_channel import ControlChannel
+from coengage.server.control_channel import ControlChannel, Handlers
 from coengage.server.request_process import ProcessSettings
 from coengage.server.versions.loaded_version import VersionLocation
 from coengage.server.versions.routes import ShardRoute
@@ -26,11 +26,11 @@ class ProcessPool:
         self._versions: dict[int, VersionLocation] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
 
-    async def run(self, confirm: Callable[[], Awaitable[bool]]) -> None:
-        """Run until cancelled. The processes call `confirm` when they have no lease."""
+    async def run(self, handlers: Handlers) -> None:
+        """Run until cancelled. The processes call `handlers` by name."""
         async with asyncio.TaskGroup() as tasks:
             for process_index in range(self._settings.config.serving.processes):
-                tasks.create_task(self._supervise_process(process_index, confirm))
+                tasks.create_task(self._supervise_process(process_index, handlers))
 
     async def load_version(self, files: VersionLocation) -> None:
         """Return when every process that accepts connections has loaded the version."""
@@ -51,9 +51,9 @@ class ProcessPool:
     def _broadcast(self, name: str, *arguments: object) -> Awaitable[object]:
         return asyncio.gather(*(channel.call(name, *arguments) for channel in self._channels))
 
-    async def _supervise_process(self, process_index: int, confirm: Callable[[], Awaitable[bool]]) -> None:
+    async def _supervise_process(self, process_index: int, handlers: Handlers) -> None:
         while True:
-            channel = ControlChannel({"confirm": confirm})
+            channel = ControlChannel(handlers)
             own_socket, child_socket = socket.socketpair()
             with child_socket:
                 process = self._start_process(child_socket.fileno())

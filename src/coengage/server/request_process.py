@@ -95,7 +95,7 @@ class RequestProcess:
         retriever = Retriever(
             config.serving, settings.node_state, self._versions, self._shards, lambda: self.channel.call("confirm")
         )
-        proxy = ApplicationProxy(settings.application_socket_path)
+        proxy = ApplicationProxy(settings.application_socket_path, self.channel)
         self._clients = ConnectionGroup(metrics, config.serving.max_connections, config.serving.client_timeout)
         batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients), config.serving.max_batch_delay)
         self._router = Router(AccessPolicy(config.security.api_keys), retriever, batcher, proxy, metrics)

@@ -6,23 +6,16 @@ from importlib import metadata
 from fastapi import FastAPI, Request, Response
 from starlette.exceptions import HTTPException
 
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
-from coengage.core.events import BatchTooLargeError, UnsupportedMediaTypeError
+from coengage.core.errors import CoengageError
 from coengage.server.app.event_routes import add_event_routes
 from coengage.server.app.monitoring_routes import add_monitoring_routes
 from coengage.server.app.openapi import add_openapi_route
 from coengage.server.app.retrieval_routes import add_retrieval_routes, describe_hot_routes
 from coengage.server.app.version_routes import add_version_routes
 from coengage.server.context import ServerContext
-from coengage.server.http.problems import PROBLEM_MEDIA_TYPE, encode_problem
+from coengage.server.http.problems import PROBLEM_MEDIA_TYPE, REFUSAL_STATUSES, encode_problem
 
-ERROR_STATUSES: dict[type, int] = {
-    BatchTooLargeError: 413,
-    UnsupportedMediaTypeError: 415,
-    InvalidInputError: 400,
-    UnavailableError: 503,
-    CoengageError: 500,
-}
+ERROR_STATUSES = REFUSAL_STATUSES | {CoengageError: 500}
 
 
 def create_problem(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:

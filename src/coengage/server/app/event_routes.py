@@ -19,10 +19,10 @@ from coengage.core.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, get_time_ms
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.context import ServerContext
 from coengage.server.http.parameters import NodeId, parse_body, parse_query
-from coengage.server.http.proxy import RECEIVED_AT_HEADER
+from coengage.server.http.problems import convert_error, encode_error_response, encode_json_response
+from coengage.server.http.proxy import MAX_SMALL_BODY_BYTES, RECEIVED_AT_HEADER
 
-MAX_INLINE_BODY_BYTES = 1 << 18  # Below this, the switch to a thread costs more than it saves.
-DECODER_THREADS = 2
+_DECODER_POOL = ThreadPoolExecutor(2, "event-decoder")
 
 SAVED_EVENTS = Counter("coengage_saved_events", "Events that this server has acknowledged.")
 INGEST_FAILURES = Counter("coengage_ingest_failures", "Valid batches that this server could not save.")
@@ -61,11 +61,34 @@ def get_arrival_time(request: Request) -> float:
     return float(request.headers[RECEIVED_AT_HEADER])
 
 
+async def save_events(
+    context: ServerContext, query: bytes, content_type: str, body: bytes, received_at: float
+) -> Acknowledgement:
+    backfill = parse_query(query, EventsQuery).backfill
+    default_timestamp = UNKNOWN_TIMESTAMP if backfill else get_time_ms()
+    decode = functools.partial(decode_events, body, content_type, context.config.events.weights, default_timestamp)
+    if len(body) <= MAX_SMALL_BODY_BYTES:  # The switch to a thread would cost more than it saves.
+        events = decode()
+    else:
+        events = await asyncio.get_running_loop().run_in_executor(_DECODER_POOL, decode)
+    with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
+        offset = await context.log_writer.append_events(events, backfill=backfill, received_at=received_at)
+    SAVED_EVENTS.inc(len(events))
+    return Acknowledgement(len(events), offset)
+
+
+async def handle_event_call(context: ServerContext, *arguments: Any) -> bytes:
+    """Return the HTTP response to a batch that a request process sent over its control channel."""
+    try:
+        return encode_json_response(await save_events(context, *arguments))
+    except Exception as error:
+        return encode_error_response(convert_error(error))
+
+
 def add_event_routes(app: FastAPI, context: ServerContext) -> None:
     event_types = tuple(context.config.events.weights)
     # PyArrow's first conversion imports pandas if it is installed. Later, that would block the event loop for 1 s.
     decode_events(b'[{"user_id": 1, "item_id": 1}]', JSON_MEDIA_TYPE, None, UNKNOWN_TIMESTAMP)
-    decoder_pool = ThreadPoolExecutor(DECODER_THREADS, "event-decoder")
     operation = describe_operation(
         Acknowledgement, query=EventsQuery, body=describe_event_bodies(event_types), error_statuses=[413, 415]
     )
@@ -73,21 +96,9 @@ def add_event_routes(app: FastAPI, context: ServerContext) -> None:
     @app.post("/v1/events", openapi_extra=operation)
     async def send_events(request: Request) -> Response:
         """Save a batch of events, whole or not at all. The response follows an fsync on a storage majority."""
-        backfill = parse_query(request.scope["query_string"], EventsQuery).backfill
-        body = await request.body()
-        content_type = request.headers.get("content-type", "")
-        default_timestamp = UNKNOWN_TIMESTAMP if backfill else get_time_ms()
-        decode = functools.partial(decode_events, body, content_type, event_types, default_timestamp)
-        if len(body) <= MAX_INLINE_BODY_BYTES:
-            events = decode()
-        else:
-            events = await asyncio.get_running_loop().run_in_executor(decoder_pool, decode)
-        with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
-            offset = await context.log_writer.append_events(
-                events, backfill=backfill, received_at=get_arrival_time(request)
-            )
-        SAVED_EVENTS.inc(len(events))
-        return create_json_response(Acknowledgement(len(events), offset))
+        query, content_type = request.scope["query_string"], request.headers.get("content-type", "")
+        body, received_at = await request.body(), get_arrival_time(request)
+        return create_json_response(await save_events(context, query, content_type, body, received_at))
 
     async def append_directives(request: Request, action: Action, values: list[NodeId], field: str) -> Response:
         ids = [validate_id(value, field, row) for row, value in enumerate(values)]

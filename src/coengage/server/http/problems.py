@@ -6,9 +6,16 @@ import msgspec
 import structlog
 
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+from coengage.core.events import BatchTooLargeError, UnsupportedMediaTypeError
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 JSON_RESPONSE_HEAD = b"HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncache-control: no-store\r\ncontent-length: "
+REFUSAL_STATUSES: dict[type, int] = {
+    BatchTooLargeError: 413,
+    UnsupportedMediaTypeError: 415,
+    InvalidInputError: 400,
+    UnavailableError: 503,
+}
 
 _STATUS_HEADERS = {401: "www-authenticate: Bearer\r\n", 503: "retry-after: 1\r\n"}
 _logger = structlog.get_logger(__name__)
@@ -32,10 +39,9 @@ def convert_error(error: Exception) -> HttpError:
     """Return the refusal that reports `error`. An unexpected error is logged, and its message is not disclosed."""
     if isinstance(error, HttpError):
         return error
-    if isinstance(error, InvalidInputError):
-        return HttpError(400, str(error))
-    if isinstance(error, UnavailableError):
-        return HttpError(503, str(error))
+    for error_type, status in REFUSAL_STATUSES.items():
+        if isinstance(error, error_type):
+            return HttpError(status, str(error))
     _logger.error("request failed", exc_info=error)
     return HttpError(500, "internal error; see the server's log")
 

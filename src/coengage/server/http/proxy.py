@@ -6,11 +6,14 @@ from collections.abc import AsyncGenerator, Callable
 import aiohttp
 from yarl import URL
 
+from coengage.server.control_channel import ControlChannel
 from coengage.server.http.access import is_write_request
 from coengage.server.http.parser import HttpRequest
 from coengage.server.http.problems import HttpError, encode_error_response
 
 RECEIVED_AT_HEADER = "x-received-at"  # A value of `time.monotonic`.
+MAX_SMALL_BODY_BYTES = 1 << 18
+_NO_ANSWER = encode_error_response(HttpError(503, "the server's main process did not answer"))
 _FORWARDED_HEADERS = (b"host", b"accept", b"content-type", b"content-encoding")
 _CONNECTION_HEADERS = (b"connection", b"transfer-encoding")
 
@@ -25,8 +28,14 @@ def _encode_head(response: aiohttp.ClientResponse, is_chunked: bool, keep_alive:
     return b"\r\n".join([*lines, b"", b""])
 
 
+def _is_small_event_batch(request: HttpRequest) -> bool:
+    is_batch = request.method == "POST" and request.path == "/v1/events"
+    return is_batch and request.keep_alive and len(request.body) <= MAX_SMALL_BODY_BYTES
+
+
 class ApplicationProxy:
-    def __init__(self, socket_path: str) -> None:
+    def __init__(self, socket_path: str, channel: ControlChannel) -> None:
+        self._channel = channel
         self._session = aiohttp.ClientSession(
             connector=aiohttp.UnixConnector(socket_path, limit=0),
             timeout=aiohttp.ClientTimeout(),
@@ -43,6 +52,11 @@ class ApplicationProxy:
         if is_write_request(request.method, request.path) and has_client_closed():
             yield encode_error_response(HttpError(400, "a write's connection must stay open until its response"))
             return
+        if _is_small_event_batch(request):  # HTTP would cost more than its events. Larger ones would block the channel.
+            content_type = request.headers.get(b"content-type", b"").decode("latin-1")
+            arguments = request.query, content_type, request.body, time.monotonic()
+            yield await self._channel.call("save_events", *arguments) or _NO_ANSWER
+            return
         query = request.query.decode("latin-1")
         url = URL.build(scheme="http", host="localhost", path=request.path, query_string=query, encoded=True)
         headers = {
@@ -56,7 +70,7 @@ class ApplicationProxy:
                 request.method, url, headers=headers, data=request.body or None, allow_redirects=False
             )
         except aiohttp.ClientError:
-            yield encode_error_response(HttpError(503, "the server's main process did not answer"))
+            yield _NO_ANSWER
             return
         async with response:
             has_body = request.method != "HEAD" and response.status not in (204, 304)
