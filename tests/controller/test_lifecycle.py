@@ -106,6 +106,19 @@ def test_builds_under_load_hold_exactly_the_events_up_to_their_cut(cluster, clie
     assert len(counts) == len(acknowledgements) and builds[0]["version"] < builds[1]["version"] < builds[2]["version"]
 
 
+def test_servers_download_lists_while_the_build_runs(cluster, client, fault_directory):
+    def list_directories():
+        return set(cluster.data_directory.glob("**/server-*/files/*/item-lists"))
+
+    initial_directories = list_directories()
+    (fault_directory / "block").touch()
+    client.send_request("POST", "/v1/builds")
+    wait_until(lambda: list_directories() - initial_directories, "a prefetched file")
+    (fault_directory / "block").unlink()
+    client.build()
+    (fault_directory / "blocked").unlink(missing_ok=True)
+
+
 def test_rollback_publishes_the_old_graph_with_its_age(cluster, client):
     old = build_new_graph(client)
     old_time = time.monotonic()

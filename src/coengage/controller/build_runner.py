@@ -135,6 +135,7 @@ class BuildRunner:
         # The suffix keeps the files of an abandoned attempt apart, so that they are removed.
         attempt_id = build_id if budget.scale == 1 else f"{build_id}-{budget.scale}"
         ranking = self._tuning.get_ranking(cut.row_count, cut.cut_time_ms) if self._tuning else None
+        loop = asyncio.get_running_loop()
         build = partial(
             build_graph,
             source=cut,
@@ -144,6 +145,7 @@ class BuildRunner:
             cut_time_ms=cut.cut_time_ms,
             shard_count=self._config.serving.shards,
             budget_scale=budget.scale,
+            on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
         clean_workers = await self._prepare_workers()
         executor = DaskExecutor(self._scheduler, attempt_id, lambda stage: record_stage(stage))
@@ -194,6 +196,12 @@ class BuildRunner:
                 if new_workers := free_bytes.keys() - clean_workers:
                     await self._cleanup.delete_unused_files(new_workers, build_id)
                     clean_workers |= new_workers
+
+    async def _announce_files(self, partial_manifest: Manifest) -> None:
+        """Let the servers prefetch the files of `partial_manifest`."""
+        with contextlib.suppress(UnavailableError):
+            for put in encode_manifest(partial_manifest, is_partial=True):
+                await self._leadership.write([put])
 
     def _reset_progress(self) -> None:
         self._progress_time = read_clock()
