@@ -224,25 +224,26 @@ static int get_cost(const Endpoint *endpoint, double now) {
     return (endpoint->degraded_until > now) << 24 | endpoint->outstanding_count;
 }
 
-// Returns the least busy owner of the user's slot, else a random preferred endpoint, else any usable one or NULL.
+static Endpoint *select_cheaper(Endpoint *best, Endpoint *endpoint, double now) {
+    return !best || get_cost(endpoint, now) < get_cost(best, now) ? endpoint : best;
+}
+
+// Returns the least busy owner of the user's slot, else a random healthy endpoint, else the least busy one or NULL.
 static Endpoint *choose_endpoint(const Request *request, double now) {
-    Endpoint *owner = NULL, *preferred[MAX_ENDPOINTS], *usable[MAX_ENDPOINTS];
-    int preferred_count = 0, usable_count = 0, slot = is_routing ? compute_slot(targets[request->target_index]) : -1;
+    Endpoint *owner = NULL, *fallback = NULL, *healthy[MAX_ENDPOINTS];
+    int healthy_count = 0, slot = is_routing ? compute_slot(targets[request->target_index]) : -1;
     peak_count = fmax(unfinished_count, peak_count - PEAK_DECAY);
     double limit = is_routing ? LOAD_MARGIN + MAX_LOAD_RATIO * peak_count / endpoint_count : INFINITY;
     for (int index = 0, rotation = lrand48() % endpoint_count; index < endpoint_count; index++) {
         Endpoint *endpoint = &endpoints[(rotation + index) % endpoint_count];
         if (endpoint->is_down || !endpoint->available_count) continue;
-        usable[usable_count++] = endpoint;
+        fallback = select_cheaper(fallback, endpoint, now);
         if (endpoint == request->last_endpoint || endpoint->avoided_until > now || endpoint->outstanding_count > limit)
             continue;
-        preferred[preferred_count++] = endpoint;
-        if (endpoint->first_slot <= slot && slot < endpoint->end_slot &&
-            (!owner || get_cost(endpoint, now) < get_cost(owner, now)))
-            owner = endpoint;
+        if (!is_routing || endpoint->degraded_until <= now) healthy[healthy_count++] = endpoint;
+        if (endpoint->first_slot <= slot && slot < endpoint->end_slot) owner = select_cheaper(owner, endpoint, now);
     }
-    if (owner) return owner;
-    return preferred_count ? preferred[lrand48() % preferred_count] : usable_count ? usable[lrand48() % usable_count] : NULL;
+    return owner ? owner : healthy_count ? healthy[lrand48() % healthy_count] : fallback;
 }
 
 // Sends the first queued request. Returns false if no endpoint can take it.
@@ -254,6 +255,7 @@ static bool dispatch_request(double now) {
     queued_requests = request->next;
     if (!endpoint) return release_request(request), true;
     if (endpoint->outstanding_count++ == 0) endpoint->progressed_at = now;
+    if (endpoint->degraded_until) endpoint->degraded_until = now + DEGRADED_AVOID_SECONDS;  // One request tests it.
     request->attempt_count++;
     request->last_endpoint = endpoint;
     Connection **top = &endpoint->available[endpoint->available_count - 1];
@@ -282,7 +284,7 @@ static void handle_response(Connection *connection, int status, const char *body
         }
     } else if (!request->is_finished) {
         int outcome = validate_response(attempt, status, body);
-        if (outcome == DEGRADED) endpoint->degraded_until = now + DEGRADED_AVOID_SECONDS;
+        endpoint->degraded_until = outcome == DEGRADED ? now + DEGRADED_AVOID_SECONDS : 0;
         record_outcome(request, outcome);
     }
     release_request(request);
@@ -334,6 +336,7 @@ static void handle_events(void) {
 static void mark_endpoint_silent(Endpoint *endpoint) {
     endpoint->is_silent = true;
     endpoint->avoided_until = INFINITY;
+    endpoint->degraded_until = endpoint->progressed_at;
     for (Connection *connection = endpoint->connections; connection < endpoint->probe_connection; connection++)
         for (int index = 0; index < connection->attempt_count; index++)
             fail_over(connection->attempts[(connection->first_attempt + index) % pipeline_depth].request);

@@ -171,6 +171,18 @@ async def test_timeout_names_the_cause_and_bounds_the_attempts(servers, fault, e
     assert count_requests(servers) <= 24
 
 
+async def test_one_request_tests_a_server_that_failed(servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.client_connection.MIN_AVOID_SECONDS", 0.5)
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    servers[0].faults = [503] * 100
+    async with AsyncClient([server.url for server in servers]) as client:
+        for user_id in range(3):
+            await client.recommend(user_id)
+        await asyncio.sleep(0.6)
+        await asyncio.gather(*map(client.recommend, range(30)))
+    assert len(servers[0].requests) == 2
+
+
 def test_the_client_computes_the_same_slots_as_the_servers():
     ids = [f"{number}ë" * (number % 40) for number in range(1000)]
     assert [compute_slot(user_id.encode()) for user_id in ids] == get_slots(hash_ids(pa.array(ids))).tolist()

@@ -34,6 +34,7 @@ Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 DEFAULT_TIMEOUT_SECONDS = 10.0
 EVENT_TYPE_CACHE_SECONDS = 60.0  # A status costs etcd more than a batch of events does.
 READ_HEDGE_SECONDS = 0.015
+READ_HEDGE_FACTOR = 3  # Times the median latency. A server that batches is silent for up to twice that median.
 WRITE_HEDGE_SECONDS = 0.4  # With BUSY_HEDGE_FACTOR, a server that answers only reads delays a write by 4 s.
 BULK_HEDGE_SECONDS = 3.0
 PROBE_INTERVAL_SECONDS = 0.8
@@ -92,7 +93,7 @@ class AsyncClient:
         self._event_types: list[str] = []
         self._event_types_expiry = 0.0
         self._is_importer_loaded = False
-        self._median_read_seconds = READ_HEDGE_SECONDS / 2
+        self._median_read_seconds = READ_HEDGE_SECONDS / READ_HEDGE_FACTOR
         self._median_write_seconds = WRITE_HEDGE_SECONDS / 3
 
     async def __aenter__(self) -> Self:
@@ -270,7 +271,7 @@ class AsyncClient:
 
     async def _read(self, request: Request, result_type: type[Versioned], user_id: str | None = None) -> Versioned:
         # Tracking the median keeps a distant client from hedging every request.
-        hedge_delay = max(READ_HEDGE_SECONDS, 2 * self._median_read_seconds)
+        hedge_delay = max(READ_HEDGE_SECONDS, READ_HEDGE_FACTOR * self._median_read_seconds)
         endpoint = self._router.acquire_endpoint(user_id)
         try:
             body, attempt = await self._pool.send(request, self._timeout, hedge_delay, endpoint)
@@ -280,8 +281,8 @@ class AsyncClient:
         self._median_read_seconds *= 1.05 if is_slower else 1 / 1.05
         result = msgspec.json.decode(body, type=result_type)
         self._observe_version(result.version)
-        if isinstance(result, Recommendations) and result.pool_degraded:
-            self._router.record_degradation(attempt.endpoint)
+        if isinstance(result, Recommendations):
+            attempt.endpoint.record_degradation(result.pool_degraded)
         return result
 
     async def _find_responsive_endpoint(self) -> Endpoint:

@@ -19,6 +19,7 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 CONNECT_INTERVAL_SECONDS = 0.008
 MIN_AVOID_SECONDS = 0.02
 MAX_AVOID_SECONDS = 1.0
+DEGRADED_AVOID_SECONDS = 0.5
 
 
 class Request(NamedTuple):
@@ -180,7 +181,8 @@ class Endpoint:
         self._pools: dict[asyncio.AbstractEventLoop, ConnectionPool] = defaultdict(lambda: ConnectionPool(self))
         self.received_at = 0.0
         self.probe_answered_at = 0.0
-        self.avoided_until = 0.0
+        self.avoided_until = 0.0  # Nonzero from a failure until the next success.
+        self.degraded_until = 0.0
         self._avoid_seconds = MIN_AVOID_SECONDS
 
     def send(self, request: Request) -> asyncio.Future[Response]:
@@ -207,6 +209,15 @@ class Endpoint:
         if self.avoided_until <= now:
             self.avoided_until = now + self._avoid_seconds
             self._avoid_seconds = min(2 * self._avoid_seconds, MAX_AVOID_SECONDS)
+
+    def record_degradation(self, is_degraded: bool) -> None:
+        self.degraded_until = time.monotonic() + DEGRADED_AVOID_SECONDS if is_degraded else 0.0
+
+    def renew_avoidance(self) -> None:
+        """If the last response failed or was degraded, let only the current request test for recovery."""
+        if self.avoided_until:
+            self.record_failure()
+        self.record_degradation(self.degraded_until > 0)
 
     def record_success(self) -> None:
         self.avoided_until, self._avoid_seconds = 0.0, MIN_AVOID_SECONDS

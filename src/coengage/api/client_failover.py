@@ -98,6 +98,7 @@ class EndpointPool:
         attempts: dict[asyncio.Future[Response], Attempt] = {}
         now = time.monotonic()
         tried = [first or self._choose_endpoint((), now)]
+        tried[0].renew_avoidance()
         attempts[tried[0].send(request)] = Attempt(tried[0], now)
         next_attempt_at = now + hedge_delay
         failures: list[UnavailableError] = []
@@ -135,11 +136,17 @@ class EndpointPool:
         """Rotate over the endpoints. Prefer those that this request has tried least, then those not avoided."""
         self._next_index = (self._next_index + 1) % len(self._endpoints)
         endpoint = self._endpoints[self._next_index]
-        if not tried and endpoint.avoided_until <= now:
+        if not tried and max(endpoint.avoided_until, endpoint.degraded_until) <= now:
             return endpoint
         return min(
             self._endpoints,
-            key=lambda other: (other in pending, tried.count(other), max(other.avoided_until, now), random.random()),
+            key=lambda other: (
+                other in pending,
+                tried.count(other),
+                max(other.avoided_until, now),
+                other.degraded_until > now,
+                random.random(),
+            ),
         )
 
     def _handle_failure(self, endpoint: Endpoint, failures: Sequence[UnavailableError]) -> float:

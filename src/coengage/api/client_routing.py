@@ -21,7 +21,6 @@ REFRESH_REQUEST_COUNT = 100
 MAX_LOAD_RATIO = 1.25
 LOAD_MARGIN = 4
 PEAK_DECAY = 0.05  # Per request.
-DEGRADED_AVOID_SECONDS = 0.5
 
 
 class ShardRouter:
@@ -31,7 +30,6 @@ class ShardRouter:
         self._slots = dict.fromkeys(endpoints, range(0))
         self._owners: list[list[Endpoint]] = [[]] * SLOT_COUNT
         self._outstanding_counts: dict[Endpoint | None, int] = dict.fromkeys([*endpoints, None], 0)
-        self._degraded_until = dict.fromkeys(endpoints, 0.0)
         self._total_count = self._count_since_refresh = 0
         self._peak_count = self._next_refresh_at = 0.0
 
@@ -45,7 +43,7 @@ class ShardRouter:
         self._peak_count = max(self._total_count, self._peak_count - PEAK_DECAY)
         limit = LOAD_MARGIN + MAX_LOAD_RATIO * self._peak_count / endpoint_count
         candidates = [
-            (self._degraded_until[owner] > now, count, random.random(), owner)
+            (owner.degraded_until > now, count, random.random(), owner)
             for owner in (self._owners[compute_slot(user_id.encode())] if user_id else ())
             if (count := self._outstanding_counts[owner]) <= limit and owner.avoided_until <= now
         ]
@@ -56,9 +54,6 @@ class ShardRouter:
     def release_endpoint(self, endpoint: Endpoint | None) -> None:
         self._outstanding_counts[endpoint] -= 1
         self._total_count -= 1
-
-    def record_degradation(self, endpoint: Endpoint) -> None:
-        self._degraded_until[endpoint] = time.monotonic() + DEGRADED_AVOID_SECONDS
 
     def _refresh_slots(self, now: float) -> None:
         self._count_since_refresh, self._next_refresh_at = 0, now + REFRESH_SECONDS
