@@ -18,6 +18,8 @@ from tests.faults.recorder import Recorder, read_time
 
 BUILD_TIMEOUT = 600  # The first build compiles kernels.
 _RETRY_DELAY = 0.1
+_HEDGE_DELAY = 0.4
+_MIN_DELETION_DELAY = 0.3  # A deletion is ordered only after writes that a server has read this much earlier.
 _RECOMMENDATIONS = "/v1/recommendations"
 
 
@@ -45,7 +47,7 @@ class Workload:
         self._random = random.Random(seed)
         self._first_index, self._batch_indexes = first_index, itertools.count(first_index)
         self._saved_batches, self._abandoned_batches, self._live_indexes = [], [], []
-        self._deletable_batches, self._deleted_batches = [], []
+        self._deletable_batches, self._retried_batches, self._deleted_batches = [], [], []
         self._completed_request_id = 0
         self._is_stopping = False
 
@@ -98,21 +100,24 @@ class Workload:
 
     async def _write_library_batch(self, _index):
         batch = next(self._batch_indexes)
-        events = dataset.generate_batch_events(batch)
+        events, start_time = dataset.generate_batch_events(batch), read_time()
         while not await self._recorder.call_library("batch", batch, self._client.send_events(events, backfill=True)):
             await asyncio.sleep(_RETRY_DELAY)
         self._saved_batches.append(batch)
+        if read_time() - start_time > _HEDGE_DELAY:
+            self._retried_batches.append(batch)
 
     async def _write_plain_batch(self, index):
         batch, path = next(self._batch_indexes), "/v1/events?backfill=true"
         events = dataset.generate_batch_events(batch)
         if await self._send_request("batch", batch, path, json=events):
-            self._deletable_batches.append(batch)  # It has no delayed attempt that could follow the deletion.
+            self._deletable_batches.append(batch)
         elif index % 3 == 0:
             self._abandoned_batches.append(batch)  # A retry would conceal a partially saved batch.
             return
         else:
             await self._write_until_saved("batch", batch, path, events)
+            self._retried_batches.append(batch)
         self._saved_batches.append(batch)
 
     async def _write_live_events(self, index):
@@ -129,9 +134,10 @@ class Workload:
         await self._write_until_saved(action, item, f"/v1/items/{action}", {"item_ids": [f"hideable-{item}"]})
 
     async def _delete_user(self, _index):
-        if self._deletable_batches:
-            batch = self._choose_recent(self._deletable_batches)
-            self._deletable_batches.remove(batch)
+        """Prefer a batch with an abandoned attempt, which must not restore the user."""
+        if batches := self._retried_batches or self._deletable_batches:
+            batches.remove(batch := self._choose_recent(batches))
+            await asyncio.sleep(_MIN_DELETION_DELAY)
             await self._write_until_saved(
                 "delete", batch, "/v1/users/delete", {"user_ids": [dataset.get_batch_user(batch)]}
             )
