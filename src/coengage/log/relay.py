@@ -53,6 +53,8 @@ class AppendRelay:
             self._wait_helped_at = time.monotonic()
         if not self._requests:
             self._next_commit = asyncio.create_task(self._commit_requests())
+            # Otherwise asyncio logs a failure that occurs after all senders have disconnected.
+            self._next_commit.add_done_callback(lambda task: task.cancelled() or task.exception())
         self._requests.append(request)
         offsets = await asyncio.shield(self._next_commit)
         has_wait_helped = time.monotonic() - self._wait_helped_at < 2 * self._interval
