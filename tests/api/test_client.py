@@ -183,6 +183,21 @@ async def test_one_request_tests_a_server_that_failed(servers, monkeypatch):
     assert len(servers[0].requests) == 2
 
 
+async def test_outstanding_reads_do_not_block_writes(servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.client_failover.MAX_CONNECTIONS", 2)
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    servers[0].faults = ["hang"]
+
+    async def has_request():
+        return servers[0].requests
+
+    async with AsyncClient(servers[0].url) as client:
+        read = asyncio.create_task(client.recommend("a"))
+        await wait_until_async(has_request, "the read")
+        assert (await client.send_events([EVENT])).accepted == 1
+        assert read.cancel()
+
+
 def test_the_client_computes_the_same_slots_as_the_servers():
     ids = [f"{number}ë" * (number % 40) for number in range(1000)]
     assert [compute_slot(user_id.encode()) for user_id in ids] == get_slots(hash_ids(pa.array(ids))).tolist()

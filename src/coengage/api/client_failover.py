@@ -16,6 +16,7 @@ from coengage.api.read_options import describe_option
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+RETRIEVAL_PREFIXES = ("/v1/recommendations", "/v1/similar-")
 INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
@@ -71,7 +72,7 @@ class EndpointPool:
         self._endpoints = endpoints
         self._next_index = random.randrange(len(endpoints))
         # Excess calls wait here without timers, and without hedging against each other.
-        self._semaphores: dict[asyncio.AbstractEventLoop, asyncio.Semaphore] = defaultdict(
+        self._semaphores: dict[tuple[asyncio.AbstractEventLoop, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONNECTIONS // 2 * len(endpoints))
         )
 
@@ -84,7 +85,8 @@ class EndpointPool:
     ) -> Result:
         """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
         deadline = time.monotonic() + timeout
-        async with self._semaphores[asyncio.get_running_loop()]:
+        is_retrieval = request.target.startswith(RETRIEVAL_PREFIXES)  # Refused reads must not block writes.
+        async with self._semaphores[asyncio.get_running_loop(), is_retrieval]:
             if time.monotonic() < deadline and (
                 result := await self._run_attempts(request, deadline, hedge_delay, first)
             ):
