@@ -56,12 +56,11 @@ def measure_live_bytes(population, manifest, directory):
                 yield second, Path(file.name).stat().st_blocks * 512
 
 
-def print_run(name, workload, measured):
-    run = {"workload": workload, "layout": {"shard_count": 1}, "measured": measured}
+def print_run(name, workload, measured, **values):
     print(f'["{name}"]')
-    for key, values in run.items():
-        print(f"{key} = {{ {', '.join(tomli_w.dumps(values).splitlines())} }}")
-    print(flush=True)
+    for key, table in ("workload", workload), ("measured", measured):
+        print(f"{key} = {{ {', '.join(tomli_w.dumps(table).splitlines())} }}")
+    print(tomli_w.dumps(values), flush=True)
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
@@ -83,11 +82,7 @@ def main(nodes, user_share, logs, threads):
         print_run(name, workload | {"history_event_count": source.row_count}, measured)
         for seconds, live_bytes in measure_live_bytes(populations[0], manifest, Path(directory)):
             live_workload = workload | {"events_per_second": LIVE_EVENTS_PER_SECOND}
-            print_run(
-                f"{name}, live for {seconds} s",
-                live_workload | {"refresh_seconds": seconds},
-                {"live_bytes": live_bytes},
-            )
+            print_run(f"{name}, live for {seconds} s", live_workload, {"live_bytes": live_bytes}, live_seconds=seconds)
 
 
 if __name__ == "__main__":

@@ -1,40 +1,57 @@
 # The capacity model
 
-**Problem.** `coengage plan` must size a cluster for a workload far beyond what we can run.
+**Problem.** `coengage plan` must size a cluster for a workload far beyond what we can run. Fitted on runs of at most 10M
+nodes, it must predict a 50M-node run's build time, memory and serving CPU within 25%.
 
-## Coefficients
+## The first model
 
-| Quantity | Value | Source |
-| --- | --- | --- |
-| Build CPU | 38 µs per node and 3.1 µs per event | A 5M-node local build. The stages up to the I-I join count per event, and the others per node, scaled from task CPU to all processes |
-| Build traffic | 4 kB per node and 300 B per event | The same build, scaled from 4 workers to many, without the broadcast |
-| Serving files | 200 B per user, 320 B per item and 3.8 B per event | A 2M-node build |
-| Serving CPU | 46 µs per request, plus 13.5 µs per doubling of the shards | 1, 8 and 16 shards on 1M and 10M nodes |
-| Live state, log | 69 B and 9.7 B per event | `benchmarks.active_pool`, `benchmarks.log_compaction` |
-| Workers' disk | 7.5 kB per node and 100 B per event | The 50M-node build, so that figure is no prediction |
+It had one cost per node and per event, 20 s of serial time, and a cost per request that grew with the shard count. On
+50M nodes its errors were: build time -7% on 16 workers and -58% on 64, build CPU -30%, server memory +9%, serving
+CPU -37%. It assumed that workers scale perfectly, and that serving CPU is proportional to requests.
 
-The generator always has 16 events per node, so the split between nodes and events is by reasoning, not by regression.
-A build's CPU and network times are added, not overlapped, plus 20 s of serial stages and one shard's download. That
-form was chosen after seeing the 50M-node run, so the check below is not blind.
+## The second model
 
-## Check on 50M nodes
+Each quantity is a sum of terms with non-negative coefficients. `python -m benchmarks.capacity_fit` fits them to
+`benchmarks/capacity_runs.toml` by relative error, ignores larger runs, and prints every run's error.
 
-| | Predicted | Measured | Error |
-| --- | --- | --- | --- |
-| Build on 16 workers | 264 s | 283 s | -7% |
-| Build on 64 workers | 88 s | 212 s | -58% |
-| Build CPU per node | 88 µs | 126 µs | -30% |
-| Server memory with two versions, 8 shards | 7.3 GB | 6.7 GB, with an empty live state | +9% |
-| Serving cores at 250,000 requests/s, 16 shards | 25 | 39.7 in server and storage processes | -37% |
+| Quantity | Fit |
+| --- | --- |
+| Sharded files | 164 B per user, 133 B per item, 6.9 B per event; item IDs 22 B |
+| Live state | 45 B per event, and 232 B per user of the shard up to 1M users |
+| Request processes | 21 µs per request, 25 µs more if its rows are remote, **169 µs per peer in each round of each batch**, 0.07 cores per active process |
+| Main processes | 2.5 µs per event on each replica, also for each version's replay; 0.01 cores when idle |
+| Storage and etcd | 1.2 µs per event on each node; 0.04 cores when idle |
+| Build tasks | 20 µs per user, 33 µs per item, 1.3 µs per event |
+| Build traffic | A part for second copies, a part for remote reads, and 3.4 B per event for each worker, up to 35 |
+| Build CPU | 1.13 times the tasks, and 7.3 ns per byte of traffic |
+| Partitioned stages | (CPU per thread + bytes per worker / bandwidth) x (0.70 + 0.46 x threads / partitions) |
+| Training | 0.115 s x the square root of the cluster count, less the stages that it overlaps |
+| Publication | 1.4 s, 5.1 s per GB of the shard, 8.4 times the IDs' bare download time, and the replay |
+| Worker memory | 750 MB, and 183 B per event of the running tasks |
 
-The model lacks the storage nodes' read bandwidth and the contention of a shared network, so it is optimistic when many
-workers finish within a few minutes.
+Reading the log adds its bytes over the storage nodes' bandwidth. The per-batch term was the main omission in serving: on
+64 servers with batches of 10 ms, 100,000 requests/s take 25 cores and 400,000 take 36.
 
-## The reference load (an extrapolation)
+**Weak points.**
 
-900M users, 2B items, 40B events a day and 250,000 requests/s, on machines of 32 cores, 256 GiB and 25 Gbit/s: 48 servers
-(16 shards), 20 workers, 5 storage nodes and 2 controllers, with a build of 19 minutes.
+- Builds on separate machines cover three layouts: 5M nodes on 4 and 16 workers, and 10M on 16. Two coefficients per
+  quantity nearly exhaust them. A fixed time per stage, or a serial share of the work, explained those runs worse than a
+  partly idle last wave of tasks.
+- All serving runs on separate machines had 16 shards and 2M nodes. The one-shard runs are local.
+- Not fitted: 1 ms of CPU per pair of partitions ([build-row-reads.md](build-row-reads.md); a local run with tiny tasks
+  was dominated by the cost per task instead), 35 reads per operand row (from the earlier 50M-node run), an assumed
+  0.15 µs to decode an event again, and 250 MB per server process.
+- We knew the 50M-node results of the earlier, slower code when we chose the terms.
 
-At ten times that size, 32-bit node indexes overflow first: 20B items against a limit of 3.2B. After that come the single
-log relay and the rule that every storage node holds the whole log, whose merging handles about 2M events/s of the 4.6M.
-Already at the reference size, the encoder's 131,072 anchors are probably too few ([codes.md](codes.md)).
+## Predictions for 50M nodes
+
+Committed before we saw the current code's results. 801M events, 31% users, workers of 4 cores and 300 MB/s, 5 storage
+nodes, 16 servers in 16 shards, no other load.
+
+| | Predicted |
+| --- | --- |
+| Build on 16 workers | 194 s |
+| Build on 64 workers | 117 s |
+| Build CPU, 16 and 64 workers | 4,917 and 5,407 s |
+| Worker memory | 3.0 GB |
+| Server memory during a switch | 4.1 GB |

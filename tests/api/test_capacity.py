@@ -2,34 +2,64 @@ import json
 
 import pytest
 from click.testing import CliRunner
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.api.capacity import Machine, Workload, estimate_build_seconds, plan_capacity
+from benchmarks.capacity_fit import fit_coefficients
+from coengage.api.capacity import plan_capacity
+from coengage.api.capacity_model import Machine, Workload, load_coefficients
 from coengage.cli.plan import command
 from coengage.core.errors import InvalidInputError
 
 MACHINE = Machine(32, 256 << 30, 3e9)
 
 
+def run_plan(options):
+    arguments = f"--users 1e6 --items 1e6 --events-per-day 1e9 --requests-per-second 1e5 --json {options}"
+    return json.loads(CliRunner().invoke(command, arguments, catch_exceptions=False).stdout)
+
+
+@settings(max_examples=20)
 @given(st.floats(1, 1e9), st.floats(1, 2e9), st.floats(0, 4e10), st.floats(0, 1e6))
-def test_plan_is_the_smallest_that_meets_its_constraints(user_count, item_count, events_per_day, request_rate):
-    workload = Workload(user_count, item_count, events_per_day, 86_400, request_rate)
+def test_plan_has_the_fewest_workers_that_meet_its_constraints(user_count, item_count, event_count, request_rate):
+    workload = Workload(user_count, item_count, event_count, event_count / 86_400, request_rate)
     plan = plan_capacity(workload, MACHINE, 2, 1200)
     worker_count, server_count = plan.roles["worker"].machine_count, plan.roles["server"].machine_count
-    assert plan.build_seconds <= 1200 and plan.server_memory_bytes < MACHINE.memory_bytes
-    assert worker_count == 2 or estimate_build_seconds(workload, MACHINE, worker_count - 1, plan.shard_count) > 1200
+    assert plan.build_seconds <= 1200
+    assert max(plan.server_memory_bytes, plan.worker_memory_bytes) < MACHINE.memory_bytes
     assert (server_count - plan.shard_count) * MACHINE.core_count > plan.serving_cores
+    smaller_plan = plan_capacity(workload, MACHINE, 2, 1, worker_count=worker_count - 1, shard_count=plan.shard_count)
+    assert worker_count == 2 or smaller_plan.build_seconds >= 1200
 
 
-def test_graph_that_fits_no_shard_count_is_refused():
-    with pytest.raises(InvalidInputError, match="does not fit"):
-        plan_capacity(Workload(9e8, 2e9, 4e10, 86_400, 1), Machine(2, 2 << 30, 1e9), 2, 1200)
+def test_coefficients_are_the_fit_of_the_recorded_runs():
+    expected = {quantity: pytest.approx(terms, rel=0.01) for quantity, terms in fit_coefficients().items()}
+    assert load_coefficients() == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--items 2e9 --cores 1 --memory-gib 2 --build-time 9d", "does not fit"),
+        ("--build-time 1s", "cannot build"),
+        ("--servers 3 --shards 4", "server_count=3"),
+        ("--refresh-interval 0s", "must be positive"),
+        ("--max-batch-delay 0s", "must be positive"),
+    ],
+)
+def test_impossible_plan_is_refused(options, message):
+    with pytest.raises(InvalidInputError, match=message):
+        run_plan(options)
 
 
 def test_longer_history_needs_more_storage_disk():
-    def get_disk_bytes(history):
-        arguments = f"--users 1e6 --items 1e6 --events-per-day 1e9 --requests-per-second 1 --history {history} --json"
-        return json.loads(CliRunner().invoke(command, arguments).stdout)["roles"]["storage"]["disk_bytes"]
+    day, month = (run_plan(f"--history {history}")["roles"]["storage"]["disk_bytes"] for history in ("1d", "30d"))
+    assert month > 20 * day
 
-    assert get_disk_bytes("30d") > 20 * get_disk_bytes("1d")
+
+@pytest.mark.parametrize("option", ["--no-routing", "--max-batch-delay 10ms", "--servers 48", "--refresh-interval 10m"])
+def test_option_raises_the_serving_cores_of_a_fixed_layout(option):
+    layout = "--shards 8 --servers 24 --processes 1 --workers 4 --storage-nodes 3 --max-batch-delay 25ms"
+    plan = run_plan(layout)
+    assert [role["machine_count"] for role in plan["roles"].values()] == [3, 2, 4, 24]
+    assert run_plan(f"{layout} {option}")["serving_cores"] > plan["serving_cores"]

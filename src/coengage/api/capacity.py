@@ -1,64 +1,22 @@
-"""The capacity model: machines and disk for a workload. journal/capacity-model.md derives the coefficients."""
+"""Chooses the machines and disks for a workload, from the estimates of the capacity model."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Any
 
-from coengage.core.config import Config
+from coengage.api.capacity_model import LOG_BYTES_PER_EVENT, Layout, Machine, Scenario, Workload
 from coengage.core.errors import InvalidInputError
 from coengage.core.slots import SLOT_COUNT
 
-_SECONDS_PER_DAY = 86_400
-_MAX_WORKERS = 1024
-_MAX_CPU_UTILIZATION = 0.5
+_WORKER_COUNTS = *range(2, 65), *range(68, 257, 4), *range(272, 1025, 16)
+_SHARD_COUNTS = [1 << bits for bits in range(SLOT_COUNT.bit_length())]
+_MAX_UTILIZATION = 0.5  # Of a server's cores and network.
 _MAX_MEMORY_UTILIZATION = 0.8
-_PROCESS_BYTES = 200e6
-_LIVE_BYTES_PER_EVENT = 69
-_LOG_BYTES_PER_EVENT = 9.7
+_MAX_REQUESTS_PER_PROCESS = 6000  # Per second. With 16 shards, this takes about half a core.
+_REQUEST_NETWORK_BYTES = 19_000  # The response, and shard reads in both directions.
+_LOG_SPACE_FACTOR = 1.25  # For merging.
 _UNMERGED_LOG_BYTES = 4e9
-_SERIAL_BUILD_SECONDS = 20
-_REQUEST_CPU_SECONDS = 46e-6  # With 1.85 events.
-_REQUEST_CPU_SECONDS_PER_SHARD_DOUBLING = 13.5e-6
-_REQUEST_NETWORK_BYTES = 14_000  # The response, and shard reads in both directions.
-
-
-@dataclass(frozen=True)
-class Workload:
-    user_count: float
-    item_count: float
-    events_per_day: float
-    history_seconds: float
-    requests_per_second: float
-
-    @property
-    def history_event_count(self) -> float:
-        return self.events_per_day * self.history_seconds / _SECONDS_PER_DAY
-
-    def sum_costs(self, *, per_user: float, per_item: float, per_event: float) -> float:
-        return self.user_count * per_user + self.item_count * per_item + self.history_event_count * per_event
-
-    @property
-    def serving_bytes(self) -> float:
-        return self.sum_costs(per_user=200, per_item=320, per_event=3.8)
-
-    @property
-    def build_cpu_seconds(self) -> float:
-        return self.sum_costs(per_user=38e-6, per_item=38e-6, per_event=3.1e-6)
-
-    @property
-    def build_network_bytes(self) -> float:
-        return self.sum_costs(per_user=4000, per_item=4000, per_event=300)
-
-    @property
-    def build_disk_bytes(self) -> float:
-        """Two kept versions and a running build, with two copies of each file."""
-        return self.sum_costs(per_user=7500, per_item=7500, per_event=100)
-
-
-@dataclass(frozen=True)
-class Machine:
-    core_count: int
-    memory_bytes: float
-    network_bytes_per_second: float  # Sent plus received.
+_MIN_MACHINES_FOR_FIVE_STORAGE_NODES = 20
 
 
 @dataclass(frozen=True)
@@ -71,70 +29,86 @@ class RolePlan:
 class CapacityPlan:
     roles: dict[str, RolePlan]
     shard_count: int
+    process_count: int  # Request processes per server.
+    task_memory: int
     server_memory_bytes: int  # Per server, during a version switch.
-    serving_cores: float  # Busy cores of all servers.
+    worker_memory_bytes: int  # Per worker, without the page cache.
+    serving_cores: float  # Busy cores of all server and storage processes.
     build_seconds: int
+    build_cpu_seconds: int
 
 
-def estimate_server_memory(workload: Workload, machine: Machine, shard_count: int) -> float:
-    defaults = Config()
-    live_event_count = workload.events_per_day * defaults.build.refresh_interval / _SECONDS_PER_DAY
-    live_bytes = min(live_event_count * _LIVE_BYTES_PER_EVENT / shard_count, defaults.serving.live_memory)
-    return 2 * (_estimate_shard_bytes(workload, shard_count) + live_bytes) + machine.core_count * _PROCESS_BYTES
+def _set_layout(scenario: Scenario, **values: Any) -> Scenario:
+    return replace(scenario, layout=replace(scenario.layout, **values))
 
 
-def estimate_serving_cores(workload: Workload, shard_count: int) -> float:
-    cpu_seconds = _REQUEST_CPU_SECONDS + _REQUEST_CPU_SECONDS_PER_SHARD_DOUBLING * math.log2(shard_count)
-    return workload.requests_per_second * cpu_seconds
+def _size_servers(scenario: Scenario, shard_count: int, min_replicas: int, fixed: dict[str, Any]) -> Scenario:
+    """Choose enough servers and request processes for the load with one replica of each shard down."""
+    machine, shard_rate = scenario.machine, scenario.workload.requests_per_second / shard_count
+    max_process_count = fixed.get("process_count", math.ceil(machine.core_count * _MAX_UTILIZATION))
+    max_network_rate = _MAX_UTILIZATION * machine.network_bytes_per_second / _REQUEST_NETWORK_BYTES
+    replica_count = math.ceil(shard_rate / min(max_process_count * _MAX_REQUESTS_PER_PROCESS, max_network_rate)) + 1
+    server_count = fixed.get("server_count", shard_count * max(min_replicas, replica_count))
+    server_rate = shard_rate / max(server_count // shard_count - 1, 1)
+    process_count = fixed.get("process_count", max(math.ceil(server_rate / _MAX_REQUESTS_PER_PROCESS), 1))
+    return _set_layout(scenario, shard_count=shard_count, server_count=server_count, process_count=process_count)
 
 
-def estimate_build_seconds(workload: Workload, machine: Machine, worker_count: int, shard_count: int) -> float:
-    """Return the time from the log cut until the version is served. A task waits for its transfers."""
-    cpu_seconds = workload.build_cpu_seconds / (worker_count * machine.core_count)
-    transferred_bytes = 2 * workload.build_network_bytes / worker_count + _estimate_shard_bytes(workload, shard_count)
-    return _SERIAL_BUILD_SECONDS + cpu_seconds + transferred_bytes / machine.network_bytes_per_second
+def _size_workers(scenario: Scenario, max_build_seconds: float, fixed: dict[str, Any]) -> Scenario | None:
+    """Choose the fewest workers that build within `max_build_seconds`, if any count does."""
+    for worker_count in [fixed["worker_count"]] if "worker_count" in fixed else _WORKER_COUNTS:
+        is_large = scenario.layout.server_count + worker_count >= _MIN_MACHINES_FOR_FIVE_STORAGE_NODES
+        storage_count = fixed.get("storage_count", 5 if is_large else 3)
+        candidate = _set_layout(scenario, worker_count=worker_count, storage_count=storage_count)
+        if "worker_count" in fixed or candidate.build_seconds <= max_build_seconds:
+            return candidate
+    return None
 
 
-def _estimate_shard_bytes(workload: Workload, shard_count: int) -> float:
-    replicated_bytes = min(30 * workload.item_count, 1.5e9)  # Item IDs, hot rows and cluster lists.
-    return workload.serving_bytes / shard_count + replicated_bytes * (1 - 1 / shard_count)
-
-
-def _choose_shard_count(workload: Workload, machine: Machine) -> int:
-    for shard_count in (1 << bits for bits in range(SLOT_COUNT.bit_length())):
-        if estimate_server_memory(workload, machine, shard_count) <= _MAX_MEMORY_UTILIZATION * machine.memory_bytes:
-            return shard_count
-    raise InvalidInputError(f"the graph does not fit in {SLOT_COUNT} shards of memory_bytes={machine.memory_bytes:.0f}")
-
-
-def _choose_worker_count(workload: Workload, machine: Machine, shard_count: int, max_build_seconds: float) -> int:
-    for worker_count in range(2, _MAX_WORKERS + 1):
-        if estimate_build_seconds(workload, machine, worker_count, shard_count) <= max_build_seconds:
-            return worker_count
-    raise InvalidInputError(f"{_MAX_WORKERS} workers cannot build within max_build_seconds={max_build_seconds:g}")
-
-
-def plan_capacity(workload: Workload, machine: Machine, min_replicas: int, max_build_seconds: float) -> CapacityPlan:
-    """Return the fewest machines that carry the workload with one replica of each shard down."""
-    shard_count = _choose_shard_count(workload, machine)
-    worker_count = _choose_worker_count(workload, machine, shard_count, max_build_seconds)
-    serving_cores = estimate_serving_cores(workload, shard_count)
-    busy_machines = max(
-        serving_cores / machine.core_count,
-        workload.requests_per_second * _REQUEST_NETWORK_BYTES / machine.network_bytes_per_second,
-    )
-    server_count = shard_count * max(min_replicas, math.ceil(busy_machines / _MAX_CPU_UTILIZATION / shard_count) + 1)
-    log_bytes = workload.history_event_count * _LOG_BYTES_PER_EVENT * 1.25 + _UNMERGED_LOG_BYTES
+def _describe_scenario(scenario: Scenario) -> CapacityPlan:
+    layout = scenario.layout
+    log_bytes = scenario.workload.history_event_count * LOG_BYTES_PER_EVENT * _LOG_SPACE_FACTOR + _UNMERGED_LOG_BYTES
+    version_bytes = sum(map(scenario.estimate, ("sharded_bytes", "item_id_bytes", "common_bytes", "export_bytes")))
+    # Two kept versions and a running build. Workers hold two copies of each file.
     roles = {
-        "storage": RolePlan(3 if server_count + worker_count < 20 else 5, round(log_bytes)),
+        "storage": RolePlan(layout.storage_count, round(log_bytes)),
         "controller": RolePlan(2, 0),
-        "worker": RolePlan(worker_count, round(workload.build_disk_bytes / worker_count)),
-        "server": RolePlan(server_count, round(3 * _estimate_shard_bytes(workload, shard_count))),
+        "worker": RolePlan(layout.worker_count, round(3 * 2 * version_bytes / layout.worker_count)),
+        "server": RolePlan(layout.server_count, round(3 * scenario.shard_bytes)),
     }
     return CapacityPlan(
         roles,
-        shard_count,
-        round(estimate_server_memory(workload, machine, shard_count)),
-        round(serving_cores, 2),
-        round(estimate_build_seconds(workload, machine, worker_count, shard_count)),
+        layout.shard_count,
+        layout.process_count,
+        layout.task_memory,
+        round(scenario.server_memory_bytes),
+        round(scenario.estimate("worker_memory_bytes")),
+        round(scenario.serving_cores, 2),
+        round(scenario.build_seconds),
+        round(scenario.estimate("build_cpu_seconds")),
     )
+
+
+def plan_capacity(
+    workload: Workload, machine: Machine, min_replicas: int, max_build_seconds: float, **fixed: Any
+) -> CapacityPlan:
+    """Return the fewest machines that carry the workload. `fixed` sets fields of Layout, even if they are too small."""
+    event_count = max(workload.history_event_count, workload.user_count, workload.item_count)  # A node has an event.
+    workload = replace(workload, history_event_count=event_count)
+    task_memory = int(_MAX_MEMORY_UTILIZATION * machine.memory_bytes / machine.core_count)
+    scenario = Scenario(workload, machine, Layout(task_memory=task_memory, **fixed))
+    if min(workload.refresh_seconds, scenario.layout.batch_seconds) <= 0:
+        raise InvalidInputError("refresh_interval and max_batch_delay must be positive")
+    shard_counts = [fixed["shard_count"]] if "shard_count" in fixed else _SHARD_COUNTS
+    max_shard_count = fixed.get("server_count", SLOT_COUNT)
+    if max_shard_count < shard_counts[0]:
+        raise InvalidInputError(f"server_count={max_shard_count} must be at least shard_count={shard_counts[0]}")
+    sized = (_size_servers(scenario, count, min_replicas, fixed) for count in shard_counts if count <= max_shard_count)
+    candidates = list(filter(None, (_size_workers(candidate, max_build_seconds, fixed) for candidate in sized)))
+    if not candidates:
+        raise InvalidInputError(f"{_WORKER_COUNTS[-1]} workers cannot build within {max_build_seconds=:g}")
+    memory_limit = math.inf if "shard_count" in fixed else _MAX_MEMORY_UTILIZATION * machine.memory_bytes
+    candidates = [candidate for candidate in candidates if candidate.server_memory_bytes <= memory_limit]
+    if not candidates:
+        raise InvalidInputError(f"the graph does not fit in {max_shard_count} shards of {machine.memory_bytes=:.0f}")
+    return _describe_scenario(min(candidates, key=lambda plan: plan.layout.server_count + plan.layout.worker_count))

@@ -1,14 +1,20 @@
 """`coengage plan`"""
 
+from typing import Any
+
 import click
 
-from coengage.api.capacity import Machine, Workload, plan_capacity
+from coengage.api.capacity import plan_capacity
+from coengage.api.capacity_model import Layout, Machine, Workload
 from coengage.cli.options import json_option
 from coengage.cli.output import print_json, print_table
 from coengage.core.config.base import parse_duration
+from coengage.core.slots import SLOT_COUNT
 
 _GIB = 1 << 30
+_SECONDS_PER_DAY = 86_400
 _COUNT = click.FloatRange(0, 1e15)
+_LAYOUT_COUNT = click.IntRange(1, 100_000)
 
 
 @click.command(context_settings={"show_default": True})
@@ -22,6 +28,16 @@ _COUNT = click.FloatRange(0, 1e15)
 @click.option("--cores", default=32, type=click.IntRange(1), help="Per machine.")
 @click.option("--memory-gib", default=256, type=click.IntRange(1), help="Per machine.")
 @click.option("--network-gbit", default=25.0, type=click.FloatRange(0.01), help="Per machine, sent plus received.")
+@click.option("--refresh-interval", default=f"{Workload.refresh_seconds:g}s", type=parse_duration, metavar="DURATION")
+@click.option(
+    "--max-batch-delay", "batch_seconds", default=f"{Layout.batch_seconds:g}s", type=parse_duration, metavar="DURATION"
+)
+@click.option("--routing/--no-routing", default=True, help="Whether clients send a request to its user's shard.")
+@click.option("--shards", "shard_count", type=click.IntRange(1, SLOT_COUNT), help="Use this count.")
+@click.option("--servers", "server_count", type=_LAYOUT_COUNT, help="Use this count.")
+@click.option("--processes", "process_count", type=_LAYOUT_COUNT, help="Use this count per server.")
+@click.option("--workers", "worker_count", type=_LAYOUT_COUNT, help="Use this count.")
+@click.option("--storage-nodes", "storage_count", type=click.IntRange(1, 7), help="Use this count.")
 @json_option
 def command(
     users: float,
@@ -34,17 +50,27 @@ def command(
     cores: int,
     memory_gib: int,
     network_gbit: float,
+    refresh_interval: float,
+    routing: bool,
     as_json: bool,
+    **layout: Any,
 ) -> None:
     """Estimate the machines and disk that a workload needs. This extrapolates from graphs of up to 10M nodes."""
-    workload = Workload(users, items, events_per_day, history, requests_per_second)
-    plan = plan_capacity(workload, Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8), replicas, build_time)
+    event_rate = events_per_day / _SECONDS_PER_DAY
+    workload = Workload(users, items, event_rate * history, event_rate, requests_per_second, refresh_interval, routing)
+    machine = Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8)
+    fixed = {name: value for name, value in layout.items() if value is not None}
+    plan = plan_capacity(workload, machine, replicas, build_time, **fixed)
     if as_json:
         print_json(plan)
         return
     rows = [[name, role.machine_count, f"{role.disk_bytes / _GIB:,.1f}"] for name, role in plan.roles.items()]
     print_table(["role", "machines", "disk GiB each"], rows)
     click.echo(
-        f"serving.shards = {plan.shard_count}, with {plan.server_memory_bytes / _GIB:,.1f} GiB of memory per server. "
-        f"Serving keeps {plan.serving_cores:g} cores busy, and a build takes {plan.build_seconds:,} s."
+        f"serving.shards = {plan.shard_count}, serving.processes = {plan.process_count}, "
+        f'build.task_memory = "{plan.task_memory >> 20}MiB"\n'
+        f"Memory: {plan.server_memory_bytes / _GIB:,.1f} GiB per server, "
+        f"{plan.worker_memory_bytes / _GIB:,.1f} GiB per worker\n"
+        f"Serving: {plan.serving_cores:g} busy cores in server and storage processes\n"
+        f"Build: {plan.build_seconds:,} s until served, {plan.build_cpu_seconds:,} CPU-seconds"
     )
