@@ -22,3 +22,19 @@ async def test_a_body_that_ends_while_reading_is_paused_leaves_no_timer(tmp_path
                 await asyncio.sleep(0.5)
                 assert b"".join([chunk async for chunk, _ in response.content.iter_chunks()]) == BODY
             await asyncio.sleep(idle_seconds)
+
+
+async def test_connections_of_a_burst_become_idle(tmp_path, first_port):
+    async def get_client_port(request):
+        return web.json_response(request.transport.get_extra_info("peername")[1])
+
+    async def read_own_port():
+        async with session.get(f"http://{config.node.address}/port") as response:
+            return await response.json()
+
+    config = parse_config({"node": {"port": first_port}})
+    service = FileService(config, tmp_path)
+    service.application.add_routes([web.get("/port", get_client_port)])
+    async with service, create_peer_session(config, timeout=30) as session:
+        assert len(set(await asyncio.gather(*(read_own_port() for _ in range(4))))) == 4
+        assert len({await read_own_port() for _ in range(4)}) == 1

@@ -38,6 +38,9 @@ class _PeerConnector(aiohttp.BaseConnector):
         # Its expiry would fail the next request.
         protocol.read_timeout = None
         super()._release(key, protocol, should_close=should_close)
+        # aiohttp reuses the connection that has been idle longest, so those of a burst would never expire.
+        if idle_connections := self._conns.get(key):
+            idle_connections.rotate()
 
 
 def create_peer_session(config: Config, timeout: float) -> aiohttp.ClientSession:

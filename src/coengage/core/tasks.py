@@ -37,7 +37,10 @@ async def create_task_group() -> AsyncIterator[asyncio.TaskGroup]:
         async with asyncio.TaskGroup() as group:
             yield group
     except ExceptionGroup as errors:
-        raise errors.exceptions[0] from errors.exceptions[0].__cause__
+        first_error = errors.exceptions[0]
+    else:
+        return
+    raise first_error  # Inside `except`, its context would contain itself, and Dask could not pickle it.
 
 
 async def map_concurrently(
