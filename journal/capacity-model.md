@@ -55,3 +55,32 @@ nodes, 16 servers in 16 shards, no other load.
 | Build CPU, 16 and 64 workers | 4,917 and 5,407 s |
 | Worker memory | 3.0 GB |
 | Server memory during a switch | 4.1 GB |
+
+For the full load ([full-load.md](full-load.md)), also before its run: **47.3 cores** in server and storage processes,
+**7.4 GB** per server during a switch, and 247 s from a cut until its version is served. The model knows nothing of a
+build yielding to that load.
+
+```sh
+coengage plan --users 32.5e6 --items 17.5e6 --events-per-day 40e9 --history 45m --requests-per-second 250000 \
+    --refresh-interval 570s --max-batch-delay 10ms --shards 16 --servers 64 --processes 1 --storage-nodes 5 \
+    --workers 24 --cores 4 --memory-gib 16 --network-gbit 2.4
+```
+
+## The reference load (an extrapolation)
+
+900M users, 2B items, 40B events a day and 250,000 requests/s, on machines of 32 cores, 256 GiB and 25 Gbit/s, need 83
+machines: 48 servers in 16 shards, 28 workers, 5 storage nodes and 2 controllers. A build takes 19.9 minutes: 199 s to
+send the log, 682 s of stages, 247 s to load and 64 s to replay. With 30 minutes for a build, 49 machines suffice.
+
+That needs the `build.task_memory` of 6.4 GiB which `plan` prints. The log is indexed by 256 slots, so each of 2,048
+partitions reads eight times its share. At the default of 2 GiB it is 32 times, and the build takes 32 minutes. Item IDs
+are sharded at this size; the model counts that round's messages, but not its lookups. The encoder's 131,072 anchors are
+probably too few ([codes.md](codes.md)).
+
+What breaks on the way to ten times that size, in order:
+
+1. At 1.6 times, item indexes reach their limit of 3.2B.
+2. Rereading the log grows with the square of its size. At ten times, it alone takes 9 hours, against a deadline of 4.
+   The log needs a finer index, or the first stage a second shuffle.
+3. Every storage node holds and merges the whole log. At 4.6M events/s the model gives each 5.7 cores, most of them for
+   one Python process.
