@@ -60,3 +60,15 @@ with one.
 
 Gathering 20,000 calls at once timed out 98% or more of them in three runs: the queued calls' hedge timers took all the
 CPU. With a semaphore of 100 calls per endpoint, none failed, and the burst took 2.5, 3.8 and 7.9 s.
+
+## Trial requests and the hedge delay
+
+When a server's avoidance expired, it got its full share of requests until the first was hedged, once a second for as long
+as it was paused. Now one request tests it. We did not measure that change by itself.
+
+A server that batches is silent for up to twice the median latency. At 1,000 requests/s, in a client's first 4 s, hedging
+at 2, 2.5 and 3 (chosen) times the median sent 5.8, 5.4 and 4.2% extra requests, with the same p99.
+
+We could not reproduce the [p99 of seconds](serving-results.md) that a busy machine once gave. After all four servers were
+paused for 0.3 s, a client at 2,000 or 4,000 requests/s was back under 40 ms within a second. The kill and pause
+measurements are now part of `python -m benchmarks.serving_tail`, beside the generator's load.

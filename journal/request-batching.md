@@ -41,13 +41,15 @@ also waited for the busiest peer's batch.
   first, so latency stays near one interval. Batches take turns by a lock, so that they finish in order.
   Those two cases fell to 83 µs with 36 ms, and 63 µs with 30 ms. At saturation, slices may cost more (16 shards: 85 µs
   against 71 per offered request, on different machines). The interval was then raised to 25 ms, not measured apart.
+  When requests had become cheaper, slices grew to 128 requests (4% less CPU), and to 256 with one shard.
 
 ## Hedging
 
-A read goes to a random healthy replica, and to another after 30 ms or a refusal. A peer is unhealthy while a read has been
-outstanding that long without any reply, so a paused server is avoided exactly until it answers again, with no probes.
-A new connection is unhealthy until its first reply, because a paused server still accepts connections. Replies say
-whether the replica's live state lags; such a replica is avoided, and marks the response as degraded if it is used.
+A read goes to a healthy replica, and to another after a refusal or the hedge delay, which was 30 ms and now
+[follows the network](network-tail.md). A peer is unhealthy while a read has been outstanding that long without any reply,
+so a paused server is avoided exactly until it answers again, with no probes. A new connection is unhealthy until its first
+reply, because a paused server still accepts connections. Replies say whether the replica's live state lags. Such a replica
+is avoided, and its reply is used, which marks the response as degraded, only if no fresh one arrives within about 25 ms.
 
 ## Overload
 
@@ -57,5 +59,32 @@ Without that second, the queue would refill after every drain.
 A refusal still needs its `recv` and `send`: 18 to 22 µs over 4,000 connections (shared machine), against 35 to 55 for a
 response. If a response costs s and a refusal r, twice the saturation rate leaves a goodput of (s - 2r) / (s - r). For 90%,
 r must be under 9% of s. So the cheaper a response became, the further that target moved. Refusing more slowly doesn't
-help an open-loop client, whose accepted requests then wait in the same sockets. The excess must be refused before it
-reaches the server, by a load balancer's limit on outstanding requests.
+help an open-loop client, whose accepted requests then wait in the same sockets.
+
+**Wrong guess:** that only a load balancer could fix this. Only the `recv` has to run on the event loop. One request
+process with a capacity of 22,000 to 26,000 requests/s, on 6 cores of a busy machine, single 5 s runs:
+
+| | Offered/s | Answered/s |
+| --- | --: | --: |
+| Before | 56,000 | 7,400 |
+| A thread writes the 503s | 44,000 | 17,500; 20,000 with less ingest |
+| And the process polls instead of re-registering its sockets | 44,000; 52,000 | 21,200; 19,100 (less ingest) |
+| Pipelining clients, before | 80,000 | 15,700 |
+| A 503 that must follow an earlier response waits for that batch, instead of going through Python | 60,000 | 55,000 |
+
+The offered rates differ, so the rows only indicate each gain. Adding the sockets' epoll descriptor to the event loop takes
+Linux time in proportion to the sockets, which was 9% of the profile. Of the remainder at 52,000/s, about a sixth went to
+connections that the generator was still opening. The thread needs a spare core.
+
+Clients that retry defeat this. With four attempts per request at 107% of the capacity, goodput held, but p50 was 733 ms.
+
+## Connection bursts
+
+5,000 connections to one request process at 20,000 requests/s. p99 of the worst second:
+
+| Cause | Fix | Before | After |
+| --- | --- | --: | --: |
+| Only the first burst stalled. In a process with threads, each doubling of the descriptor table waits for an RCU grace period | Grow the table at startup | 579 ms | 33 ms |
+| All the closed connections were handled in one iteration | 16 per iteration | 239 and 276 ms | 34 ms |
+
+Accepting was never the problem. TLS connections don't use the direct sockets, so their closing is not paced.
