@@ -28,7 +28,7 @@ So the number of operations had to fall, not their size.
 
 The relay is only one more writer and reader. A server that gets no answer in 0.5 s commits by itself. The relay's
 transaction requires each sender's epoch to be unchanged, so a paused relay can't commit the group later, after its
-user's deletion. If it had committed already, the group is in the log twice, and counts once.
+user's deletion. If it had committed already, the group was in the log twice, until the fix at the end of this entry.
 
 CPU-ms per second of writers, tailers and storage nodes, without HTTP ingest and live state, at 37,000 events/s per
 server. Single runs on a shared machine; idle etcd took 70 to 95:
@@ -72,3 +72,44 @@ the log, and 3 storage nodes on one otherwise idle 32-core machine. Three altern
 
 At this rate, groups fill before the interval ends, so only polls use the relay.
 With 8 servers, most groups stay below 1 MiB; one run on a busy machine gave a p99 of 224 ms.
+
+## Second pass
+
+CPU-ms per second on a local cluster of 100,000 nodes, with HTTP ingest in batches of 2,000 and the live state, but
+without requests. Single runs of 10 to 15 s on 4 shared cores. Each row includes the changes above it.
+
+| | Storage | etcd | Main processes | Request processes | Acknowledgement p50, p99, ms |
+| --- | --: | --: | --: | --: | --- |
+| 8 servers, 148,000 events/s, packed blocks | 581 | 389 | 675 | 98 | 21, 155 |
+| Aligned commits, 200 ms apart | 310 | 161 | 442 | 84 | 134, 242 |
+| Control channel, polls within commits | 136 | 171 | 482 | 64 | 137, 254 |
+| 1 server, 37,000 events/s, packed blocks, under a profiler | 131 | 122 | 109 | 23 | 86, 190 |
+| Aligned commits, 200 ms apart | 90 | 129 | 95 | 22 | 139, 239 |
+| Control channel, polls within commits | 77 | 102 | 82 | 13 | 128, 239 |
+
+A merge is due only every 45 s at 8 servers, so these windows hold one or none. That probably explains most of the fall
+from 310 to 136. Merges average about 75 at that rate.
+
+- **Aligned commits.** The median of 21 ms gave it away: with nine batches a second, a server often saw no second batch
+  during its wait, concluded that waiting was useless, and committed alone. The relay now reports whether waiting helped
+  any server, and all then keep its schedule. The price is the acknowledgement's median.
+- **Control channel.** A batch of up to 256 KiB goes from the request process to the main process in one frame, instead
+  of through aiohttp, uvicorn and FastAPI.
+- **Polls within commits.** A transaction is linearizable, so the relay's commit also reads the recent descriptors.
+- **Not adopted:** `GOMAXPROCS=1` saved a fifth of etcd's CPU, but would limit a member to one core. Three members without
+  clients take 32 to 42 CPU-ms per second, a read 2 ms and a write 4 ms.
+
+## The relay saved some groups twice
+
+`test_log_survives_the_loss_of_each_disk_in_turn` had failed once, and data loss was suspected. With four copies on two
+cores it failed in 4 of 12 runs, always with 100 rows too many. The relay had committed a group after its sender's
+timeout, and before the sender's own commit.
+
+The relay's transaction now changes each sender's epoch key exactly as the sender's commit would. The sender's fallback
+then looks like a retry, and returns the relay's offset. The test then passed 24 of 24 such runs. A server of the
+earlier protocol would mistake that key for its next group's commit, so the relay's paths have a new version.
+
+An import stored 10% of its rows twice. The client hedged after 3 s of silence, which backpressure makes common.
+It now probes `/healthz` while a large backfill batch waits, and hedges only after 2.4 s without an answer.
+`python -m benchmarks.ingest_pauses` pauses each of five nodes for 10 s. In one run, the slowest batch took 2.6 s, and
+none of 72M rows was repeated.

@@ -66,5 +66,25 @@ The first row hid the failure: one writer was hardly faster than the merges. An 
 encoding is only 20% of a storage node's samples, and most of the rest moves bytes: a merge reads even its own disk
 through HTTP, and each round waits for its slowest merge.
 
-**Limit.** Descriptors take 2 kB per merged segment, about 20 MB for a day of 40B events. Each maintenance pass and each
-server start reads them all, and a cut carries them. Larger final segments are the first thing to try at that size.
+## Packed blocks
+
+Each Arrow block took several calls to write and to read, and these release the GIL. On a storage node that also served a
+build, a relay's commit cycle took 250 to 470 ms, of which upload and transaction were at most 200. That cost had also
+kept live segments at 16 blocks. Format version 2 stores a 15-byte record per row and the two IDs' bytes, so a block is
+three slices: 30 bytes per event instead of 36. Segments have 64 blocks from 12,288 rows, and 256 from 49,152. Version 1
+is converted when it is read. Merges and the relay now also use their own disk without HTTP.
+
+## A long log
+
+A descriptor takes 2.2 kB, and the reference load adds 6,000 merged segments a day, so etcd's quota would have filled,
+and stopped all coordination. Filling a catalog with copied descriptors showed an earlier limit: etcd 3.4's gateway
+refuses responses above 4 MiB, and a page of the catalog exceeded that at 1,900 merged segments, after about 7 hours.
+
+- Pages have 500 descriptors, and a pin lists only the revision in each name.
+- All but the newest 1,024 segments are merged once more, 8 to 1. One such merge of 51M events took 23 s and 1.4 GB of
+  memory. A higher ratio would need merges that stream to disk.
+- At 200,000 segments, events are refused with an error that names the settings. That is about 260 days of the reference
+  load, and 100 TB per storage node. Directives and everything else in etcd still work.
+
+With 200,000 descriptors, etcd's database had 826 MB, a cut took 19 s, and a tailer's read of the newest segments 5 ms.
+Maintenance and builds were not run at that size. Descriptors outside etcd would remove the limit, but disks fill first.
