@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import dataclasses
 import socket
@@ -142,6 +143,20 @@ async def test_list_and_delete_by_prefix(client, stores):
     await client.delete(address, ["absent"], prefix="build-1/")
     assert await client.list_files(address) == {"build-10/z": 2, "mounted/m": 2}
     assert not store.get_path("build-1").exists()
+
+
+async def test_late_uploads_do_not_recreate_a_deleted_prefix(client, stores):
+    (address, store), file = next(iter(stores.items())), describe_file("build/file", [b"12"])
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    with contextlib.closing(writer):
+        target = f"/v1/files/{file.name}?checksum={file.checksum}&sync=0"
+        writer.write(f"PUT {target} HTTP/1.1\r\nHost: {address}\r\nContent-Length: 2\r\n\r\n1".encode())
+        await client.list_files(address)  # The service has now started the upload.
+        await client.delete(address, prefix="build/")
+        assert await asyncio.wait_for(reader.read(), 30) == b""
+    with pytest.raises(UnavailableError, match="was deleted"):
+        await client.put(address, file, [b"12"], sync=False)
+    assert not store.get_path("build").exists()
 
 
 @pytest.mark.parametrize("name", ["", "..", "../a", "a/../../b", "/a", "a//b", "a/.", "a\n"])

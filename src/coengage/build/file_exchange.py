@@ -5,6 +5,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field, replace
+from weakref import WeakValueDictionary
 
 from coengage.build.executor import Result, RowRequest
 from coengage.build.peer_monitor import PeerMonitor
@@ -38,7 +39,7 @@ class FileExchange:
     cached_names: set[str] = field(default_factory=set)
     peers: PeerMonitor = field(default_factory=PeerMonitor)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
-    _downloads: dict[str, asyncio.Task[None]] = field(default_factory=dict)
+    _download_locks: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
 
     async def upload_copies(
         self, file: FileReference, chunks: Sequence[Buffer], peers: Sequence[str], count: int
@@ -70,12 +71,11 @@ class FileExchange:
 
     async def download_file(self, file: FileReference) -> None:
         """Download `file` once for all concurrent callers."""
-        if file.name not in self._downloads:
-            path = self.disk.get_path(file.name)
-            download = self._read_files([file], lambda files: self.client.download(files[0], path, sync=False))
-            self._downloads[file.name] = task = asyncio.create_task(download)
-            task.add_done_callback(lambda _: self._downloads.pop(file.name).cancelled() or task.exception())
-        await asyncio.shield(self._downloads[file.name])
+        lock, path = self._download_locks.setdefault(file.name, asyncio.Lock()), self.disk.get_path(file.name)
+        has_waited = lock.locked()
+        async with lock:
+            if not (has_waited and path.exists()):
+                await self._read_files([file], lambda files: self.client.download(files[0], path, sync=False))
 
     async def read_rows(self, requests: Sequence[RowRequest]) -> list[RowRanges]:
         """Return the given rows of each row file, with one request per peer."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, pairwise
@@ -27,6 +28,7 @@ from coengage.core.rows import Buffer, compute_offsets
 _MAX_QUERY_BYTES = 1 << 30
 # Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
 _RANGE_THREAD_COUNT = 2
+_REMEMBERED_PREFIX_COUNT = 16
 
 
 class FileService:
@@ -37,6 +39,9 @@ class FileService:
         self.store = FileStore(directory, config.node.reserved_disk_mib << 20, mounts or {})
         self.priority_traffic = ByteRate()
         self._bulk_window = SendWindow(self.priority_traffic)
+        # A late upload, such as that of a resumed worker, must not recreate a deleted build.
+        self._deleted_prefixes: deque[str] = deque(maxlen=_REMEMBERED_PREFIX_COUNT)
+        self._uploads: dict[asyncio.Task[None], str] = {}  # The file name of each pending upload's connection.
         self.application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_QUERY_BYTES)
         self.application.add_routes(
             [
@@ -72,7 +77,13 @@ class FileService:
         file = FileReference(request.match_info["name"], request.content_length or 0, request.query["checksum"])
         path = self.store.get_path(file.name)
         self.store.check_free_space(file.name, file.size)
-        await receive_file(iterate_chunks(request.content), file, path, sync=request.query["sync"] == "1")
+        if file.name.startswith(tuple(self._deleted_prefixes)):
+            raise InvalidInputError(f"the prefix of file {file.name} was deleted")
+        self._uploads[request.task] = file.name
+        try:
+            await receive_file(iterate_chunks(request.content), file, path, sync=request.query["sync"] == "1")
+        finally:
+            del self._uploads[request.task]
         return _encode_response(None)
 
     async def _get_file(self, request: web.Request) -> web.FileResponse:
@@ -82,7 +93,13 @@ class FileService:
         return _encode_response(await asyncio.to_thread(self.store.list_files, request.query.get("prefix", "")))
 
     async def _delete_files(self, request: web.Request) -> web.Response:
-        await asyncio.to_thread(self.store.delete, *await _decode_request(request, tuple[list[str], str | None]))
+        names, prefix = await _decode_request(request, tuple[list[str], str | None])
+        if prefix is not None:
+            self._deleted_prefixes.append(prefix)
+            for task, name in self._uploads.items():
+                if name.startswith(prefix):
+                    task.cancel()
+        await asyncio.to_thread(self.store.delete, names, prefix)
         return _encode_response(None)
 
     async def _replicate_file(self, request: web.Request) -> web.Response:
