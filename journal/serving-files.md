@@ -27,13 +27,38 @@ Engine CPU without sockets, on the 2M-node graph with batches of 128. Ratios are
 | Item IDs by a round trip | 1.15 | 1.11 | 6,670 | 3 | 20 MB |
 | No hot rows | 1.06 | 1.02 | 7,260 | 2 | 39 MB |
 
-Sockets would add to both losers' costs; that was not measured. Item IDs are replicated up to 1 GiB, about 48M items, and
-sharded beyond, so that no server needs an entry for every node of a larger graph. IDs inside the lists were not
-built: 16-byte cells would make the lists 3.4 times as large, to save the same round.
+The same over sockets, on 10M nodes in 8 shards, with batches of 200. Each loser ran three times, at the same time as the
+chosen design ([request-roofline.md](request-roofline.md)). All four returned identical responses.
+
+| Variant | CPU of the request processes | p99, ms | Bytes between shards per request | Bytes per node |
+| --- | --- | --- | --: | --: |
+| **Replicated item IDs and hot rows** | 1 | 32 to 36 | 4,492 | 341 |
+| Item IDs by a round trip | 1.18, 1.20, 1.17 | 36 to 37 | 6,621 | 341 |
+| IDs inside the lists (`experiments/inline-ids.patch`, against db413fb) | 1.25, 1.22, 1.14 | 36 to 38 | 13,023 | 977 |
+| No hot rows | 1.02, 1.07, 1.02 | 33 to 36 | 7,243 | 335 (derived) |
+
+Inline IDs move the IDs of 1,500 entries to use 200, so they cost as much as the round trip that they avoid, and nearly
+triple the memory. The experiment even favors them: live entries still take their IDs from the replicated table. Item
+IDs are therefore replicated up to 1 GiB, about 48M items, and sharded beyond, so that no server needs an entry for every
+node of a larger graph. [active-pool.md](active-pool.md) has the third trade-off. A full pool on each server would remove
+neither a round nor a peer, because a batch's list reads reach every shard anyway.
 
 With sharded IDs, the tailer looks up each event's item remotely, without a cache. Rare items make the round
 necessary anyway, and one run showed no cost: 1.4 µs per event against 1.5.
 
 ## Size
 
-The 2M-node graph takes 344 bytes per node: item lists 203, users 117, item IDs 15, hot rows and cluster lists 10.
+The 10M-node graph took 341 bytes per node: item lists 202, histories 67, user lists 39, item IDs 15, user IDs 11, hot rows
+and cluster lists 7. Most items have few engagers and are rarely seeds, yet each had up to 50 neighbors. A served list now
+has at most `max(floor, factor * sqrt(degree))`. The table gives bytes per node, recall@20 and recall@200, from one untuned
+build per dataset with the list limits of large graphs.
+
+| Factor, floor | Synthetic, 400,000 nodes | gowalla | tmall | deskdrop | tiktok | movielens |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12.5, 50 (before) | 334, 14.34, 34.93 | 315, 18.49, 46.61 | 474, 14.34, 38.94 | 305, 18.55, 49.49 | 223, 8.34, 26.22 | 344, 13.85, 46.44 |
+| 12.5, 32 | 288, 14.33, 34.94 | 295, 18.48, 46.55 | 472, 14.33, 38.94 | 271, 18.56, 49.50 | 202, 8.32, 26.31 | 280, 13.84, 46.35 |
+| **12.5, 16** | 270, 14.35, 34.97 | 294, 18.48, 46.55 | 472, 14.33, 38.94 | 256, 18.50, 49.60 | 187, 8.35, 26.33 | 239, 13.78, 46.30 |
+| 8, 12 | 227, 14.35, 34.91 | 243, 18.32, 46.12 | 405, 14.36, 39.03 | 216, 18.40, 48.34 | 165, 8.29, 27.32 | 192, 13.55, 45.24 |
+
+The last row reaches the aim of 250 bytes for free on the synthetic graph, but costs 1 to 2.6% of recall@200 on three real
+datasets, so it was not chosen. Graphs of up to 200,000 nodes keep their full lists.
