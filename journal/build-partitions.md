@@ -28,7 +28,7 @@ That is 126 CPU-µs and 9.6 kB per node over all roles. Workers peaked at 7.5 to
 64 workers were 1.34 times faster, against a target of 3. Reading the log is bound by the 3 storage nodes, publication by each server's download, and training is one task. The bandwidth per worker also fell to 95 MB/s.
 
 ## Changes after that run
-The 16-worker run was not repeated. The savings are calculated from the byte counts of smaller builds.
+[build-scaling.md](build-scaling.md) has the next runs. These savings are calculated from the byte counts of smaller builds.
 
 | Change | Expected at 50M nodes on 16 workers |
 | --- | --- |
@@ -39,7 +39,7 @@ The 16-worker run was not repeated. The savings are calculated from the byte cou
 
 On 32 machines the broadcast moved about 100 GB in 20 s with idle CPUs, nearly as much as the row reads that it replaced. It now requires a gain of 1.3 in bytes. On 4 local workers and 5M nodes, the changes together took traffic from 5.7 to 4.2 kB and CPU from 101 to 89 µs per node.
 
-Still open: intermediate files have two copies, and histories are written twice. Recomputing a lost partition instead would save about 1.5 kB per node.
+Still open: intermediate files have two copies.
 
 ## Against the baseline commit
 1M nodes, 4 local workers of one thread, tuning off, alternating builds on two warm clusters. Other work shared the machine, so the wall times drift.

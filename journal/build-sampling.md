@@ -33,6 +33,8 @@ On the synthetic log with 2M nodes (`python -m benchmarks.build_stages`), the mo
 | implicit cosine item-kNN, K = 100 | 338 | 1 |
 | DuckDB self-join, extrapolated from 1% and 4% of the sources | 1,791 | 5.3 |
 
+Three later runs on 5 cores of a shared machine: implicit took 222, 238 and 229 CPU-s. Relative to it, sampling and I-I took 0.12, 0.11 and 0.15, the whole build 0.46, 0.47 and 0.55, and DuckDB 5.6, 6.4 and 4.5.
+
 The peers compute the unsampled product, and 100 neighbors for every item. We keep 40 to 160 by degree. So the ratio measures sampling at least as much as kernel speed.
 
 ## Not measured

@@ -5,8 +5,8 @@ delay it by 5.8 hours, against a promise of 4, even though builds never queue.
 
 All figures come from `simulate_builds` in `tests/controller/test_deadline.py`, which runs the production `Schedule` and
 `BuildBudget` on a simulated clock: one build of 1 hour, then builds that take 2.9 hours at the full budget. The "fixed
-share" is the part of a build that no budget shortens. The controller assumes 0.5; that value is a guess, not a
-measurement of the real stages, which is why the table varies the true share.
+share" is the part of a build that no budget shortens. The controller assumes 0.5; that value was a guess,
+which is why the table varies the true share.
 
 ## Design
 
@@ -29,6 +29,15 @@ measurement of the real stages, which is why the table varies the true share.
 
 The worst delay follows the restarted build. With a fixed share of 0.6 that one misses the deadline by under a minute,
 and with 0.8 no budget is enough. The delay still doesn't compound: builds of 8 hours settle at a constant 8.8 hours.
+
+## The measured share
+
+An in-process build of 2M nodes took 104 and 102 CPU-s at `budget_scale` 1, and 74 and 77 at 0.1, alternately. So the true
+fixed share is 0.7: `item-edges` falls from 21 to 8 CPU-s and `pagerank` from 18 to 10, and little else changes. With that
+share, full builds of 2.6 hours settle at a delay of 3.8 hours, after one of 4.06, and builds of 2.9 hours at 4.24.
+
+Assuming 0.7 instead of 0.5 gave the same steady scales and delays. It shortened the worst delay by at most 0.2 hours,
+only where that already met the deadline, and made the scale oscillate at a true share of 0.2. The constant stays.
 
 ## What failed
 

@@ -35,10 +35,10 @@ def test_timely_builds_keep_the_full_budget():
     assert set(scales) == {1} and max(delays) < 2.1
 
 
-@pytest.mark.parametrize("fixed_share", [0.2, 0.5, 0.6])
-def test_repeated_overruns_meet_the_deadline(fixed_share):
-    full_hours = [1] + [2.9] * 30
-    assert max(simulate_builds(full_hours, fixed_share=fixed_share, deadline=float("inf"))[1]) > 5.7
+@pytest.mark.parametrize(("fixed_share", "hours"), [(0.2, 2.9), (0.5, 2.9), (0.6, 2.9), (0.7, 2.6)])
+def test_repeated_overruns_meet_the_deadline(fixed_share, hours):
+    full_hours = [1] + [hours] * 30
+    assert max(simulate_builds(full_hours, fixed_share=fixed_share, deadline=float("inf"))[1]) > 2 * hours - 0.1
     scales, delays = simulate_builds(full_hours, fixed_share=fixed_share)
     assert max(delays[3:]) <= 4 and max(scales[1:]) < 1
 
