@@ -88,7 +88,7 @@ without requests. Single runs of 10 to 15 s on 4 shared cores. Each row includes
 | Control channel, polls within commits | 77 | 102 | 82 | 13 | 128, 239 |
 
 A merge is due only every 45 s at 8 servers, so these windows hold one or none. That probably explains most of the fall
-from 310 to 136. Merges average about 75 at that rate.
+from 310 to 136. A run of 45 s on the final code gave 258, 211, 520 and 67, with a p99 of 275 ms.
 
 - **Aligned commits.** The median of 21 ms gave it away: with nine batches a second, a server often saw no second batch
   during its wait, concluded that waiting was useless, and committed alone. The relay now reports whether waiting helped
