@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
@@ -78,3 +79,18 @@ async def test_relay_refuses_a_request_that_arrived_before_a_deletion(log):
     await uploader.close()
     assert response.offset is None
     assert await log.read_all_rows() == []
+
+
+async def test_slow_clock_synchronization_does_not_hide_a_deletion(log, monkeypatch):
+    read_clock, received_at = log.files.read_clock, time.monotonic()
+
+    async def read_clock_late(address):
+        await asyncio.sleep(2)  # As the first request after a partition, which TCP retransmits.
+        return await read_clock(address)
+
+    await asyncio.sleep(1)
+    await log.delete_user("user")
+    monkeypatch.setattr(log.files, "read_clock", read_clock_late)
+    async with LogWriter(log.config, log.etcd, log.files) as writer:
+        with pytest.raises(UnavailableError, match="a later deletion"):
+            await writer.append_events(log.generate_events(1, "user"), received_at=received_at)

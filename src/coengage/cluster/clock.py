@@ -18,7 +18,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import start_task
 
 _SYNC_INTERVAL, _MAX_SYNC_AGE = 5.0, 15.0
-_SYNC_TIMEOUT = 3.0
+SYNC_TIMEOUT = 3.0
 _DISAGREEMENT_TIMEOUT = 0.5  # How long a majority that disagrees waits for the other nodes.
 _MAX_SKEW = 1.0
 _STEP_RETENTION = 120.0  # Longer than a user counts as active.
@@ -114,11 +114,11 @@ class ClusterClock:
     async def _read_offsets(self, address: str) -> _Offsets | None:
         send_time = time.monotonic()
         try:
-            async with asyncio.timeout(_SYNC_TIMEOUT):
+            async with asyncio.timeout(SYNC_TIMEOUT):
                 unix_time, forward_step = await self._files.read_clock(address)
         except (UnavailableError, TimeoutError):
             return None
-        if (receive_time := time.monotonic()) - send_time > _SYNC_TIMEOUT:  # This process was paused.
+        if (receive_time := time.monotonic()) - send_time > SYNC_TIMEOUT:  # This process was paused.
             return None
         return _Offsets(unix_time - receive_time, unix_time - send_time, unix_time - receive_time - forward_step)
 

@@ -8,7 +8,7 @@ from typing import Literal
 import msgspec
 import pyarrow as pa
 
-from coengage.cluster.clock import ClusterClock
+from coengage.cluster.clock import SYNC_TIMEOUT, ClusterClock
 from coengage.cluster.etcd import EtcdClient, Operation, Put
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
@@ -87,8 +87,11 @@ class Committer:
         self._is_epoch_usable = False
 
     async def convert_time(self, monotonic_time: float) -> int:
-        """Return the cluster's time in Unix milliseconds at `monotonic_time`."""
-        return (await self._clock.read_time()).latest_ms - int(1000 * (time.monotonic() - monotonic_time))
+        """Return a lower bound on the cluster's time in Unix milliseconds at `monotonic_time`."""
+        now = await self._clock.read_time()
+        # A round trip widens the bounds by at most SYNC_TIMEOUT. Any further difference is that of a wrong clock.
+        now_ms = max(now.earliest_ms, now.latest_ms - int(1000 * SYNC_TIMEOUT))
+        return now_ms - int(1000 * (time.monotonic() - monotonic_time))
 
     async def save_segment(self, write: FencedWrite) -> int:
         """Return the offset, which is a relay's if that has committed the same events for this epoch."""
