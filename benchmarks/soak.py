@@ -24,6 +24,7 @@ from tests.support.version_traffic import check_requests, generate_group_events,
 
 PERIOD_COUNT = 5
 MAX_GROWTH = 1.05
+BATCH_INTERVAL = 0.2
 # A build must take less than refresh_interval. Otherwise the window grows to the last published cut.
 CONFIG = {
     "build": {"refresh_interval": "6s", "history_window": "30s"},
@@ -55,19 +56,26 @@ def measure_resources(cluster):
 
 def collect_samples(cluster, version_count, periods):
     """Append resource samples to the list of each period."""
+    event_counts = defaultdict(list)
     with Client(cluster.endpoints, timeout=300) as client:  # The load must outlast a stall of the machine.
 
         def send_events(index):
+            # On a fixed schedule. Otherwise faster acknowledgements would mean more data.
+            time.sleep(max(start_time + index * BATCH_INTERVAL - time.monotonic(), 0))
             client.send_events(generate_group_events(index)[::10] if index % 25 else generate_group_events(0))
 
-        send_events(0)
-        with repeat_in_threads(send_events, interval=0.2):
+        client.send_events(generate_group_events(0))
+        start_time = time.monotonic()
+        with repeat_in_threads(send_events, interval=0):
             first_version = client.build()["version"]
             with check_requests(cluster.endpoints) as statuses:
-                while (index := client.get_status()["version"] - first_version) < version_count:
-                    periods[index * PERIOD_COUNT // version_count].append(measure_resources(cluster))
+                while (index := (status := client.get_status())["version"] - first_version) < version_count:
+                    period = index * PERIOD_COUNT // version_count
+                    periods[period].append(measure_resources(cluster))
+                    event_counts[period].append(status["event_count"])
                     time.sleep(1)
     print(f"HTTP statuses: {dict(statuses)}")
+    print(f"Mean events per graph: {[round(statistics.mean(counts)) for counts in event_counts.values()]}")
 
 
 def print_means(periods):
