@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.events import DEFAULT_EVENT_TYPE, EVENT_SCHEMA, MAX_ID_BYTES, InvalidEventError
-from coengage.core.timestamps import convert_timestamps
+from coengage.core.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, convert_timestamps
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
@@ -23,6 +23,8 @@ def normalize_events(table: pa.Table, event_types: Collection[str] | None, defau
     """Return `table` in EVENT_SCHEMA, or raise InvalidEventError. If `event_types` is None, every type is valid."""
     if table.num_rows == 0:
         return EVENT_SCHEMA.empty_table()
+    if event_types and _is_normalized(table, event_types):
+        return table
     columns = [
         _normalize_ids(_get_column(table, "user_id", is_required=True), "user_id"),
         _normalize_ids(_get_column(table, "item_id", is_required=True), "item_id"),
@@ -92,18 +94,31 @@ def _decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
         raise
 
 
-def _is_normalized_text(column: pa.ChunkedArray) -> bool:
-    """Recognize the usual valid column from its offsets. Each Arrow kernel call would cost more than all of this."""
-    if column.type != pa.string() or column.num_chunks != 1:
+def _is_normalized(table: pa.Table, event_types: Collection[str]) -> bool:
+    """Recognize a valid table as the client library sends it, with as few calls as possible."""
+    if not table.schema.equals(EVENT_SCHEMA, check_metadata=True) or len(batches := table.to_batches()) != 1:
         return False
-    array = column.chunk(0)
+    user_ids, item_ids, types, timestamps = batches[0].columns
+    if user_ids.null_count or item_ids.null_count or types.null_count or timestamps.null_count:
+        return False
+    values = np.frombuffer(timestamps.buffers()[1], np.int64, len(timestamps), 8 * timestamps.offset)
+    if values[values.argmin()] < MIN_TIMESTAMP or values[values.argmax()] > MAX_TIMESTAMP:
+        return False
+    return (
+        _has_valid_lengths(user_ids) and _has_valid_lengths(item_ids) and _has_only_types(types.dictionary, event_types)
+    )
+
+
+def _has_valid_lengths(array: pa.StringArray) -> bool:
+    """Check the offsets. An Arrow kernel call, and even NumPy's `max`, would cost more than all of this."""
     offsets = np.frombuffer(array.buffers()[1], np.uint32, len(array) + 1, 4 * array.offset)
-    return (offsets[1:] - offsets[:-1] - 1).max() < MAX_ID_BYTES  # A length of 0 wraps around.
+    lengths = offsets[1:] - offsets[:-1]
+    return lengths[lengths.argmin()] > 0 and lengths[lengths.argmax()] <= MAX_ID_BYTES
 
 
 def _convert_to_strings(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     """Return `column` as strings of 1 to MAX_ID_BYTES bytes. Nulls are kept."""
-    if _is_normalized_text(column):
+    if column.type == pa.string() and column.num_chunks == 1 and _has_valid_lengths(column.chunk(0)):
         return column
     column = _decode_column(column, field)
     if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
