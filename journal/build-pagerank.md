@@ -20,6 +20,8 @@ Two hops of deterministic propagation at restart 0.5, as one capped sparse produ
 | 1,000 walks | 774 | - / - / 0.988 | - / - / 0.986 |
 | 5,000 walks | 3,209 | - / - / 0.997 | - / - / 0.998 |
 
+A repeat with the 4-byte operand entries gave the same masses for every beam, and 4 µs for the default against 496 µs for 1,000 walks.
+
 The walks use binary search and no prefetching; a prototype with alias tables took 49 µs for 1,000 walks. Even that loses, and every step of a walk would be a network round.
 
 The first default was (12, 4, 24), with 4 rows on the paths I-U-I and U-I-U. Those paths take two steps of probability 0.25, so they now get 1 row. With the item beam of 8, that reads 9 rows instead of 16 per item list, and its mass falls from 0.996 to 0.995. The two cross-type lists have no margin left. Only the encoder and the export read them.

@@ -15,7 +15,7 @@ The figures before a change come from the earlier run, on other machines, unless
 | --- | --- |
 | Bit-packed shuffles and histories (`graph/bit_packing.py`) | `aggregate` 22 to 8.6 GB, `index` 20 to 7.3 GB |
 | The same in `sample`, which now also writes an item index table instead of a second copy of the histories | 38 to 13.6 GB. The smaller operand entries of [build-row-reads.md](build-row-reads.md) are under 1 GB of that |
-| From 8M nodes, training runs during PageRank, and computes its sample's lists itself. The output is identical | On 16 workers, `encode` no longer waits for training. On 64 it waits 2 to 3 s. At 5M nodes, without this, it waits 5.5 s. Training's reads are 2.7 GB |
+| From 8M nodes, training runs during PageRank, and computes its sample's lists itself. The output is identical | On 16 workers, `encode` no longer waits for training. On 64 it waits 2 to 3 s. At 5M nodes, without this, it waits 5 s. Training's reads are 2.7 GB |
 | The 32 MB encoder is split into pieces with different holders | `encode` on 64 workers 20 to 7.2 s. Not isolated: that stage also stopped writing the lists |
 | `common` runs beside `encode` | Hides its 4 to 6 s |
 | `clusters` tasks get equal shares of the terms, at 6 bytes per term instead of 12 | The stage takes 1.8 s on 64 workers, with a skew of 1.3. Not isolated |
@@ -47,7 +47,7 @@ The prefetch comparison was an accident. The servers' side had a test, but the c
 - CPU per node does not grow from 5M to 50M nodes: 117 and 108 µs for first builds on the same machines.
 - The outliers are the viral item and the bots, 1.5% of the events. Against 172.5 s, they add 4.6% and 0.2%. The largest worker's peak grows by 0 and 2%, the median worker's by 3 and 9%. Workers keep freed memory, so the median also rose with each build without outliers. With mapped files, both peaks grow by under 5%.
 - The viral item has a full list of 160. One user of 15.5M has no user neighbor, and the most frequent user is in 0.002% of the lists.
-- A quarter of the memory limit gives 2 GiB for a worker's four tasks, and the process peaked at 2.08 GiB. The broadcast no longer fits, which costs 13 s. `encode` took twice as long, because a task's two partitions were on different workers.
+- A quarter of the memory limit gives 2 GiB for a worker's four tasks, and the process peaked at 2.08 GiB. The broadcast no longer fits, which costs about 15 s. `encode` took twice as long, because a task's two partitions were on different workers.
 - A fault lasts from `item-edges` to the end, and all four outputs are identical. B has no warm build without a fault. Against A's 175.4 s, the faults add 16%, 9% and 6%.
 
 ## Rooflines
@@ -70,11 +70,23 @@ The faster run of each size. The CPU bound is the busy time of the workers' mach
 The bounds sum to 95 and 33 s. With today's publication, builds at those bounds would have a ratio of 2.2. Three things keep it below 3:
 
 1. **Publication.** Every server needs 0.9 GB of item IDs and cluster lists, which the last two stages write. Downloading them takes 6 s. Copying and verifying the 1.9 GB image takes another 9 s, on the one thread that a 2-core server spares.
-2. **I-I bytes per worker fall by only 1.8.** A segment has about 35 readers, so 16 workers each need every segment, and 64 workers each read half as many bytes.
+2. **I-I bytes per worker fall by less than half.** A segment has about 35 readers, so 16 workers each need every segment, and 64 workers each still read two thirds as many bytes.
 3. **One wave.** 256 tasks on 256 threads all fetch, then all compute, then all upload. In `item-edges`, the median worker sends 240 MB/s for 4 s, and under 100 MB/s in the last 12 s. More partitions would overlap the phases, but 512 partitions doubled the time of `pagerank` on 16 workers (together with smaller fetch blocks).
 
 ## Skew
 The target of 2 holds in every stage of two of the three 64-worker runs; the third has 2.45 in `lists`. **On 16 workers it is missed, with up to 3.1.** The partitions are even: tasks that run on their own worker move the same bytes within a few percent. The slowest tasks of nearly all stages ran on the same five machines, where equal work took up to 1.75 times the median CPU time. In `lists`, the slowest are often stolen tasks, which download their inputs. A duplicate starts only when a thread is idle, so it shortens a stage's end, but not a slow task of an early wave.
+
+## Against the baseline commit
+Alternating runs of `python -m benchmarks.build --runs 1`, each on a new local cluster after one untimed build.
+
+| Workload | Commit | Seconds | CPU-µs per node | kB per node |
+| --- | --- | --- | --- | --- |
+| 1M nodes, 4 workers of one thread, 5 cores of a shared machine | `baseline` | 47.5, 45.2, 40.4 | 144, 133, 129 | 8.3 |
+| | ee7aafb | 34.4, 27.8, 27.0 | 109, 94, 91 | 4.5 |
+| 3M nodes, 8 workers of 4 threads, 32 idle cores | `baseline` | none, 52.0, 51.7 | 141, 142 | 8.0 |
+| | 7c62971 | 33.8, 29.6, 28.0 | 119, 100, 99 | 4.2 |
+
+The first 3M-node baseline run, which also compiled the kernels, exceeded my 170 s limit for the whole command.
 
 ## Wrong guesses
 - I expected the network to be slower on 64 machines, from the earlier run's 95 MB/s per worker. Plain TCP showed 6%.
