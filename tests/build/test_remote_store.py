@@ -34,4 +34,5 @@ async def test_row_files_are_cached_only_within_the_limit(tmp_path, first_port, 
                 await read
         else:
             assert copy_rows(await read).get_row(0) == b"second"
+            await asyncio.to_thread(store.cache_files, [file])  # The holder has stopped, so a download would fail.
             assert store.network_bytes == file.size

@@ -145,14 +145,15 @@ class DaskExecutor:
         self._scheduler.announce_peers(healthy)
         self._home_workers = self._home_workers or sorted(free_threads)
         usable_threads = run.get_usable_threads(free_threads, healthy)
-        indexes = set(range(run.progress.task_count)) - run.outcomes.keys()
+        task_count, worker_count = run.progress.task_count, len(self._home_workers)
+        # Ranges of tasks share a home, so that a task that covers adjacent partitions runs where their files are.
+        homes = [self._home_workers[index * worker_count // task_count] for index in range(task_count)]
+        indexes = set(range(task_count)) - run.outcomes.keys()
         # Quarantined workers get the tasks that still wait, so that they can show that they have recovered.
         for workers in healthy, free_threads.keys() - healthy:
             threads = {worker: usable_threads[worker] for worker in workers}
             if max(threads.values(), default=0) > 0:
-                for attempt in plan_attempts(
-                    indexes, running, threads, run.durations, self._penalties, now, self._home_workers
-                ):
+                for attempt in plan_attempts(indexes, running, threads, run.durations, self._penalties, now, homes):
                     run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
             indexes -= {attempt.index for attempt in running}
 

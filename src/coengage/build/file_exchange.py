@@ -97,10 +97,11 @@ class FileExchange:
         """Replace the cached set by `files`."""
 
         async def cache_file(file: FileReference) -> None:
-            await self.download_file(file)
-            self.cached_names.add(file.name)
+            if file.name not in self.cached_names:  # A worker may also run the task that was meant for another.
+                await self.download_file(file)
+                self.cached_names.add(file.name)
 
-        self.cached_names = set()
+        self.cached_names &= {file.name for file in files}
         await map_concurrently(cache_file, files, _CONCURRENT_DOWNLOADS)
 
     async def delete_files(self, names: Sequence[str]) -> None:

@@ -61,11 +61,11 @@ class RemoteStore:
         return self.exchange.disk.open_arrays(file.name, file.checksum)
 
     def cache_files(self, files: Sequence[FileReference]) -> None:
-        remote_files = [file for file in files if not self._is_local(file)]
+        remote_files = [file for file in files if self.exchange.address not in file.addresses]
         max_bytes = min(self.exchange.cache_limit, self.exchange.disk.get_free_bytes() * _MAX_CACHE_DISK_SHARE)
         if remote_files and sum(file.size for file in files) <= max_bytes:
+            self.network_bytes += sum(file.size for file in remote_files if not self._is_local(file))
             self._run(self.exchange.cache_files(remote_files))
-            self.network_bytes += sum(file.size for file in remote_files)
 
     def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
         is_local = [self._is_local(file) for file, _ in requests]
