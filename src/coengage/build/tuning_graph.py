@@ -23,7 +23,7 @@ from coengage.graph.single_block import TypedGraph, build_typed_graph, create_op
 from coengage.graph.weights import ItemStatistics, compute_target_factors, sharpen_edges
 
 _MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
-_BLOCK_COUNT = 16
+_BLOCK_COUNT = 4
 
 
 class SharedJoin(NamedTuple):
@@ -73,19 +73,18 @@ def prepare_join(sample: ValidationSample) -> SharedJoin:
     )
 
 
-def _reset_edge_exponent(ranking: RankingConfig) -> RankingConfig:
-    return ranking.model_copy(update={"edge_exponent": 1.0})
-
-
-def _sharpen_nodes(items: SourceNodes, ranking: RankingConfig) -> SourceNodes:
-    return items._replace(edges=(items.edges[NodeType.USER], sharpen_edges(items.edges[NodeType.ITEM], ranking)))
+def _change_edge_exponent(items: SourceNodes, previous: RankingConfig, ranking: RankingConfig) -> SourceNodes:
+    if ranking is previous:
+        return items
+    ratio = ranking.model_copy(update={"edge_exponent": ranking.edge_exponent / previous.edge_exponent})
+    return items._replace(edges=(items.edges[NodeType.USER], sharpen_edges(items.edges[NodeType.ITEM], ratio)))
 
 
 def _compute_pagerank_lists(sample: ValidationSample, rankings: Sequence[RankingConfig]) -> list[NeighborLists]:
-    graph = build_typed_graph(sample.histories, _reset_edge_exponent(rankings[0]), *get_budgets(sample))
+    graph = build_typed_graph(sample.histories, rankings[0], *get_budgets(sample))
     max_lengths, lists = _mark_seeds(sample) * NO_INDEX, []
     for ranking in rankings:
-        items = _sharpen_nodes(graph.nodes[NodeType.ITEM], ranking)
+        items = _change_edge_exponent(graph.nodes[NodeType.ITEM], rankings[0], ranking)
         seeds = items._replace(edges=[truncate_rows(edges, max_lengths) for edges in items.edges])
         sharpened_graph = TypedGraph((graph.nodes[NodeType.USER], items), ranking, graph.budget)
         lists.append(sharpened_graph.compute_neighbors(seeds, NodeType.ITEM))
@@ -106,11 +105,11 @@ def _compute_first_hops(
     references = References._make([offsets[start : end + 1] - entries.start, *(column[entries] for column in columns)])
     references = references._replace(weights=references.weights ** np.float32(rankings[0].user_exponent))
     items, degrees = np.arange(start, end, dtype=np.uint32), degrees[start:end]
-    edges = compute_item_edges(items, degrees, references, segments, _reset_edge_exponent(rankings[0]), budget)
+    edges = compute_item_edges(items, degrees, references, segments, rankings[0], budget)
     nodes = SourceNodes(NodeType.ITEM, items, degrees, (slice_rows(join.user_edges, start, end), edges))
     return [
         scale_rows(variant.edges[NodeType.ITEM], compute_transition_factors(variant)[NodeType.ITEM])
-        for variant in (_sharpen_nodes(nodes, ranking) for ranking in rankings)
+        for variant in (_change_edge_exponent(nodes, rankings[0], ranking) for ranking in rankings)
     ]
 
 

@@ -32,7 +32,7 @@ from coengage.core.events import EventSource
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.ranking_metrics import ItemLists, compute_head_share, find_hits
-from coengage.core.rows import NeighborLists
+from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.lists import create_empty_lists
 from coengage.graph.selection import select_top
 from coengage.graph.weights import ItemStatistics, compute_item_statistics
@@ -45,7 +45,7 @@ from coengage.retrieval.encoders import (
 )
 from coengage.retrieval.formats import POPULAR_LENGTH
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import DEFAULT_COUNT
+from coengage.retrieval.requests import DEFAULT_COUNT, MAX_BATCH_SIZE
 
 _THREADS_PER_GROUP = 4  # A round has few groups, and one of them has about ten rankings.
 _CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
@@ -149,7 +149,11 @@ class _ServedGroup:
             shard_files=[self.files[ranking.edge_exponent]],
             export_files=[],
         )
-        return ItemLists(*LocalEngine(manifest, self.directory).rank(self.user_ids[:user_count], 0)[:2])
+        engine, user_ids = LocalEngine(manifest, self.directory), self.user_ids[:user_count]
+        # The largest batches make the fewest calls, each of which must reacquire the GIL.
+        batches = (user_ids[start : start + MAX_BATCH_SIZE] for start in range(0, len(user_ids), MAX_BATCH_SIZE))
+        offsets, items = zip(*(engine.run(engine.engines[0].rank(batch, 0))[:2] for batch in batches), strict=True)
+        return ItemLists(compute_offsets(np.concatenate(list(map(np.diff, offsets)))), np.concatenate(items))
 
     def score_ranking(self, ranking: RankingConfig) -> float:
         """Return the weighted log recall, less the cost of the requests."""
@@ -172,8 +176,8 @@ def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
         return list(pool.map(group.score_ranking, inputs.groups[task]))
 
 
-def _limit_head_items(group: _ServedGroup, ranking: RankingConfig, score: float) -> RankingConfig:
-    """Set the mildest `head_limit` that ends the overexposure of popular items, unless it costs too much `score`."""
+def _limit_head_items(group: _ServedGroup, ranking: RankingConfig) -> RankingConfig:
+    """Set the mildest `head_limit` that ends the overexposure of popular items, unless one is configured."""
     degrees = np.bincount(group.sample.histories.items)
     max_share = _MAX_HEAD_RATIO * compute_head_share(group.sample.histories.items, degrees)
 
@@ -183,18 +187,18 @@ def _limit_head_items(group: _ServedGroup, ranking: RankingConfig, score: float)
     def measure_share(item_count: int) -> float:
         return compute_head_share(group.rank_items(set_limit(item_count), _HEAD_SHARE_USERS).items, degrees)
 
-    if measure_share(DEFAULT_COUNT) <= max_share:
+    if "head_limit" in ranking.model_fields_set or measure_share(DEFAULT_COUNT) <= max_share:
         return ranking
-    limited = set_limit(bisect(range(1, DEFAULT_COUNT // 2), max_share, key=measure_share))
-    cost = score - group.score_ranking(limited) + _COST_DEVIATION / math.sqrt(len(group.user_ids))
-    return limited if cost < _MAX_HEAD_LIMIT_COST else ranking
+    return set_limit(bisect(range(1, DEFAULT_COUNT // 2), max_share, key=measure_share))
 
 
 def finalize_ranking(
     store: Store, inputs: tuple[FileReference, Sequence[RankingConfig]], task: int
 ) -> tuple[float, RankingConfig]:
-    """Return a ranking's score, and that ranking with its `head_limit`."""
+    """Return a ranking's score, and that ranking with a `head_limit` unless that costs too much recall."""
     file, ranking = inputs[0], inputs[1][task]
-    with _serve_group(store, file, [ranking]) as group:
-        score = group.score_ranking(ranking)
-        return score, ranking if "head_limit" in ranking.model_fields_set else _limit_head_items(group, ranking, score)
+    with _serve_group(store, file, [ranking]) as group, ThreadPoolExecutor(1) as pool:
+        score = pool.submit(group.score_ranking, ranking)
+        limited = _limit_head_items(group, ranking)
+        cost = score.result() - group.score_ranking(limited) + _COST_DEVIATION / math.sqrt(len(group.user_ids))
+    return score.result(), limited if cost < _MAX_HEAD_LIMIT_COST else ranking

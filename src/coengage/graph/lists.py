@@ -15,6 +15,21 @@ def create_empty_lists(row_count: int) -> NeighborLists:
     return NeighborLists(np.zeros(row_count + 1, np.int64), np.empty(0, np.uint32), np.empty(0, np.float32))
 
 
+@compile_kernel()
+def _fill_rows(values: NDArray[np.float32], offsets: NDArray[np.int64], output: NDArray[np.float32]) -> None:
+    for row in range(len(values)):
+        value = values[row]
+        for entry in range(offsets[row], offsets[row + 1]):
+            output[np.uint64(entry)] = value
+
+
+def repeat_weights(values: NDArray[Any], offsets: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Like `repeat_rows`, but without holding the GIL. `offsets` must start at 0."""
+    output = np.empty(offsets[-1], np.float32)
+    _fill_rows(values.astype(np.float32), offsets.astype(np.int64), output)
+    return output
+
+
 def repeat_rows(values: NDArray[Any], offsets: NDArray[np.int64]) -> NDArray[Any]:
     """Return each entry's row value."""
     return np.repeat(values, np.diff(offsets))
@@ -37,7 +52,7 @@ def sum_rows(values: NDArray[Any], offsets: NDArray[np.int64]) -> NDArray[Any]:
 
 
 def scale_rows(lists: NeighborLists, factors: NDArray[Any]) -> NeighborLists:
-    weights = repeat_rows(factors.astype(np.float32), lists.offsets)
+    weights = repeat_weights(factors, lists.offsets)
     weights *= lists.weights
     return lists._replace(weights=weights)
 

@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 from coengage.core.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists
 from coengage.graph.aggregation import Histories
-from coengage.graph.lists import repeat_rows, sum_rows
+from coengage.graph.lists import repeat_weights, sum_rows
 from coengage.graph.packing import SCORE_SHIFT
+from coengage.graph.sorting import mark_run_starts
 
 DECAY_FLOOR = 1e-3
 # An item is a hub if its degree exceeds both MIN_HUB_DEGREE and HUB_SHARE of all U-I edges.
@@ -55,7 +56,7 @@ def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
     degrees = np.diff(histories.offsets).astype(np.uint32)
-    return repeat_rows(_raise_degrees(degrees, 0.5) * find_trusted_users(histories), histories.offsets) * decay
+    return repeat_weights(_raise_degrees(degrees, 0.5) * find_trusted_users(histories), histories.offsets) * decay
 
 
 def compute_item_statistics(histories: Histories, newest_time: int, ranking: RankingConfig) -> ItemStatistics:
@@ -81,7 +82,8 @@ def compute_item_join_weights(user_degrees: NDArray[np.uint32], ranking: Ranking
 
 def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists:
     """Return the final I-I weights: relative to the source's heaviest edge, to the power `edge_exponent`."""
-    heaviest_weights = edges.weights[repeat_rows(edges.offsets[:-1], edges.offsets)]
+    offsets = edges.offsets[mark_run_starts(edges.offsets)]  # Without the empty rows.
+    heaviest_weights = repeat_weights(edges.weights[offsets[:-1]], offsets)
     weights = (edges.weights / heaviest_weights) ** np.float32(ranking.edge_exponent)
     weights.view(np.uint32)[:] &= 2**32 - 2**SCORE_SHIFT  # The precision of stored lists.
     return edges._replace(weights=weights)
