@@ -28,3 +28,10 @@ bound:
   because PyArrow's messages don't expose that either. So the sizes are read from the FlatBuffers metadata first.
 - A dictionary value or a string view is repeated in every row when decoded. Lengths are checked before decoding.
 - A dictionary is validated once per record batch, so it counts once per record batch against the limit.
+
+## Batches of 100
+
+These take about 100 µs each, nearly all of it fixed: 45 µs to open the IPC stream and check its declared sizes, and 37 µs
+to normalize. Returning an already normalized table unchanged raised the rate from 0.66M-0.86M to 0.78M-1.03M events/s,
+which is still mostly below the target of 1M. Before that change, a core beside 16 busy processes reached only 0.44M to
+0.51M. The rest would need our own parser of untrusted Arrow streams, which we did not write.
