@@ -48,13 +48,24 @@ Reading the log adds its bytes over the storage nodes' bandwidth. The per-batch 
 Committed before we saw the current code's results. 801M events, 31% users, workers of 4 cores and 300 MB/s, 5 storage
 nodes, 16 servers in 16 shards, no other load.
 
-| | Predicted |
-| --- | --- |
-| Build on 16 workers | 194 s |
-| Build on 64 workers | 117 s |
-| Build CPU, 16 and 64 workers | 4,917 and 5,407 s |
-| Worker memory | 3.0 GB |
-| Server memory during a switch | 4.1 GB |
+| | Predicted | Measured afterwards, three runs | Error |
+| --- | --- | --- | --- |
+| Build on 16 workers | 194 s | 173, 180 and 199 s | -2 to +12% |
+| Build on 64 workers | 117 s | 93, 103 and 103 s | +13 to +25% |
+| Build CPU on 16 workers | 4,917 s | 4,440 to 5,385 s | -9 to +11% |
+| Build CPU on 64 workers | 5,407 s | 5,355 to 6,195 s | -13 to +1% |
+| Private memory of the largest of 16 workers | 3.0 GB | 3.5 to 3.8 GB | -14 to -21% |
+| The same of 64 workers | 3.0 GB | 4.3 to 4.6 GB; the median worker 3.6 to 3.9 | **-29 to -34%** |
+| Server memory during a switch | 4.1 GB | RSS 5.9 and 6.1 GB, one server in each of two clusters | **-31 and -33%** |
+
+- The model has no skew in memory: the largest of more workers is larger.
+- RSS overstates a server's memory. In a local check the main process had the shard's image mapped twice, and RSS counted
+  1.5 times its size. Two versions' files plus the main process's private memory are 4.3 to 4.5 GB, which the prediction
+  misses by 5 to 9%. That is a sum, not a measurement, and the run had 340 bytes per node where the fit has 270.
+- Errors partly cancel. Publication was predicted at 32 s. It took 25 s without the servers' prefetching, which was off by
+  mistake in the fitted runs too, and 17 to 19 s with it. Traffic was right on 16 workers, and 10 to 13% too low on 64.
+
+The coefficients were not changed afterwards.
 
 For the full load ([full-load.md](full-load.md)), also before its run: **47.3 cores** in server and storage processes,
 **7.4 GB** per server during a switch, and 247 s from a cut until its version is served. The model knows nothing of a

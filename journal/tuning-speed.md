@@ -19,7 +19,7 @@ the test splits. Times are from a busy machine, where the same code varies by a 
 | `edge_exponent` is applied after the join, so its values share one | 2 of 11 joins per round |
 | Hits from a per-item marker array instead of a hash set | 0.07 to 0.15 s per evaluation became under 0.02 s |
 | No `Request` object for a bare user ID; no directory sync for a trial's files | 0.03 s per evaluation, with the GIL held; 0.05 to 0.19 s of waiting per graph |
-| A graph is 16 blocks of sources on 4 threads | No CPU; a round has only about 10 graphs for 32 threads |
+| A graph is 4 blocks of sources on 4 threads | No CPU; a round has only about 10 graphs for 32 threads |
 | The `head_limit` bisection ranks 2,000 users, and no other trial computes a head share | A quarter of the users in 8 evaluations |
 | Only the first 50,000 users get codes | With about 800,000 users: 50.7 to 33.3 CPU-s in all, and 11.2 to 2.1 in the serial stage |
 
@@ -66,8 +66,35 @@ datasets stand in for large logs whose optimum is far from the defaults.
 | The same with 2+1 rounds | 0.35 (8) | 4.84 (10) | 7.58 (21) | 6.97 (21) | 14.9 (20) | 100.8 (12) | 2.7 (20) |
 | 3+1, dropping join parameters that did not move | | | 6.55 (21) | 6.75 (19) | | | |
 
+Never retrying a value that lost 2 points saves a sixth of the joins, but deskdrop falls from 19.8 to 16.6.
 Dropping fails because `backward_weight` pays only after other parameters have moved. Single steps can stop on a narrow
 ridge that two steps would cross. Logs of up to 300,000 events keep 8 rounds.
+
+## The GIL
+
+With all of the above, `Recommender.fit` on 3 cores took 46, 50 and 54 CPU-s instead of 105, 114 and 119 on generated data,
+and 20, 21 and 23 instead of 49, 51 and 53 on gowalla (alternating runs, which include other stages' changes). We
+guessed that 32 cores would then need 5 s for tuning. On an idle machine they needed 10.6 to 11.3 s, and 8 cores 10.2 to
+10.6 s. The builds took 16.7 to 17.4 s and 15.3 to 16.2 s.
+
+`coengage up` starts two workers, and each kept only about two cores busy. `np.repeat` holds the GIL, and ran three times
+over 12M entries per graph. Thousands of short NumPy and kernel calls each had to reacquire it. Now a kernel repeats the
+row weights, a graph has 4 blocks instead of 16, an evaluation uses batches of 512 instead of 128, and the first
+`edge_exponent` is applied once. Together these took the three rounds from 15.2 to 7.0 s in one process on 11 cores. We did
+not time them separately.
+
+## Result
+
+`python -m benchmarks.tuning`, from the request until the version is served, with two workers.
+
+| Log | Cores | Build, s | Tuning, s |
+| --- | --- | --- | --- |
+| Generated, 1M events | 14, busy machine | 13.2, 14.6, **16.0** | 7.0 to 8.7 |
+| Generated, another seed | 8, busy machine | 13.5, 14.6, 14.9 | 8.0 to 8.3 |
+| gowalla, 810,000 events | 14, busy machine | 9.0, 9.4, 9.8 | 3.3 to 3.5 |
+
+Gowalla has no timestamps, and so 6 parameters instead of 11. Tuning generated data still takes about 37 CPU-s, two thirds
+of them in kernels. Of the rest of a build, 2 s are serial training and 1 to 2.5 s are polling intervals.
 
 ## Quality
 
@@ -76,8 +103,8 @@ Recall@20 / recall@200 on test data, before and after.
 | | Before | After | After, with four other seeds of the sample's quantizer |
 | --- | --- | --- | --- |
 | gowalla | 18.69 / 48.6 | 18.72 / 48.7 | |
-| tmall | 15.44 / 40.3 | 15.54 / 40.2 | |
-| deskdrop | 30.96 / 68.2 | 30.22 / 67.5 | 31.2 to 31.4 / 68.0 to 68.2 |
+| tmall | 15.44 / 40.3 | 15.44 / 40.2 | |
+| deskdrop | 30.96 / 68.2 | 30.42 / 67.7 | 31.2 to 31.4 / 68.0 to 68.2 |
 | tiktok | 10.02 / 31.8 | 10.07 / 32.0 | 10.0 to 10.1 / 31.8 to 32.0 |
 | movielens | 14.23 / 48.5 | 14.83 / 48.8 | 14.7 to 15.1 / 48.1 to 48.8 |
 | Replay of generated logs, seeds 11, 12 and 13 | 19.56 / 45.6, 19.42 / 45.8, 19.71 / 45.8 | 19.61 / 45.8, 19.55 / 45.9, 19.86 / 45.8 | |
