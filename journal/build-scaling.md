@@ -47,7 +47,7 @@ The prefetch comparison was an accident. The servers' side had a test, but the c
 - CPU per node does not grow from 5M to 50M nodes: 117 and 108 µs for first builds on the same machines.
 - The outliers are the viral item and the bots, 1.5% of the events. Against 172.5 s, they add 4.6% and 0.2%. The largest worker's peak grows by 0 and 2%, the median worker's by 3 and 9%. Workers keep freed memory, so the median also rose with each build without outliers. With mapped files, both peaks grow by under 5%.
 - The viral item has a full list of 160. One user of 15.5M has no user neighbor, and the most frequent user is in 0.002% of the lists.
-- A quarter of the memory limit gives 2 GiB for a worker's four tasks, and the process peaked at 2.08 GiB. The broadcast no longer fits, which costs about 15 s. `encode` took twice as long, because a task's two partitions were on different workers.
+- A quarter of the memory limit gives 2 GiB for a worker's four tasks, and the process peaked at 2.08 GiB. The broadcast no longer fits, which costs about 15 s. `encode` took twice as long, because a task's two partitions were on different workers. Neighboring partitions now share a worker, which was not timed.
 - A fault lasts from `item-edges` to the end, and all four outputs are identical. B has no warm build without a fault. Against A's 175.4 s, the faults add 16%, 9% and 6%.
 
 ## Rooflines
