@@ -30,3 +30,10 @@ We did not measure the condition's cost in etcd.
 
 `/v1/explain` named hidden items among the seeds, although hiding promises to remove an item from all responses. It now
 omits them. They still count as seeds, so that an explanation lists the same items as the response.
+
+## A bug in the first version
+
+The fault checker restored a deleted user once in 360 faults. We took a batch's arrival from the clock's *upper* bound,
+assuming that the bounds are a few milliseconds apart. Right after a partition, the clock's round trip takes seconds, so
+the arrival fell after the fence. It now uses the lower bound. The checker's campaign of partitions gave 13 violations
+before that change and none after it.

@@ -56,3 +56,16 @@ old disk, an empty disk, a corrupt log or a corrupt database, and restarted them
   majority, and after a start without a quorum the member answers before it is compared.
 - etcd stores peer URLs in its data, so `up` could not have resumed a directory on another `--port`. Under `up`, members
   connect through Unix sockets with fixed names.
+
+## Connections during a quorum loss
+
+A limit on open connections would not stop a storm of TLS handshakes, because each call that times out closes its
+connection and the next opens one. A client now has at most 16 connections per member, and opens 4 a second after a burst
+of 16. Against a silent member, 200 calls in 2 s opened 286 connections before, and open at most 25 now
+(tests/cluster/test_etcd.py). We did not repeat the quorum loss at full load.
+
+## etcd 3.5
+
+Debian's builds needed no change. tests/cluster, tests/log and 64 faults (`benchmarks.faults --seed 20`: 191,365 operations,
+no violation) passed on 3.5.30. The client, recovery, security, full disk, writer and fence tests passed on 3.5.16. We had
+no build of 3.6.
