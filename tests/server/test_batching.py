@@ -51,6 +51,13 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     assert interval.seconds == 0
 
 
+def test_a_busy_process_keeps_the_interval_although_requests_arrive_in_bursts():
+    interval = observe_rate(5000, batch_size=2)
+    for count, late_count in [(400, 200)] * 10 + [(400, 0), (400, 400), (0, 0)] * 20:
+        interval.observe_interval(count, late_count, late_share=0.5, is_full=False)
+    assert interval.seconds == 0.01
+
+
 class BlockedResponder:
     def __init__(self):
         self.unblocked = asyncio.Event()

@@ -5,6 +5,10 @@ import math
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
+# A client that reuses its most recently released connection sends to a server's processes in turns. So a busy
+# process judges the arrivals of several intervals together. See journal/process-scaling.md.
+_DECAY = 0.8
+_MIN_SMOOTHED_COUNT = 128
 
 
 class BatchInterval:
@@ -15,7 +19,7 @@ class BatchInterval:
     """
 
     def __init__(self, max_interval: float) -> None:
-        self._target = 0.0
+        self._target = self._late_sum = self._expected_late_sum = 0.0
         self._max_interval = max_interval
         self._period_start = 0.0
         self._request_count = 0
@@ -33,10 +37,13 @@ class BatchInterval:
 
         `is_full` means that a longer interval could not have given a more efficient batch.
         """
-        expected_late_count = count * late_share
-        if count == 0 or late_count < expected_late_count / 4 - 0.1:
+        late_sum = self._late_sum = _DECAY * self._late_sum + late_count
+        expected_sum = self._expected_late_sum = _DECAY * self._expected_late_sum + count * late_share
+        if expected_sum < _MIN_SMOOTHED_COUNT:
+            late_sum, expected_sum = late_count, count * late_share
+        if expected_sum == 0 or late_sum < expected_sum / 4 - 0.1:
             factor = 0.5
-        elif is_full or late_count < expected_late_count * 2 / 3 - 1:
+        elif is_full or late_sum < expected_sum * 2 / 3 - 1:
             factor = 0.8
         else:
             factor = 1.25
@@ -51,5 +58,5 @@ class BatchInterval:
             return
         target = max(_MIN_EXPECTED_BATCH_SIZE * elapsed / self._request_count, 2 * _MIN_INTERVAL)
         if not self._target and self._has_concurrency and target <= self._max_interval:
-            self._target = target
+            self._target, self._late_sum, self._expected_late_sum = target, 0.0, 0.0
         self._period_start, self._request_count, self._has_concurrency = now, 0, False
