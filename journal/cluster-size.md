@@ -35,13 +35,24 @@ was on, and is most of each build. Six machines were cut off by a partition, so 
 On the machines, the requests ended before each switch, so only the local run has a switch under load. The controller
 held 247 to 271 MiB. Each table is one run.
 
+**Local processes again,** at 68d7d64 on an otherwise idle machine of 32 cores, one run. All nodes were up after 50 s. The
+nodes are now killed during `item-edges`, when the build has files to lose. It restarted once, and the request for it
+succeeded. The controller held 353 to 360 MiB.
+
+| Phase | Seconds | etcd cores | etcd requests/s | etcd MB/s | Controller cores | Requests |
+| --- | --: | --: | --: | --: | --: | --- |
+| Import and build | 42 | 1.19 | 600 | 0.48 | 0.13 | |
+| Idle | 10 | 1.09 | 554 | 0.08 | 0.05 | |
+| Build and switch | 14 | 1.46 | 724 | 1.41 | 0.22 | 6,833 of 6,833 correct; p99 69 ms |
+| Build, 30 nodes killed | 32 | 1.24 | 594 | 0.79 | 0.22 | 6,996 of 6,996 correct; p99 21 ms |
+
 ## What failed
 
-- **Losing a tenth of the workers fails the running build.** It did so in all three runs that got that far, and the next
+- **Losing a tenth of the workers failed the running build.** It did so in all three runs that got that far, and the next
   build succeeded in the two that were not stopped. Locally, both copies of a build file were lost. With two random
   copies that happens to 1% of the files, so at this size it is certain. On the machines, one task failed five times,
-  last with "worker disconnected"; we did not isolate why. Recomputing lost files would avoid the restart, and is not
-  built.
+  last with "worker disconnected"; we did not isolate why. The build now restarts by itself
+  ([worker-faults.md](worker-faults.md)); only the local run was repeated.
 - In an earlier local run, etcd reads timed out for several seconds on the overloaded machine. Of 5,054 requests, 853
   got 503 and 908 were flagged as degraded. None was wrong. That run reached its time limit during the last phase.
 - The first local run never reached full membership. Its port range included a port that another program held. The

@@ -42,6 +42,9 @@ output checksum.
 
 In both settings the supervisor restarts a killed worker within seconds, and a paused one stays paused.
 
+**50M nodes on 16 separate workers** of 4 cores, one run each: killed 203 s, paused 191 s and slow 186 s, with identical
+output. A warm faultless build took 175 s on 16 other machines, and the cold first build 199 s on the same ones.
+
 ### What failed
 
 The CPU-bound runs showed none of these.
