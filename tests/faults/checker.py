@@ -304,7 +304,7 @@ def check_deleted_users(history):
 def check_refusals(history):
     """The only error is 503 with Retry-After, apart from a refused rollback."""
     for operation in history:
-        if operation.status >= 400 and (operation.kind, operation.status) != ("rollback", 409):
+        if operation.status and operation.error and (operation.kind, operation.status) != ("rollback", 409):
             yield operation, operation.status == 503 and not operation.error.startswith("no Retry-After")
 
 

@@ -1,5 +1,6 @@
 """Clients that append every attempt to a history."""
 
+import contextlib
 import time
 
 import aiohttp
@@ -16,6 +17,14 @@ _CLOCK_OFFSET = time.time() - time.monotonic()
 def read_time():
     """Return Unix seconds that never step."""
     return round(_CLOCK_OFFSET + time.monotonic(), 5)
+
+
+@contextlib.contextmanager
+def _record_malformed_body(operation):
+    try:
+        yield
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        operation.status, operation.error = 200, f"malformed body: {error}"
 
 
 class Recorder:
@@ -36,7 +45,8 @@ class Recorder:
         else:
             operation.status = response.status
             if response.ok:
-                operation.result = summarize(msgspec.json.decode(body))
+                with _record_malformed_body(operation):
+                    operation.result = summarize(msgspec.json.decode(body))
             else:
                 operation.error = ("" if "Retry-After" in response.headers else "no Retry-After: ") + body.decode()
         return self.append_operation(operation)
@@ -45,7 +55,8 @@ class Recorder:
         """Await the coroutine `call`. Its latency counts from `scheduled_time`."""
         operation = Operation(kind, key, "library", read_time())
         try:
-            operation.result, operation.status = summarize(msgspec.to_builtins(await call)), 200
+            with _record_malformed_body(operation):
+                operation.result, operation.status = summarize(msgspec.to_builtins(await call)), 200
         except CoengageError as error:
             operation.error, operation.status = str(error), 503 if isinstance(error, UnavailableError) else 500
         if operation.result and scheduled_time:
