@@ -30,7 +30,7 @@ Request = TypeVar("Request")
 Result = TypeVar("Result")
 
 _MERGE_PATH = "/v2/log/merges"
-# A running merge sends heartbeats, so that the controller soon gives up on a node that is paused or has lost power.
+# A running merge sends heartbeats, so that the request times out quickly if the node is paused or has lost power.
 _HEARTBEAT, _HEARTBEAT_TIMEOUT = b"\0", 4.0
 _MERGE_TIMEOUT = 120.0
 
