@@ -30,7 +30,7 @@ def find_etcd(config: Config) -> Path:
         return configured_path
     if (system_path := shutil.which("etcd")) and _is_supported_etcd(Path(system_path)):
         return Path(system_path)
-    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS},<3.8")
+    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS},<3.6")  # Later versions are untested.
 
 
 def _is_supported_etcd(path: Path) -> bool:
