@@ -80,7 +80,53 @@ so none leaks per version. **The command still exits with 1**, for etcd's memory
 
 A first run gave no figures: a stall of the whole machine ended its event sender, whose exception discarded the samples.
 
-## Left
+## Second review: the changes since a5152b3
+
+Another model read the changes to the log, the cluster layer, the version switch, the client, the HTTP path, the vector
+intrinsics and the build's scheduling. It did not read those to tuning, the capacity model, most build stages, or the
+pool, planning and ranking kernels. It found no wrong answer and no data loss.
+
+| Fault | Fix |
+| --- | --- |
+| The manual prescribed a rolling upgrade, but old servers and controllers exit at the first segment of format 2 | It and the changelog ask for a full stop |
+| The changelog listed no change of the interface or the defaults | It does |
+| No test read bytes that the old code wrote | tests/log/backup_v1 is such a backup |
+
+**Upgrade**, one run with `coengage up`. a5152b3 imported 160,503 events, took 9 live events, a hide and two deletions,
+merged segments, built twice and wrote a backup.
+
+| With the new code | Result |
+| --- | --- |
+| Build in the same directory, and after a restore into a new cluster | 158,204 events and the same checksum as before. The item stays hidden, and the deleted user gets the fallback |
+| The old graph, after a rollback to it | The same items and scores for 4 users |
+| Export of the old version, a backup over the old one, the old client's `recommend` and `status` | They work |
+| `Recommender.load` of an old directory | The same items and scores for 1 user |
+| The old code on the upgraded directory for 35 s, then the new code again | Servers and the controller exit with "unsupported segment descriptor". The next build has the same checksum |
+
+Old and new nodes were not run together. New ones need `/v1/clock`, which old storage nodes lack.
+
+**Other CPUs and libraries.** The 274 tests of retrieval, core and bit packing pass with `NUMBA_CPU_NAME=generic`.
+With `haswell` (AVX2) they pass on the lowest allowed numba, aiohttp, distributed, httptools, PyArrow, uvloop and msgspec.
+So do 82 tests of etcd, the relay, fences, files, the HTTP parser and the Dask scheduler with those versions.
+
+**Assumptions that held**, by the libraries' sources. etcd applies a comparison to every key of a range, and to a zero
+key if it is empty. A write in either branch makes a transaction not read-only. Dask's scheduler sets the workers'
+heartbeat interval with the function that we call. numba's `magic_tuple` reflects `NUMBA_CPU_FEATURES`.
+
+**Left**, all found by reading unless stated:
+
+- `/log/pin` holds revisions instead of names, without a format version. It matters only while its build runs, and a
+  full stop ends that.
+- `/readyz` covers only the server's own shard. After a restart of all nodes, we saw 503 from a ready server, whose peer
+  was ready 0.4 s later.
+- `ClusterClock` extrapolates with a clock that stops during a system suspend. For up to 15 s after one, acknowledgement
+  times can be too old.
+- A worker whose address changes, as with other `up` options, deletes its files, since no manifest lists that address.
+  Changing it back doesn't restore the export.
+- We use private parts of aiohttp's connector and of Dask's scheduler, and set no upper bound on either's version.
+- The lock per downloaded file exists in both `FileExchange` and `VersionFiles`.
+
+## Left by the first review
 
 - Kernel cache directories of earlier releases are never removed, and `up` doesn't rotate logs.
 - Without `log.retention`, segment descriptors grow by 20 MB per day at production rate, against etcd's 2 GiB quota.
