@@ -107,7 +107,7 @@ Old and new nodes were not run together. New ones need `/v1/clock`, which old st
 
 **Other CPUs and libraries.** The 274 tests of retrieval, core and bit packing pass with `NUMBA_CPU_NAME=generic`.
 With `haswell` (AVX2) they pass on the lowest allowed numba, aiohttp, distributed, httptools, PyArrow, uvloop and msgspec.
-So do 82 tests of etcd, the relay, fences, files, the HTTP parser and the Dask scheduler with those versions.
+So do 82 tests of etcd, the log, files, vectors, the HTTP parser and the Dask scheduler with those versions.
 
 **Assumptions that held**, by the libraries' sources. etcd applies a comparison to every key of a range, and to a zero
 key if it is empty. A write in either branch makes a transaction not read-only. Dask's scheduler sets the workers'
@@ -130,5 +130,4 @@ heartbeat interval with the function that we call. numba's `magic_tuple` reflect
 
 - Kernel cache directories of earlier releases are never removed, and `up` doesn't rotate logs.
 - Without `log.retention`, segment descriptors grow by 20 MB per day at production rate, against etcd's 2 GiB quota.
-- `/v1/explain` names a hidden item if it is one of the user's seeds.
 - A manifest's `ranking` refuses unknown keys, so servers must be upgraded before controllers when a key is added.
