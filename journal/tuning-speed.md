@@ -89,9 +89,13 @@ not time them separately.
 
 | Log | Cores | Build, s | Tuning, s |
 | --- | --- | --- | --- |
-| Generated, 1M events | 14, busy machine | 13.2, 14.6, **16.0** | 7.0 to 8.7 |
+| Generated, 1M events | 32, idle machine | 12.8, 13.6, **17.6** | 6.5 to 9.3 |
+| The same | 14, busy machine | 13.2, 14.6, **16.0** | 7.0 to 8.7 |
 | Generated, another seed | 8, busy machine | 13.5, 14.6, 14.9 | 8.0 to 8.3 |
 | gowalla, 810,000 events | 14, busy machine | 9.0, 9.4, 9.8 | 3.3 to 3.5 |
+
+Every median meets 15 s, but two of the nine generated runs do not. In the 17.6 s run, both tuning and the rest were about
+40% slower than in the fastest; we don't know why.
 
 Gowalla has no timestamps, and so 6 parameters instead of 11. Tuning generated data still takes about 37 CPU-s, two thirds
 of them in kernels. Of the rest of a build, 2 s are serial training and 1 to 2.5 s are polling intervals.
