@@ -7,6 +7,7 @@ was written from the brief and docs/, by an author who had written none of the p
 `AsyncClient`: about 175 reads a second, open-loop, and 20 writes, with back-to-back builds, rollbacks, hides and
 deletions. `tests/faults/checker.py` uses only that history and the recorder's clock. Three settings differ from the
 defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_weight = 1e-6` (see "Wrong guesses").
+`--config refuse` adds `stale_policy = "refuse"`, and `--config retention` a history window and a retention of 20 s.
 
 ## What is promised
 
@@ -14,44 +15,53 @@ defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_w
 | --- | --- | --- |
 | An acknowledged event survives a minority's loss and any power cut | Brief, guarantee 1 | `saved_events`: each version's `event_count` and `event_checksum` equal those of the writes acknowledged up to its `log_offset`, by a separate implementation of the checksum |
 | A batch is whole or absent; a retry counts once | Guarantee 1 | `saved_events`: some subset of the ambiguous batches must explain the remainder exactly. A third of the failed plain batches is never retried. |
-| Offsets grow; every saved event reaches a version | Brief, API | `offsets`. A requested build must be published within 10 minutes. |
+| Offsets grow; every saved event reaches a version | Brief, API | `offsets`, `publication`. A requested build must be published within 10 minutes. |
+| A window drops nothing recent, and nothing after the last published cut | Guarantee 1 | `saved_events` with a window: bounds on `event_count`, but no checksum. `version_tags` reads single batches. |
+| A late copy of a write can't restore a deleted user | Guarantee 1 | `deleted_users`, `saved_events`: deletions prefer the users of hedged and retried batches |
 | A response comes from one version | Brief, guarantee 2 | `single_version`: disjoint item groups whose indexes shift in every version; equal requests get equal lists within a version |
 | It is tagged with that version | Brief, guarantee 2 | `version_tags`: a recent batch's item has neighbors exactly if the tagged version has read the batch |
 | Never a partial list | Guarantee 2 | `full_responses`, `single_version` |
 | Versions never go backward, without a token too, and through rollbacks | Brief, guarantee 3 | `monotonic_versions`: a plain request gets at least what *any* client had received before it was sent |
 | A user active in the last 60 s is a source, or the pool is reported degraded | Brief, guarantee 4 | `pool`: from 1 to 60 s after the acknowledgement, the user's unique item is in its cluster's queue, for known and new users |
-| A stale graph is flagged, also after a rollback | Brief, guarantee 5 | `staleness`: a cut precedes the first acknowledgement of a higher offset |
+| A bot evicts nobody; an eviction is reported; a server killed during its replay hides nobody | Guarantee 4 | `test_pool_eligibility.py`: 200 and 1,024 users in one queue |
+| A stale graph is flagged or refused, also after a rollback | Brief, guarantee 5 | `staleness`: a cut precedes the first acknowledgement of a higher offset |
 | Hide, unhide and delete apply within a second | API | `hidden_items`, `deleted_users` (unless `pool_degraded`), `saved_events` |
-| A failure is a 503 with `Retry-After` | Guarantees | `refusals` |
+| A failure is a 503 with `Retry-After` | Guarantees | `refusals`, which also counts a malformed body |
 | Recovery needs no operator | Operations | After each local fault, within 3 minutes: all nodes up, every etcd member voting, no missing copy, no degraded pool |
 | Ingest resumes within 5 s; the library hides one server's failure | Targets | Measured |
 
-Not checked here: the 4 h deadline at scale, `stale_policy = "refuse"`, history windows and retention, queue overflow,
-backup and API key scopes. A pool probe reads the active user's own cluster as that user.
+Not checked here: builds that approach the 4 h deadline, backup, API key scopes, wrong clocks on a storage majority, and
+damage to a *running* storage node's files. A pool probe reads the active user's own cluster as that user.
 
 ## The checker fails when it should
 
 `tests/faults/test_faults.py` alters a recorded history, mostly in one response. `python -m benchmarks.fault_mutations`
-breaks the product itself and runs two partitions:
+breaks the product itself and runs one or two faults. On 9606835 and 7344aaa:
 
 | Mutation | Violations of the expected check |
 | --- | --- |
-| The writer drops one event from 2% of the batches | `saved_events`: 1 |
-| Shard reads use the newest loaded version | `single_version`: 123 |
-| A lease never expires | `monotonic_versions`: 168 |
-| Lag is never reported | `pool`: 30 |
-| `stale` is set 1 s late | `staleness`: 21 |
-| Hiding does nothing | `hidden_items`: 7,832 |
-| Servers ignore directives | `deleted_users`: 37 |
+| The writer drops one event from 2% of the batches | `saved_events`: 5 |
+| The history window is a tenth too short | `saved_events`: 2 |
+| The window ignores the last published cut | `saved_events`: 1 |
+| Shard reads use the newest loaded version | `single_version`: 361 |
+| A lease never expires | `monotonic_versions`: 290 |
+| Lag is never reported | `pool`: 21 |
+| A replay uses the server's own clock | `pool`: 91 |
+| `stale` is set 1 s late | `staleness`: 292 |
+| A stale graph is flagged instead of refused | `staleness`: 2,633 |
+| Hiding does nothing | `hidden_items`: 13,219 |
+| Servers ignore directives | `deleted_users`: 31 |
 
 ## Runs
 
-`python -m benchmarks.faults` gives each of 3 storage nodes, 4 servers, 2 controllers and 2 workers its own network
+`python -m benchmarks.faults` gives each of 3 storage nodes, 4 servers, 2 controllers and 3 workers (2 before run 7) its own network
 namespace, tmpfs and libfaketime clock (etcd itself keeps the real one). Every role gets SIGKILL, SIGSTOP, full and
 one-way partitions, empty, old, corrupt and full disks, and clock jumps of up to 10 h, for 1 to 18 s. There are also pairs
 of faults, losses of the etcd majority, a kill of all nodes, and the loss of every disk but the storage nodes'. 40% of the
 faults start when a version switch is announced. Runs 4 to 6 add signals to single processes, and partitions from the
-storage nodes only. Each run split its faults over parallel clusters, on a shared machine.
+storage nodes only. From run 7, every role also starts with a clock that is up to 10 h wrong, the files of running servers
+and workers are overwritten or truncated, and two workers fail at once. Simultaneous faults count as one.
+Each run split its faults over parallel clusters, on a shared machine.
 
 | Run | Commit | Seeds | Faults | Result |
 | --- | --- | --- | --- | --- |
@@ -61,6 +71,11 @@ storage nodes only. Each run split its faults over parallel clusters, on a share
 | 4 | 019a370 | 4-7 | 256 | No violation; ingest gaps above 5 s: bug 4 |
 | 5 | 467b6d2 | 4-10 | 224 | No violation in 633,246 operations and 504 versions. Longest ingest gap after a single fault: 4.1 s. |
 | 6 | 7020f30 | 11-17 | 63 | No violation. Longest gap: 4.1 s. |
+| 7 | Five, from 606a036 to 7273365 | 20-26 | 230 | No violation; ingest gaps of 4.3 s behind refused reads: bug 6 |
+| 8 | 7964d5e | 27-30 | 130 | 5 `deleted_users` violations, of one user: bug 7 |
+| 9 | 7964d5e, without and with the fix | 31 | 28 server partitions each | 13 violations, and none |
+| 10 | 9606835 | 40-45 | 220 | No violation in 681,792 operations and 484 versions. 82 faults at a switch, 36 each with `refuse` and `retention`. Longest gap over all 64 pairs of fault and role: 3.3 s. |
+| 11 | a3bddc5 | 50-52 | 72 | No violation. Longest gap: 3.4 s. |
 
 **Separate machines** (13 virtual machines and a client, after bugs 1 to 3): 52 faults, 128,779 operations, 71 versions,
 no violation. The first 46 came about every 10 s, without waiting for recovery: power cuts, kills, pauses, partitions,
@@ -86,6 +101,9 @@ twelfth it was 20.7 s: other work overloaded the machine (load average near 80),
 about that time, for up to 28 s. In run 5, none of 6,477 such requests failed, and p99 was 19 to 34 ms in six clusters.
 In the seventh it was 188 ms, from one slow second, 3 s after a kill. We did not find its cause.
 
+In runs 10 and 11, none of 4,097 such requests failed, not counting the cluster that refuses stale graphs. p99 was 42, 127
+and 360 ms in run 10, where six clusters saturated 14 cores, and 19 to 24 ms in run 11, with three clusters on those cores.
+
 ## Bugs found
 
 1. **etcd never recovered from a lost quorum in a cluster with credentials.** Two of the first four clusters hung at
@@ -104,16 +122,16 @@ In the seventh it was 188 ms, from one slow second, 3 s after a kill. We did not
    a share of the writes still waits that long. A backfill batch above 64 KiB can wait 30 s.
 5. **A partitioned controller exited** when it lost its leadership, on an exception from Dask's shutdown. No promise was
    broken. It is fixed.
-
-## Open
-
-Two extra faults, outside the benchmark, broke a promise. docs/guarantees.md states both as limits.
-
-- A server that *starts* with its clock 10 h ahead takes the recent log for expired, and doesn't report it: 52 pool
-  violations. An idle log looks the same to it. Comparing its clock with the graph ages that the controller records
-  would reveal the error. Other roles, and a clock 10 h behind, gave none in one trial each.
-- Random bytes written into a *running* server's mapped files reached a response, as invalid UTF-8. The benchmark
-  corrupts only stopped nodes. Six such corruptions of a running storage node gave no violation.
+6. **Refused reads delayed the same client's writes** by up to 4.3 s. They retried a stale graph for 10 s each, and held
+   the semaphore that limits outstanding calls. Writes now have their own.
+7. **A deleted user came back.** A hedged copy of a batch waited on a server that was cut from the storage nodes. After the
+   partition, the server dated the batch's arrival by the upper bound of the cluster's time, which a slow clock
+   synchronization puts up to 3 s late. The deletion then seemed to precede the batch. The server now uses the lower bound.
+   Server partitions alone (`--fault-pattern '^partition\w+ server-.$'`) reproduced it within 28 faults.
+8. **A server that started with its clock 10 h ahead** took the recent log for expired: 52 pool violations in a separate
+   trial before run 7. See [cluster-clock.md](cluster-clock.md).
+9. **Bytes written into a running server's mapped files reached a response**, in another such trial. See
+   [shard-image.md](shard-image.md).
 
 ## Wrong guesses
 
@@ -121,3 +139,6 @@ Two extra faults, outside the benchmark, broke a promise. docs/guarantees.md sta
   top items list it too, so bug 3 showed in just 3 responses. A tiny `cluster_weight` separates the two by score.
 - For bug 3 we suspected the kernels, and rebuilt the exact version from the history. It answered correctly. The cause was
   the fault *two steps before* the violation.
+- Searching only the 40 slowest ambiguous writes gave a false `saved_events` violation at 20,000 events/s: the remainder
+  was one small, retried batch. The search now takes all of them, and prunes by event count.
+- A mixed response was expected to list wrong items. Some were malformed JSON, which stopped the recorder.
