@@ -29,8 +29,8 @@ def test_the_queue_keeps_requests_and_their_item_lists_in_order(steps):
         assert item_lists == {row: request for row, request in enumerate(expected) if request.seed_items}
 
 
-def observe_rate(rate, batch_size):
-    interval = BatchInterval(max_interval=0.01)
+def observe_rate(rate, batch_size, process_count=1):
+    interval = BatchInterval(0.01, process_count)
     for now in np.arange(0, 1, batch_size / rate):
         interval.observe_batch(now, batch_size, overlaps_previous=False)
     return interval
@@ -51,11 +51,14 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     assert interval.seconds == 0
 
 
-def test_a_busy_process_keeps_the_interval_although_requests_arrive_in_bursts():
-    interval = observe_rate(5000, batch_size=2)
+def test_one_of_several_processes_keeps_the_interval_through_bursts():
+    interval = observe_rate(5000, batch_size=2, process_count=2)
     for count, late_count in [(400, 200)] * 10 + [(400, 0), (400, 400), (0, 0)] * 20:
         interval.observe_interval(count, late_count, late_share=0.5, is_full=False)
     assert interval.seconds == 0.01
+    for _ in range(10):
+        interval.observe_interval(400, 0, late_share=0.5, is_full=False)
+    assert interval.seconds == 0
 
 
 class BlockedResponder:

@@ -97,7 +97,12 @@ class RequestProcess:
         )
         proxy = ApplicationProxy(settings.application_socket_path, self.channel)
         self._clients = ConnectionGroup(metrics, config.serving.max_connections, config.serving.client_timeout)
-        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients), config.serving.max_batch_delay)
+        batcher = Batcher(
+            self._clients.sockets,
+            Responder(retriever, self._clients),
+            config.serving.max_batch_delay,
+            config.serving.processes,
+        )
         self._router = Router(AccessPolicy(config.security.api_keys), retriever, batcher, proxy, metrics)
         self._tls_context = create_public_tls_context(config.security)
         self._peer_transport = PeerTransport(config)

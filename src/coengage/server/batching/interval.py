@@ -5,10 +5,9 @@ import math
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
-# A client that reuses its most recently released connection sends to a server's processes in turns. So a busy
-# process judges the arrivals of several intervals together. See journal/process-scaling.md.
+# A client that reuses its most recently released connection sends to a server's processes in turns. So each of
+# several processes judges the arrivals of some intervals together. See journal/process-scaling.md.
 _DECAY = 0.8
-_MIN_SMOOTHED_COUNT = 128
 
 
 class BatchInterval:
@@ -18,7 +17,8 @@ class BatchInterval:
     the next request reach a high rate too, and waiting only slows them down.
     """
 
-    def __init__(self, max_interval: float) -> None:
+    def __init__(self, max_interval: float, process_count: int = 1) -> None:
+        self._decay = _DECAY if process_count > 1 else 0.0
         self._target = self._late_sum = self._expected_late_sum = 0.0
         self._max_interval = max_interval
         self._period_start = 0.0
@@ -37,11 +37,9 @@ class BatchInterval:
 
         `is_full` means that a longer interval could not have given a more efficient batch.
         """
-        late_sum = self._late_sum = _DECAY * self._late_sum + late_count
-        expected_sum = self._expected_late_sum = _DECAY * self._expected_late_sum + count * late_share
-        if expected_sum < _MIN_SMOOTHED_COUNT:
-            late_sum, expected_sum = late_count, count * late_share
-        if expected_sum == 0 or late_sum < expected_sum / 4 - 0.1:
+        late_sum = self._late_sum = self._decay * self._late_sum + late_count
+        expected_sum = self._expected_late_sum = self._decay * self._expected_late_sum + count * late_share
+        if (count == 0 and expected_sum < 1) or late_sum < expected_sum / 4 - 0.1:
             factor = 0.5
         elif is_full or late_sum < expected_sum * 2 / 3 - 1:
             factor = 0.8
