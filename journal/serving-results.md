@@ -1,5 +1,64 @@
 # Serving measurements
 
+Open-loop Poisson arrivals from clients that don't route, Zipf users, 200 candidates, 1.85 events per request, and all the
+cluster's processes counted. A run lasts 6 s after 5 s of warm-up. Runs on one machine alternate, each on a restarted cluster.
+
+## 10M nodes on idle 32-vCPU machines
+
+| Commit | Shards x processes | Requests/s | Responses per CPU-second | p99, ms | Peer | Ratio |
+| --- | --- | --: | --- | --- | --- | --- |
+| f5c1d9a | 8 x 1 | 100,000 | 18,532, 18,022, 17,107 | 38, 38, 37 | 1,086, 956, 1,070 | 17.1, 18.9, 16.0 |
+| | 8 x 1 | 130,000 | 0.5 to 10% failed | 153, 75, 90 | | |
+| | 16 x 1 | 130,000 | 12,653, 11,557, 12,934 | 40, 42, 40 | | 68, 64, 76% of 8 shards |
+| | 16 x 1 | 180,000 | 12,961, 12,494, 13,441 | 140, 80, 101 | | |
+| c1302d1 | 1 x 8 | 130,000 | 19,707, 19,976, 19,958 | 14, 15, 13 | | |
+| | 1 x 8 | 160,000 | 22,908, 23,094, 23,188 | 30, 24, 30 | 1,254, 1,213, 1,262 | 18.3, 19.0, 18.4 |
+| | 1 x 1 | 17,000 | 21,087, 22,591, 22,838 | 33, 33, 33 | | |
+
+With 8 shards a response costs 55 µs: request processes 47, main processes 5, storage and etcd 1.3 each. The rows with 8
+processes precede a fix of the batching, which [process-scaling.md](process-scaling.md) measures.
+
+**16 shards miss 75% of 8.** A batch exchanges 30 requests and replies instead of 14, for fewer client requests, and each
+exchange costs about 170 µs (derived from the two rows). Python takes more than half of that, spread over many lines.
+With batches of 25, where messages dominate, one receive callback instead of two gave 0.97 of the CPU, larger receive
+buffers 1.02, and that callback with a pause of 0.5 ms to merge wakeups 1.01. None was kept. Clients that route to the
+user's shard halve the messages ([network-tail.md](network-tail.md)); this ratio was not measured with them.
+
+**String IDs** such as `item-1234567`, in 1 shard with 3 processes and one storage node, at 54,000 requests/s on 8 cores of
+a shared machine, for 8 s: 25,123, 24,366, 21,063 and 23,545, against 25,079, 24,256, 24,474 and 26,830 for integers. The
+ratio of the medians is 0.97. Both graphs take 269 bytes per node.
+
+## The peer was understated
+
+It sorted all candidates twice, read 3,200 entries where we read 2,048, ran full garbage collections, set a timer per Redis
+call, and its rate search ended at the first slow run. With those fixed it made 911 responses per CPU-second instead of 542
+(one run each, on a busy machine). Its figure is now the best of seven rates, up to saturation, within the latency limit.
+It still has no ingest, and Redis holds only the rows that its 5,000 requests read.
+
+## Alternating with `baseline`
+
+`baseline` did not import and build 10M nodes within the 400 s allowed. So these runs use 2M nodes, each commit with its
+own build, and the whole cluster and its generators on 8 cores of a shared machine.
+
+| Shards | Commit | Requests/s | Responses per CPU-second | p99, ms |
+| --: | --- | --: | --- | --- |
+| 1 | `baseline` | 5,500 | 6,145, 6,937, 6,364 | 21, 19, 19 |
+| 1 | f5c1d9a | 5,500 | 12,069, 10,083, 11,643 | 28, 28, 28 |
+| 1 | `baseline` | 7,000 | 7,037, 7,495, 7,322 | 24, 24, 24 |
+| 1 | f5c1d9a | 20,000 | 22,335, 21,670, 23,401 | 31, 31, 31 |
+| 8 | `baseline` | 14,000 | 2,903, 2,762, 2,893; 2,645, 2,754, 2,884 | 27, 42, 39; 26, 35, 28 |
+| 8 | f5c1d9a; 833f52e | 14,000 | 7,176, 7,500, 4,423; 5,866, 6,514, 5,399 | 31, 33, 61; 35, 34, 90 |
+| 8 | `baseline` | 20,000 | 3,731, 3,796, 3,718; 3,483, 3,664, 3,835 | 48, 53, 418; 37, 53, 40 |
+| 8 | f5c1d9a | 48,000 | 14,440, 11,402, 11,119 | 40, 67, 140 |
+| 8 | 833f52e | 40,000 | 10,004, 10,823, 10,863 | 47, 75, 90 |
+
+No request failed. At equal rates, the medians are 1.8 times the baseline's with 1 shard and 2.2 times with 8. With one
+shard, `baseline` was not tried above 7,000 requests/s. In all six cases of the new code that exceeded 50 ms, the storage
+nodes used about half a core, probably for compaction, while 8 request processes already
+competed with the generators for 8 cores.
+
+# Earlier measurements
+
 Commit 4b90d68 unless noted, on a 32-vCPU virtual machine that also ran the load generators. Open-loop Poisson
 arrivals, Zipf users, 200 candidates, 1.85 events per request, all the cluster's processes counted. **Every figure is a
 single run**, and machines differed widely. Runs on 1M nodes last 4 to 20 s and have self-tuning off.
