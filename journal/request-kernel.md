@@ -1,5 +1,7 @@
 # The request kernel
 
+[request-roofline.md](request-roofline.md) continues this entry on 10M nodes.
+
 ## Problem
 
 A whole request should cost about 25 µs, and TCP takes half of that. The engine's budget was 10 to 15 µs.
