@@ -7,7 +7,8 @@ was written from the brief and docs/, by an author who had written none of the p
 `AsyncClient`: about 175 reads a second, open-loop, and 20 writes, with back-to-back builds, rollbacks, hides and
 deletions. `tests/faults/checker.py` uses only that history and the recorder's clock. Three settings differ from the
 defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_weight = 1e-6` (see "Wrong guesses").
-`--config refuse` adds `stale_policy = "refuse"`, and `--config retention` a history window and a retention of 20 s.
+`--config refuse` adds `stale_policy = "refuse"`, and `--config retention` a history window and a retention of 20 s
+(and, from run 12, a second request process).
 
 ## What is promised
 
@@ -86,7 +87,8 @@ raised from 5 s to 30 s afterwards, which lengthens the second.
 
 ## Library latency while one server fails
 
-`python -m benchmarks.client --seconds 60`, p99 in ms, one run each. No request failed.
+`python -m benchmarks.client --seconds 60` as of a5152b3 (now part of `benchmarks.serving_tail`).
+p99 in ms, one run each. No request failed.
 
 | Machine | Requests/s | No fault | Paused | Killed |
 | --- | --- | --- | --- | --- |

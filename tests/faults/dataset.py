@@ -23,7 +23,7 @@ CONFIGS = {
     "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},
     "retention": {
         **_BASE_CONFIG,
-        "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s"},
+        "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s", "processes": 2},
         "build": {"history_window": f"{HISTORY_WINDOW}s"},
         "log": {"retention": f"{HISTORY_WINDOW}s"},
     },
