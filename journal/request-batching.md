@@ -88,3 +88,16 @@ Clients that retry defeat this. With four attempts per request at 107% of the ca
 | All the closed connections were handled in one iteration | 16 per iteration | 239 and 276 ms | 34 ms |
 
 Accepting was never the problem. TLS connections don't use the direct sockets, so their closing is not paced.
+
+## The whole line on 10M nodes
+
+Two runs of `python -m benchmarks.serving_tail` (f4ef906 and a3bddc5), not three. docs/benchmarks.md has the table.
+
+- **The version switch missed 50 ms in both,** with 51 and 65 ms in its second 10 s window. We did not profile it. The
+  candidates are the replay, the etcd confirmation of each batch, and the release of the old version.
+- **The pause missed in the first** (82 ms, and 53 ms through the library) and not in the second (38 ms). That does not show
+  a fix: the second ran at 62% of the first's rate, because its machine lost CPU time to its host. The remaining replica
+  answers all of its shard's reads, and may have been near saturation.
+- Goodput at twice the capacity was 120% and 111% of it. Against the second run's best rate (167,200/s at 53 ms) it is 85%.
+- On 6 saturated cores, with 2 shards, 100,000 nodes and no thread priorities, the switch had 246 ms, the kill 111 ms (83
+  through the library) and the connection burst 51 ms.
