@@ -77,6 +77,9 @@ coengage plan --users 32.5e6 --items 17.5e6 --events-per-day 40e9 --history 45m 
     --workers 24 --cores 4 --memory-gib 16 --network-gbit 2.4
 ```
 
+That run measured 40.7 cores (error +16%), a peak of 7.0 GB of used memory on the fullest server machine (+6%), and 222 and
+284 s for its two uninterrupted builds (+11 and -13%).
+
 ## The reference load (an extrapolation)
 
 900M users, 2B items, 40B events a day and 250,000 requests/s, on machines of 32 cores, 256 GiB and 25 Gbit/s, need 83

@@ -5,7 +5,76 @@
 The target is 30 minutes of 250,000 requests/s and 463,000 events/s on a 50M-node graph, during builds and power cuts,
 on at most 192 server cores: p99 at most 50 ms in every minute, 99.99% correct, at most 1% degraded.
 
-## Setup
+## The second run
+
+The first run, below, missed every target but the rates. The changes between them, each with its own gain, are in
+[network-tail.md](network-tail.md), [log-priority.md](log-priority.md) and [worker-faults.md](worker-faults.md).
+
+The code is c1302d1, with `serving.shards = 16`, `live_memory = "4GiB"` and `max_batch_delay = "10ms"`. The machines: 64
+servers of 3 cores, 5 storage nodes of 6, 24 workers of 4, 2 controllers, and 32 clients of 2. The commands are those below,
+with `--seconds 1800` and the default `--failover-ms`. The log ended at 13 GB per storage node, of 25 GB. Importing took
+about 3 minutes and stored no row twice, although the 8 GiB volumes for unmerged segments filled and batches were retried.
+
+Users now have one session per 950 s (`benchmarks/pool_workload.py`). A sample of the acknowledged events gives 2.02M
+entries a minute, and a pool of 31.6M from minute 15 on. The pool starts almost empty.
+
+**One client machine was lost** between seconds 1,075 and 1,256, with its records. Another took its part at second 1,320.
+So the load was 3% lower for 1 to 4 minutes, and the first 22 minutes' figures cover 31 of 32 clients. A server machine was
+also lost for good, late in the run or just after it.
+
+| | Measured, one run | Target |
+| --- | --- | --- |
+| Answered with 200 candidates | All 439.7M; 11,231 retries after a 503, and 2.2% hedged | 99.99% |
+| Flagged as degraded | 0.028%, nearly all at the storage node's power cut | 1% |
+| Latency | p50 23 ms, p99 75 ms; **at most 50 ms in 13 of 30 minutes** | p99 50 ms in every minute |
+| Events | All acknowledged; p50 0.22 s, p99 0.41 s, maximum 1.97 s | |
+| Versions published | 3, after 222, 323 and 284 s | 2 |
+
+Responses were checked for length, flags and version, and a probe's for content ([promise-check.md](promise-check.md)), but
+not against a reference ranking. The first run's generator didn't retry, so its 503s are comparable to the retries here.
+
+p99 by minute, in ms: 48, 47, 46, 47, 46, 101, 212, 54, 49.8, 48, 48, 48, 51, 51, 48, 95, 90, 183, 48, 51, 49.8, 53, 53, 51,
+56, 95, 232, 82, 53, 51.
+
+| Power cut, restarted after 20 s | At second | Effect |
+| --- | --: | --- |
+| Worker, which kept its unsynced writes | 276 | The running build finished. |
+| Server | 566 | p99 of 48 ms in that minute. It was ready 37 s after its restart. |
+| Leading controller | 777 | The other restarted the build. |
+| Storage node with the busiest etcd member; merged segments kept unsynced writes | 1,157 | 121,477 degraded responses, and acknowledgements of up to 1.9 s. |
+
+| Mean cores | Our processes | Tunnel process | The rest, mostly kernel networking | Stolen by the host |
+| --- | --: | --: | --: | --: |
+| The 63 remaining servers (189) | 36.6, of which requests 27.2 | 23.9 | 39.5 | 7.4 |
+| Storage (30) | 3.5, of which etcd 1.8 | 1.0 | 1.7 | 1.4 |
+| Workers (96) | 12.5 | 2.9 | 4.5 | 1.5 |
+
+### Where it breaks
+
+Steps of 12 s from 31 clients, with 1.85 events per request. Every event was acknowledged. A build began in the last step.
+
+| Requests/s | Answered/s | Timed out or refused | p50 / p99, ms | Acknowledgement p99, s | Busiest server, MB/s |
+| --: | --: | --: | --- | --: | --: |
+| 388,000 | 388,000 | 0 | 39 / 183 | 2.3 | 156 |
+| 581,000 | 581,000 | 0.06% | 121 / 1,833 | 2.9 | 227 |
+| 775,000 | 713,000 | 8% | 1,364 / 2,323 | 4.6 | 297 |
+| 1,066,000 | 678,000 | 36% | 2,125 / 2,538 | 6.6 | 299 |
+| 242,000, afterwards | 242,000 | 0 | 22 / 50 | 1.1 | |
+
+Traffic stops growing at the machines' known limit, while the busiest request process is at 0.65 of a core. Few requests
+were refused, so the queues were probably in the network or on the clients, whose hosts also stole a quarter of their CPU.
+
+### Why the latency still misses
+
+- In steady minutes, p99 is 46 to 56 ms. One round on this network and the batch wait leave no slack.
+- While servers download, verify and replay a version, their main processes take up to 0.9 of a core, and the minute's p99
+  is 90 to 101 ms.
+- **For 24 s after each switch, p99 is 144 to 340 ms**, against 54 to 58 ms just before it. We found this in the records after
+  the run, and have not profiled it. Servers free about 2.5 GB of the old version at that time, which is the first suspect.
+
+## The first run
+
+### Setup
 
 | Role | Virtual machines | Cores each |
 | --- | --: | --: |
@@ -34,7 +103,7 @@ slowest server's replay.
 minute, a pool of 30M after 9 minutes and of 32.2M from 15 on. Then only 0.14M users a minute enter it, not 2M. Entries
 exceed 2M a minute only in the first 4 minutes.
 
-## Result
+### Result
 
 One run of **23 minutes, not 30**, after a first attempt had collapsed. The rates held and no event was lost. The
 latency, error and degradation targets were all **missed**.
@@ -73,7 +142,7 @@ them, 0.15 to 0.74% were refused. Whenever we sampled the servers' counters, the
 That is 6,200 responses/s per core of our server and storage processes, or 2,400 with the network. A server used at most
 3.9 GB besides the page cache, and 1.6 GB of files per version.
 
-## Where it breaks
+### Where it breaks
 
 Steps of 20 s without a build, with 1.85 events per request:
 
@@ -88,7 +157,7 @@ Serving saturates at 335,000 requests/s. The busiest request process is then at 
 network takes 1.4 cores per server. The likely limit is that every batch waits for the slowest peer while only two may
 be in flight. Ingest falls behind between 650,000 and 930,000 events/s, where one storage process reaches a full core.
 
-## Why the latency misses
+### Why the latency misses
 
 A batch needs two rounds, each with the slowest of 15 peers. Under the full load, we opened TCP connections from one
 server to 15 others at once, 400 times. The peers' kernels answer these without our processes.
@@ -110,7 +179,7 @@ to 20 s, one run each:
 
 Two request processes per server gained nothing either: 26 to 39% of the requests took under 50 ms inside the servers.
 
-## What broke, and the fixes
+### What broke, and the fixes
 
 None of these showed with ten nodes. Each is a state that sustains itself once a delay has started it.
 
@@ -136,12 +205,3 @@ None of these showed with ten nodes. Each is a state that sustains itself once a
    now send keepalive probes.
 
 Fixes 5 and 6, and the server half of 4, came after the run started. They have not run at this scale.
-
-## Still open
-
-- A build's first stage uses all the bandwidth of two storage nodes, and commits then take up to seconds. Its reads need a
-  rate limit.
-- A new leader builds before it deletes the interrupted build's files. With those, a worker's 25 GB disk filled.
-- One storage process relays all events and sends 85 MB/s to the tailers. It is at 0.7 of a core here.
-- A server replays about 150,000 events/s, so a restart takes minutes.
-- A server on a slow machine sheds requests while the others have capacity. The load generator doesn't retry a 503.
