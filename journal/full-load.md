@@ -26,7 +26,7 @@ also lost for good, late in the run or just after it.
 | --- | --- | --- |
 | Answered with 200 candidates | All 439.7M; 11,231 retries after a 503, and 2.2% hedged | 99.99% |
 | Flagged as degraded | 0.028%, nearly all at the storage node's power cut | 1% |
-| Latency | p50 23 ms, p99 75 ms; **at most 50 ms in 13 of 30 minutes** | p99 50 ms in every minute |
+| Latency | p50 23 ms, p99 75 ms; **at most 50 ms in 12 of 30 minutes** | p99 50 ms in every minute |
 | Events | All acknowledged; p50 0.22 s, p99 0.41 s, maximum 1.97 s | |
 | Versions published | 3, after 222, 323 and 284 s | 2 |
 
