@@ -70,7 +70,8 @@ were refused, so the queues were probably in the network or on the clients, whos
 - While servers download, verify and replay a version, their main processes take up to 0.9 of a core, and the minute's p99
   is 90 to 101 ms.
 - **For 24 s after each switch, p99 is 144 to 340 ms**, against 54 to 58 ms just before it. We found this in the records after
-  the run, and have not profiled it. Servers free about 2.5 GB of the old version at that time, which is the first suspect.
+  the run, and have not profiled it. Servers free about 2.5 GB of the old version from 5 s after the switch, which is a
+  suspect, but the rise begins before that.
 
 ## The first run
 
