@@ -1,10 +1,13 @@
 """Settings that the Dask scheduler and its workers share."""
 
 import logging
+import time
 from typing import Any
 
 import dask.config
+import distributed.batched
 from distributed import Security
+from tornado.ioloop import IOLoop
 
 from coengage.cluster.security import get_tls_files
 from coengage.core.config import Config
@@ -33,6 +36,8 @@ def configure_dask(config: Config) -> dict[str, Any]:
             "distributed.diagnostics.computations.max-history": 1,
         }
     )
+    # Dask's message batching waits for a Tornado deadline in Unix time. A clock set back by 1 h would stall it for 1 h.
+    vars(distributed.batched)["time"] = IOLoop.time = time.monotonic  # type: ignore[method-assign, assignment]
     logging.getLogger("distributed").setLevel(logging.WARNING)
     tls_files = get_tls_files(config)
     security = Security(require_encryption=False)

@@ -1,0 +1,29 @@
+import asyncio
+import time
+from unittest.mock import AsyncMock, Mock
+
+from distributed.batched import BatchedSend
+
+from coengage.build.dask_settings import configure_dask
+from coengage.core.config import parse_config
+
+
+async def test_message_is_sent_after_the_clock_is_set_back(monkeypatch):
+    def record_payload(payload, **_):
+        messages.extend(payload)
+        if len(messages) == 1:
+            stream.send({"op": "second"})
+        else:
+            is_complete.set()
+        return 0
+
+    read_unix_time, messages, is_complete = time.time, [], asyncio.Event()
+    for name in ("time.time", "distributed.batched.time"):
+        monkeypatch.setattr(name, lambda: read_unix_time() - 3600 * len(messages))
+    configure_dask(parse_config({}))
+    stream = BatchedSend("5ms")
+    stream.start(Mock(write=AsyncMock(side_effect=record_payload), closed=lambda: False))
+    stream.send({"op": "first"})
+    await asyncio.wait_for(is_complete.wait(), 5)
+    stream.abort()
+    assert messages == [{"op": "first"}, {"op": "second"}]
