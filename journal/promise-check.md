@@ -77,6 +77,8 @@ Each run split its faults over parallel clusters, on a shared machine.
 | 9 | 7964d5e, without and with the fix | 31 | 28 server partitions each | 13 violations, and none |
 | 10 | 9606835 | 40-45 | 220 | No violation in 681,792 operations and 484 versions. 82 faults at a switch, 36 each with `refuse` and `retention`. Longest gap over all 64 pairs of fault and role: 3.3 s. |
 | 11 | a3bddc5 | 50-52 | 72 | No violation. Longest gap: 3.4 s. |
+| 12 | 6549488 | 60-70 | 212 | No violation in the histories, but one of the 11 clusters stopped building after 12 faults: bug 10. Longest gap in the others: 2.4 s. |
+| 13 | a5d1fc0 | 64, 71-76 | 79 | No violation and no hang. 16 were only clock jumps of controllers and workers. Longest gap: 3.0 s. |
 
 **Separate machines** (13 virtual machines and a client, after bugs 1 to 3): 52 faults, 128,779 operations, 71 versions,
 no violation. The first 46 came about every 10 s, without waiting for recovery: power cuts, kills, pauses, partitions,
@@ -84,6 +86,25 @@ empty disks and `date -s` by 7 h. Then came a 60 s pause of a server, the loss o
 cut of all nodes (unsynced writes lost in every data directory), the destruction of 2 of the 5 storage nodes, and a power
 cut of all the rest. Ingest stopped for 7.3 s and 9.9 s at the two power cuts. The wait for an absent storage node was
 raised from 5 s to 30 s afterwards, which lengthens the second.
+
+**Separate machines again**, on 6549488 (14 and a client, two request processes per server): 52 faults, 154,206 operations,
+105 versions, no violation. The first 47 came about every 9 s, now also with a server that starts 7 h ahead. Then came an old
+disk, the loss of the etcd majority, a power cut of all nodes, and the destruction of 2 of the 5 storage nodes. That cut
+took 6 s to reach all 14 machines, so a partition first isolated each storage node, and the client.
+
+## The full-load run
+
+`python -m benchmarks.load_history record` sent about 90 requests a second beside the [full load](full-load.md), with default
+settings. `check` joins that history with the count, checksum and offset of each of the load's 444,369 recorded batches.
+
+| Promise | Result |
+| --- | --- |
+| 1 | `saved_events` **fails** for versions 2 to 5, because one of the 32 load clients was lost with its record. Their surplus is 1,338.00, 5,645.01, 8,741.02 and 8,741.01 mean batches. The first two match that client's schedule, which started about 1 s late. A loss of a few batches would not show. Every write up to the last cut was served within 843 s, and 3,788 followed that cut. |
+| 1, from version 4 to 5 | All records exist, yet version 5 has 17 events fewer than their sum of 285M. This is unexplained. Consecutive load runs may have shared timestamps, and so sent equal events. |
+| 2 | No violation in 87,900 lists and statuses, 36,614 tags and 29,249 full responses. The load generator counted no invalid response among 475M. |
+| 3 | No violation in 209,937 responses, nor in the load generator's |
+| 4 | No violation in 40,386 reads |
+| 5 | Undecided, because no graph became stale. None of 2,443 statuses understated the graph's age. |
 
 ## Library latency while one server fails
 
@@ -134,6 +155,8 @@ and 360 ms in run 10, where six clusters saturated 14 cores, and 19 to 24 ms in 
    trial before run 7. See [cluster-clock.md](cluster-clock.md).
 9. **Bytes written into a running server's mapped files reached a response**, in another such trial. See
    [shard-image.md](shard-image.md).
+10. **A build hung after the controller's clock was set back by 10 h.** Dask delays a batch of messages until a deadline in
+    Unix time, which a unit test reproduces. That deadline now uses the monotonic clock.
 
 ## Wrong guesses
 
