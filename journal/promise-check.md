@@ -100,7 +100,7 @@ settings. `check` joins that history with the count, checksum and offset of each
 | Promise | Result |
 | --- | --- |
 | 1 | `saved_events` **fails** for versions 2 to 5, because one of the 32 load clients was lost with its record. Their surplus is 1,338.00, 5,645.01, 8,741.02 and 8,741.01 mean batches. The first two match that client's schedule, which started about 1 s late. A loss of a few batches would not show. Every write up to the last cut was served within 843 s, and 3,788 followed that cut. |
-| 1, from version 4 to 5 | All records exist, yet version 5 has 17 events fewer than their sum of 285M. This is unexplained. Consecutive load runs may have shared timestamps, and so sent equal events. |
+| 1, from version 4 to 5 | Exact in count and checksum, over 285M events. Version 5 has 17 fewer than the sum of the batches, because consecutive load runs shared 45 timestamps. Regenerating those batches gave 17 equal events, with exactly the missing checksum. `check` itself does not do that. |
 | 2 | No violation in 87,900 lists and statuses, 36,614 tags and 29,249 full responses. The load generator counted no invalid response among 475M. |
 | 3 | No violation in 209,937 responses, nor in the load generator's |
 | 4 | No violation in 40,386 reads |
