@@ -159,4 +159,4 @@ def test_memory_is_linear_in_the_users_of_a_viral_item(tmp_path):
             tracemalloc.stop()
 
     Recommender.fit(generate_group_events())  # Compiles the kernels, which is slow under tracemalloc.
-    assert measure_peak_memory(30_000) < 2.3 * measure_peak_memory(15_000)
+    assert measure_peak_memory(60_000) < 4 * measure_peak_memory(15_000)

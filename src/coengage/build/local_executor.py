@@ -1,9 +1,9 @@
 """Runs build stages on threads of this process."""
 
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 
 from threadpoolctl import threadpool_limits
@@ -42,16 +42,21 @@ class LocalStore:
             (self.directory / file.name).unlink(missing_ok=True)
 
 
-@dataclass(frozen=True)
 class LocalExecutor:
-    store: LocalStore
-    thread_count: int
+    def __init__(self, store: LocalStore, thread_count: int) -> None:
+        self.store = store
+        self.thread_count = thread_count
+        self._task_semaphore = threading.Semaphore(thread_count)  # Concurrent stages share `thread_count`.
 
     def run_stage(
         self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
     ) -> list[Result]:
+        def run_task(index: int) -> Result:
+            with self._task_semaphore:
+                return task(self.store, inputs, index)
+
         with threadpool_limits(1), ThreadPoolExecutor(self.thread_count, thread_name_prefix=name) as pool:
-            return list(pool.map(partial(task, self.store, inputs), range(task_count)))
+            return list(pool.map(run_task, range(task_count)))
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
         """Do nothing: all threads share the files."""
