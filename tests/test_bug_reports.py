@@ -159,4 +159,7 @@ def test_memory_is_linear_in_the_users_of_a_viral_item(tmp_path):
             tracemalloc.stop()
 
     Recommender.fit(generate_group_events())  # Compiles the kernels, which is slow under tracemalloc.
-    assert measure_peak_memory(60_000) < 4 * measure_peak_memory(15_000)
+    small_peak, medium_peak, large_peak = map(measure_peak_memory, [15_000, 30_000, 60_000])
+    assert medium_peak < 2.6 * small_peak  # journal/build-scaling.md describes this step.
+    assert large_peak < 2.3 * medium_peak
+    assert large_peak < 4 * small_peak
