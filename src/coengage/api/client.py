@@ -42,7 +42,8 @@ def make_blocking(
 
 
 def close_in_background(client: AsyncClient) -> None:
-    asyncio.run_coroutine_threadsafe(client.close(), get_background_loop())
+    # Not `client.close()`: if the interpreter exits before a coroutine starts, it prints a RuntimeWarning.
+    get_background_loop().call_soon_threadsafe(client._pool.close)
 
 
 class Client:

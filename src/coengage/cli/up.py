@@ -48,5 +48,11 @@ def command(**parameters: Any) -> None:
 
 def interrupt_on_signals() -> None:
     """Raise KeyboardInterrupt on SIGTERM, and on SIGINT even if a shell started this process with it ignored."""
+
+    def raise_interrupt(_signal_number: int, _frame: object) -> None:
+        # make forwards the SIGTERM that its process group gets, and that second one must not abort the shutdown.
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        raise KeyboardInterrupt
+
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)
+        signal.signal(signal_number, raise_interrupt)
