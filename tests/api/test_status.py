@@ -1,5 +1,13 @@
-from coengage.controller.records import BuildStatus, ControllerStatus, Holding, ServerReport
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from coengage.controller.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
+from coengage.core.errors import UnavailableError
+from coengage.server.app.monitoring_routes import ReadinessCheck
 from coengage.server.app.status import NodeStatus, Status, list_problems
+
+CURRENT = VersionRecord(1, Mock(shard_count=2), {})
 
 
 def test_problems_name_an_unserved_shard_and_missing_roles():
@@ -8,7 +16,7 @@ def test_problems_name_an_unserved_shard_and_missing_roles():
         ServerReport("server-1", "", {1: Holding(1, "ready")}),
     ]
     nodes = [NodeStatus("server-0", "server", "", "up"), NodeStatus("server-1", "server", "", "down")]
-    controller = ControllerStatus(None, None, None, BuildStatus(), reports)
+    controller = ControllerStatus(None, CURRENT, None, BuildStatus(), reports)
     status = Status(
         version=1, shard_count=2, server="", leader=None, event_types=[], log=None, build=BuildStatus(), nodes=nodes
     )
@@ -16,3 +24,20 @@ def test_problems_name_an_unserved_shard_and_missing_roles():
     status.leader, nodes[1].state = "controller-0", "up"
     nodes.append(NodeStatus("worker-0", "worker", "", "up"))
     assert list_problems(status, controller) == ()
+
+
+async def test_readiness_needs_the_other_shards_only_at_start(monkeypatch):
+    reports = [ServerReport("a", "", {1: Holding(0, "ready")}), ServerReport("b", "", {1: Holding(1, "mapped")})]
+    controller = ControllerStatus(None, CURRENT, None, BuildStatus(), reports)
+    monkeypatch.setattr("coengage.server.app.monitoring_routes.read_status", AsyncMock(return_value=controller))
+    context = AsyncMock()
+    readiness = ReadinessCheck(context)
+    with pytest.raises(UnavailableError, match="no server for shard 1"):
+        await readiness.check_ready()
+    reports[1].holdings[1] = Holding(1, "ready")
+    await readiness.check_ready()
+    reports.pop()
+    await readiness.check_ready()
+    context.check_ready.side_effect = UnavailableError("no lease")
+    with pytest.raises(UnavailableError, match="no lease"):
+        await readiness.check_ready()

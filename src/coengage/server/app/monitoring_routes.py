@@ -11,12 +11,13 @@ from fastapi.responses import HTMLResponse, PlainTextResponse
 from msgspec import Struct
 from prometheus_client import generate_latest
 
+from coengage.controller.commands import read_status
 from coengage.core.errors import UnavailableError
 from coengage.core.results import Readiness
 from coengage.core.slots import get_shard_slots
 from coengage.server.app.openapi import create_json_response, describe_operation
 from coengage.server.app.prometheus import ServerCollector
-from coengage.server.app.status import Status, StatusReader
+from coengage.server.app.status import Status, StatusReader, describe_unserved_shards
 from coengage.server.context import ServerContext
 
 METRICS_ETCD_TIMEOUT_SECONDS = 2.5
@@ -24,6 +25,23 @@ METRICS_ETCD_TIMEOUT_SECONDS = 2.5
 
 class Health(Struct):
     status: str = "ok"
+
+
+class ReadinessCheck:
+    """A starting server waits for all shards. Later only its own counts, so that a lost shard doesn't stop ingest."""
+
+    def __init__(self, context: ServerContext) -> None:
+        self._context = context
+        self._has_been_ready = False
+
+    async def check_ready(self) -> None:
+        await self._context.check_ready()
+        if not self._has_been_ready:
+            controller = await read_status(self._context.etcd)
+            reports = [report for report in controller.servers if not report.leaving]
+            if problems := describe_unserved_shards(controller.current, reports):
+                raise UnavailableError(", ".join(problems))
+            self._has_been_ready = True
 
 
 def render_status_page() -> tuple[str, dict[str, str]]:
@@ -40,7 +58,7 @@ def render_status_page() -> tuple[str, dict[str, str]]:
 
 def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
     page, page_headers = render_status_page()
-    reader = StatusReader(context)
+    reader, readiness = StatusReader(context), ReadinessCheck(context)
 
     @app.get("/v1/status", openapi_extra=describe_operation(Status))
     async def get_status() -> Response:
@@ -57,7 +75,7 @@ def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
     @app.get("/readyz", openapi_extra=describe_operation(Readiness))
     async def check_readiness() -> Response:
         """Succeed if this server can answer from the current version."""
-        await context.check_ready()
+        await readiness.check_ready()
         status = context.get_serving_status()
         slots = get_shard_slots(status.shard, status.manifest.shard_count) if status else range(0)
         return create_json_response(Readiness("ok", (slots.start, slots.stop)))
@@ -69,7 +87,7 @@ def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
         with contextlib.suppress(UnavailableError, TimeoutError):
             status = await asyncio.wait_for(reader.read_status(), METRICS_ETCD_TIMEOUT_SECONDS)
         with contextlib.suppress(UnavailableError):
-            await context.check_ready()
+            await readiness.check_ready()
             is_ready = True
         # The default registry holds the ingest metrics, and the CPU and memory of this process.
         body = generate_latest(ServerCollector(context, status, is_ready)) + generate_latest()

@@ -78,16 +78,19 @@ def describe_nodes(
     return sorted(nodes.values(), key=lambda node: (get_args(Role).index(node.role), len(node.name), node.name))
 
 
+def describe_unserved_shards(current: VersionRecord | None, reports: list[ServerReport]) -> list[str]:
+    if current is None:
+        return []
+    holdings = [report.holdings.get(current.version) for report in reports]
+    served_shards = {holding.shard for holding in holdings if holding and holding.phase == "ready"}
+    return [f"no server for shard {shard}" for shard in range(current.graph.shard_count) if shard not in served_shards]
+
+
 def list_problems(status: Status, controller: ControllerStatus) -> tuple[str, ...]:
     up_nodes = {node.name: node.role for node in status.nodes if node.state == "up"}
-    served_shards = {
-        holding.shard
-        for report in controller.servers
-        for version, holding in report.holdings.items()
-        if version == status.version and report.name in up_nodes
-    }
+    reports = [report for report in controller.servers if report.name in up_nodes]
     conditions = {
-        **{f"no server for shard {shard}": shard not in served_shards for shard in range(status.shard_count or 0)},
+        **dict.fromkeys(describe_unserved_shards(controller.current, reports), True),
         "graph is stale": status.stale,
         "pool is degraded": status.pool_degraded,
         "build failed": status.build.last_error is not None,
