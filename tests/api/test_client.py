@@ -15,6 +15,8 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
+from coengage.api.client_retry_budget import RetryBudget
+from coengage.core.errors import OVERLOAD_DETAIL
 from coengage.core.event_decoding import decode_events
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import compute_slot
@@ -61,6 +63,8 @@ class ScriptedServer:
                 request.transport.abort()
             case "garbage":
                 request.transport.write(b"not HTTP\r\n\r\n")
+            case "overload":
+                return web.json_response({"detail": OVERLOAD_DETAIL}, status=503)
             case int(status):
                 return web.json_response({"detail": f"scripted {status}"}, status=status)
         if request.path == "/v1/events":
@@ -134,12 +138,38 @@ async def test_highest_version_is_sent_as_min_version(servers):
     assert len({request.protocol for request in server.requests}) == 1
 
 
-@pytest.mark.parametrize("fault", ["hang", "reset", "garbage", 503])
+@pytest.mark.parametrize("fault", ["hang", "reset", "garbage", "overload", 503])
 async def test_requests_succeed_while_one_server_works(client, servers, fault):
     for server in servers[1:]:
         server.faults = [fault] * 1000
     results = await asyncio.gather(*map(client.recommend, range(50)))
     assert [result.items for result in results] == [[str(user_id)] for user_id in range(50)]
+
+
+@pytest.mark.parametrize("fault", ["overload", 429])
+async def test_spent_retry_budget_fails_only_shed_reads(servers, monkeypatch, fault):
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.api.client_retry_budget.DECAY_SECONDS", 1e9)
+    async with AsyncClient([server.url for server in servers], timeout=1000) as client:
+        share_faults(servers, [fault] * 1000)
+        errors = await asyncio.gather(*map(client.recommend, range(205)), return_exceptions=True)
+        assert all(isinstance(error, UnavailableError) for error in errors)
+        assert count_requests(servers) == 205 + 21 + 100
+        share_faults(servers, [503, "reset", 503, 503])
+        assert (await client.recommend("a")).items == ["a"]
+        share_faults(servers, [fault] * 4)
+        assert (await client.send_events([EVENT])).accepted == 1
+
+
+def test_retry_budget_allows_a_burst_and_then_a_tenth_of_the_reads():
+    budget, read_rate, sustained_count = RetryBudget(), 1000, 0
+    for index in range(200 * read_rate):
+        budget.record_read(index / read_rate)
+    assert sum(iter(budget.acquire_retry, False)) == pytest.approx(2 * read_rate + 100, abs=2)
+    for index in range(10 * read_rate):
+        budget.record_read(200 + index / read_rate)
+        sustained_count += budget.acquire_retry()
+    assert sustained_count / 10 == pytest.approx(read_rate / 10 + 5, abs=1)
 
 
 async def test_burst_reuses_connections_while_the_pool_grows(servers, monkeypatch):

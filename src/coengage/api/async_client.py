@@ -72,7 +72,8 @@ class AsyncClient:
     """A client of one cluster. The versions that it returns never decrease.
 
     A call retries, fails over and hedges across `endpoints` for up to `timeout` seconds, and then raises
-    UnavailableError. A request that the cluster refuses raises InvalidInputError.
+    UnavailableError. A read that an overloaded server sheds raises it at once if the retry budget is spent.
+    An invalid request raises InvalidInputError.
     """
 
     def __init__(

@@ -12,8 +12,9 @@ from typing import NamedTuple
 import msgspec
 
 from coengage.api.client_connection import MAX_CONNECTIONS, Endpoint, Request, Response
+from coengage.api.client_retry_budget import RetryBudget
 from coengage.api.read_options import describe_option
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, InvalidInputError, UnavailableError
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
 RETRIEVAL_PREFIXES = ("/v1/recommendations", "/v1/similar-")
@@ -22,6 +23,10 @@ MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
 BUSY_HEDGE_FACTOR = 10
 SILENT_PROBE_INTERVALS = 3
+
+
+class OverloadError(UnavailableError):
+    """A server shed the request, or a proxy limited its rate."""
 
 
 class Attempt(NamedTuple):
@@ -60,9 +65,15 @@ def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
     if response.status < 300:
         endpoint.record_success()
         return response.body
+    detail = describe_problem(response)
     if response.status in RETRYABLE_STATUSES:
-        raise UnavailableError(f"{endpoint.url} is unavailable: {describe_problem(response)}")
-    raise (InvalidInputError if response.status < 500 else CoengageError)(describe_problem(response))
+        is_overloaded = response.status == 429 or detail == OVERLOAD_DETAIL
+        raise (OverloadError if is_overloaded else UnavailableError)(f"{endpoint.url} is unavailable: {detail}")
+    raise (InvalidInputError if response.status < 500 else CoengageError)(detail)
+
+
+def is_retrieval(request: Request) -> bool:
+    return request.target.startswith(RETRIEVAL_PREFIXES)
 
 
 class EndpointPool:
@@ -71,6 +82,7 @@ class EndpointPool:
             raise InvalidInputError("endpoints must hold at least one URL")
         self._endpoints = endpoints
         self._next_index = random.randrange(len(endpoints))
+        self._retry_budget = RetryBudget()
         # Excess calls wait here without timers, and without hedging against each other.
         self._semaphores: dict[tuple[asyncio.AbstractEventLoop, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONNECTIONS // 2 * len(endpoints))
@@ -84,9 +96,11 @@ class EndpointPool:
         self, request: Request, timeout: float, hedge_delay: float = math.inf, first: Endpoint | None = None
     ) -> Result:
         """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
-        deadline = time.monotonic() + timeout
-        is_retrieval = request.target.startswith(RETRIEVAL_PREFIXES)  # Refused reads must not block writes.
-        async with self._semaphores[asyncio.get_running_loop(), is_retrieval]:
+        now = time.monotonic()
+        deadline = now + timeout
+        if is_read := is_retrieval(request):
+            self._retry_budget.record_read(now)
+        async with self._semaphores[asyncio.get_running_loop(), is_read]:  # Refused reads must not block writes.
             if time.monotonic() < deadline and (
                 result := await self._run_attempts(request, deadline, hedge_delay, first)
             ):
@@ -112,7 +126,11 @@ class EndpointPool:
                         return Result(get_body(future, attempt.endpoint), attempt)
                     except UnavailableError as error:
                         failures.append(error)
-                        next_attempt_at = time.monotonic() + self._handle_failure(attempt.endpoint, failures)
+                        backoff_seconds = self._handle_failure(attempt.endpoint, failures)
+                        if self._acquire_retry(request, error):
+                            next_attempt_at = time.monotonic() + backoff_seconds
+                        elif not attempts:
+                            raise
                 now = time.monotonic()
                 if not next_attempt_at <= now < deadline:
                     continue
@@ -133,6 +151,10 @@ class EndpointPool:
         if failures:
             raise failures[-1]
         return None
+
+    def _acquire_retry(self, request: Request, error: UnavailableError) -> bool:
+        """Only shed reads use the budget, so that an outage or a version switch fails no call, and no write is lost."""
+        return not (isinstance(error, OverloadError) and is_retrieval(request)) or self._retry_budget.acquire_retry()
 
     def _choose_endpoint(self, tried: Sequence[Endpoint], now: float, pending: Sequence[Endpoint] = ()) -> Endpoint:
         """Rotate over the endpoints. Prefer those that this request has tried least, then those not avoided."""

@@ -1,5 +1,7 @@
 """Errors whose messages are shown to users."""
 
+OVERLOAD_DETAIL = "the server is overloaded"  # Clients recognize a shed read by this text.
+
 
 class CoengageError(Exception):
     """An expected failure. The CLI prints its message as one line, without a traceback."""

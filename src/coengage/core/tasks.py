@@ -1,20 +1,28 @@
-"""Starting, awaiting and cancelling asyncio tasks."""
+"""Starting, awaiting, serializing and cancelling asyncio tasks."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
 _running_tasks: set[asyncio.Task[None]] = set()  # The event loop keeps only weak references.
+_path_locks: WeakValueDictionary[Path, asyncio.Lock] = WeakValueDictionary()
 
 
 def start_task(coroutine: Coroutine[Any, Any, None]) -> None:
     task = asyncio.create_task(coroutine)
     _running_tasks.add(task)
     task.add_done_callback(_running_tasks.discard)
+
+
+def get_path_lock(path: Path) -> asyncio.Lock:
+    """Return the lock that this process's tasks share for `path`, so that they don't download it twice."""
+    return _path_locks.setdefault(path, asyncio.Lock())
 
 
 async def cancel_tasks(*tasks: asyncio.Task[Any] | None) -> None:
