@@ -1,0 +1,17 @@
+# Undocumented interfaces of dependencies
+
+**Problem.** `make install` uses the lock file, but `pip install` takes the newest releases. Several modules use interfaces
+that a release may change without notice, and nothing had an upper bound. dask, llvmlite, starlette, tornado and yarl were
+imported without being declared.
+
+| Package | What we use | Documented alternative |
+| --- | --- | --- |
+| aiohttp | `BaseConnector._create_connection`, for the peer handshake and etcd's connection rate | The client reference tells subclasses to override it, but gives another signature and no result type. `socket_factory` returns a socket before it is connected, so it can't run a handshake. |
+| aiohttp | `ResponseHandler`, `_release` and `_conns`, to stop an idle connection's read timer and to reuse the newest connection | None |
+| distributed | `Scheduler.worker_send` and `Worker.stream_handlers`, to send a stage before its tasks | `Client.run` is a separate call that waits for the worker, and is not ordered with tasks. |
+| distributed | `heartbeat_interval`, `Server.close`, and the name `time` in `distributed.batched` | None |
+| tornado | `IOLoop.time`, replaced by `time.monotonic` in controller and worker processes | None. Its documentation says that a monotonic clock is **not supported** any more. Without it, a clock set back stalls every periodic callback, heartbeats included. |
+| numba | `global_compiler_lock`, `cgutils`, `cpu_target`, and a wrapper around `Dispatcher.compile` | None |
+
+These four are bounded below their next minor release. To raise a bound, run the tests and `python -m benchmarks.faults`.
+The cost is that an application which needs only the client also gets the bounds.
