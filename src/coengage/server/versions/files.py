@@ -9,7 +9,6 @@ from collections.abc import Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
-from weakref import WeakValueDictionary
 
 import msgspec
 import structlog
@@ -18,7 +17,7 @@ from coengage.cluster.file_client import FileClient
 from coengage.controller.store import decode_record, encode_record
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
-from coengage.core.tasks import map_concurrently
+from coengage.core.tasks import get_path_lock, map_concurrently
 from coengage.retrieval.shard_files import map_files
 
 CONCURRENT_DOWNLOADS = 8
@@ -32,8 +31,6 @@ class VersionFiles:
     def __init__(self, directory: Path, client: FileClient) -> None:
         self.directory = directory
         self._client = client
-        # A prefetch and a publication must not download the same file twice.
-        self._file_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._cut_times_path = directory / "cut-times.json"
         self._boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
         directory.mkdir(parents=True, exist_ok=True)
@@ -46,7 +43,7 @@ class VersionFiles:
 
         async def fetch_file(file: FileReference) -> None:
             path = self.directory / file.name
-            async with self._file_locks.setdefault(file.name, asyncio.Lock()):
+            async with get_path_lock(path):  # A prefetch and a publication can need the same file.
                 if await asyncio.to_thread(_is_intact, path, file):
                     return
                 holders = sorted(random.sample(file.addresses, len(file.addresses)), key=pending_counts.__getitem__)
