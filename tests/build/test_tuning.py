@@ -97,6 +97,15 @@ def test_short_lived_items_get_a_half_life_and_configured_values_win(monkeypatch
     assert ranking.cluster_weight > 0
 
 
+def test_tuning_reads_a_probe_cluster_without_members(monkeypatch):
+    def assign_codes(histories):
+        return np.tile(np.arange(4, dtype=np.uint32), (len(histories.offsets) - 1, 1))
+
+    monkeypatch.setattr("coengage.build.tuning_trials.cluster_users", assign_codes)
+    monkeypatch.setattr("coengage.build.tuning._SMALL_ROUND_COUNT", 1)
+    assert Recommender.fit(generate_news_log()).manifest.ranking.half_life
+
+
 @pytest.mark.parametrize("kind", ["crawler", "click fraud"])
 def test_bots_do_not_promote_their_items(kind):
     events = Population(5000, outliers=False).generate_chunk(0, START_TIME_MS).drop_columns("event_type")

@@ -36,6 +36,7 @@ from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.lists import create_empty_lists
 from coengage.graph.selection import select_top
 from coengage.graph.weights import ItemStatistics, compute_item_statistics
+from coengage.model.quantizer import NO_CODE
 from coengage.retrieval.encoders import (
     encode_cluster_lists,
     encode_common,
@@ -88,7 +89,8 @@ def _encode_other_tables(data: _TrialData, statistics: ItemStatistics, ranking: 
     """Return all serving files except the item lists."""
     sample, codes, _ = data
     histories, item_count, user_count = get_clustered_histories(sample), sample.item_ids.row_count, len(sample.users)
-    (sampling, budget), cluster_count = get_budgets(sample), codes[:, 0].max() + 1
+    sampling, budget = get_budgets(sample)
+    cluster_count = codes[codes != NO_CODE].max() + 1  # A probe cluster may be no user's home.
     cluster_terms = compute_cluster_terms(histories, codes[:, 0], histories.timestamps.max(), ranking, sampling)
     popularity = NeighborLists(np.array([0, item_count]), np.arange(item_count, dtype=np.uint32), statistics.popularity)
     return [
