@@ -97,6 +97,18 @@ def test_short_lived_items_get_a_half_life_and_configured_values_win(monkeypatch
     assert ranking.cluster_weight > 0
 
 
+@pytest.mark.parametrize(("late_count", "is_decayed"), [(0, False), (1, False), (20, False), (3000, True)])
+def test_few_late_events_do_not_decay_an_old_log(late_count, is_decayed):
+    numbers, log = np.arange(late_count), generate_news_log()
+    late_events = pa.table(
+        [numbers, numbers % 100, np.full(late_count, START_TIME_MS + 300 * DAY_MS)], log.schema.names
+    )
+    config = {"ranking": {"tune": False, "half_life": "2d"}}
+    popular_items = Recommender.fit(pa.concat_tables([log, late_events]), config).recommend("unknown", count=30).items
+    days = {int(item) // 30 for item in popular_items}
+    assert days <= set(range(4) if is_decayed else range(95, 100))
+
+
 def test_tuning_reads_a_probe_cluster_without_members(monkeypatch):
     def assign_codes(histories):
         return np.tile(np.arange(4, dtype=np.uint32), (len(histories.offsets) - 1, 1))

@@ -29,7 +29,13 @@ from coengage.graph.aggregation import aggregate_events, encode_ids
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import repeat_rows
 from coengage.graph.sampling import ItemFeatures, count_windows
-from coengage.graph.weights import ItemStatistics, compute_decay, compute_item_statistics, compute_target_factors
+from coengage.graph.weights import (
+    ItemStatistics,
+    compute_decay,
+    compute_item_statistics,
+    compute_target_factors,
+    find_newest_time,
+)
 from coengage.retrieval.formats import POPULAR_LENGTH
 
 
@@ -84,7 +90,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     users, items, histories, event_count, event_checksum = aggregate_events(
         _read_partition(inputs.source, partition, inputs.partition_count), inputs.event_weights
     )
-    newest_time = int(histories.timestamps.max(initial=0))
+    newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking)
     reports = [
         _ItemReport(slice_ids(items.ids, start, end), select_columns(statistics, slice(start, end)))

@@ -37,6 +37,7 @@ class ValidationSample(NamedTuple):
     user_ids: Rows
     user_histories: Histories
     held_out: ItemLists  # An item that is in no history has the index `item_ids.row_count`.
+    held_out_times: NDArray[np.int64]
 
 
 def _select_entries(histories: Histories, is_selected: NDArray[np.bool_]) -> Histories:
@@ -67,6 +68,7 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
         aggregate.users.ids.take(users),
         _select_entries(histories, repeat_rows(held_out_counts > 0, offsets) & ~is_held_out),
         ItemLists(*_select_entries(histories, is_held_out)[:2]),
+        histories.timestamps[is_held_out],
     )
 
 

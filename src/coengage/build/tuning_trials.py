@@ -35,7 +35,7 @@ from coengage.core.ranking_metrics import ItemLists, compute_head_share, find_hi
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.lists import create_empty_lists
 from coengage.graph.selection import select_top
-from coengage.graph.weights import ItemStatistics, compute_item_statistics
+from coengage.graph.weights import ItemStatistics, compute_item_statistics, find_newest_time
 from coengage.model.quantizer import NO_CODE
 from coengage.retrieval.encoders import (
     encode_cluster_lists,
@@ -85,13 +85,15 @@ def write_trial_data(store: Store, inputs: tuple[EventSource, Config], task: int
     return SampleSummary(write_columns(store, "trial-data", task, data), compute_time_span(sample.histories))
 
 
-def _encode_other_tables(data: _TrialData, statistics: ItemStatistics, ranking: RankingConfig) -> list[Arrays]:
+def _encode_other_tables(
+    data: _TrialData, statistics: ItemStatistics, newest_time: int, ranking: RankingConfig
+) -> list[Arrays]:
     """Return all serving files except the item lists."""
     sample, codes, _ = data
     histories, item_count, user_count = get_clustered_histories(sample), sample.item_ids.row_count, len(sample.users)
     sampling, budget = get_budgets(sample)
     cluster_count = codes[codes != NO_CODE].max() + 1  # A probe cluster may be no user's home.
-    cluster_terms = compute_cluster_terms(histories, codes[:, 0], histories.timestamps.max(), ranking, sampling)
+    cluster_terms = compute_cluster_terms(histories, codes[:, 0], newest_time, ranking, sampling)
     popularity = NeighborLists(np.array([0, item_count]), np.arange(item_count, dtype=np.uint32), statistics.popularity)
     return [
         encode_item_ids(0, sample.item_ids, np.zeros(item_count, np.uint32), statistics.degrees),
@@ -114,7 +116,9 @@ def _write_serving_files(
 ) -> dict[float, list[FileReference]]:
     """Return the files by `edge_exponent`."""
     histories, rankings = data.sample.histories, {ranking.edge_exponent: ranking for ranking in group}
-    statistics = compute_item_statistics(histories, histories.timestamps.max(), group[0])
+    # The build counts decay from a time that the held-out items can determine, so a trial must too.
+    newest_time = find_newest_time(np.append(histories.timestamps, data.sample.held_out_times), group[0])
+    statistics = compute_item_statistics(histories, newest_time, group[0])
 
     def write_lists(block: ListBlock) -> dict[float, FileReference]:
         return {
@@ -124,7 +128,8 @@ def _write_serving_files(
 
     with ThreadPoolExecutor(_THREADS_PER_GROUP) as pool:
         results = pool.map(write_lists, plan_item_lists(data.sample, data.join, statistics, list(rankings.values())))
-        files = [store.write_arrays("tables", arrays) for arrays in _encode_other_tables(data, statistics, group[0])]
+        tables = _encode_other_tables(data, statistics, newest_time, group[0])
+        files = [store.write_arrays("tables", arrays) for arrays in tables]
         blocks = list(results)
     return {exponent: files + [block[exponent] for block in blocks] for exponent in rankings}
 

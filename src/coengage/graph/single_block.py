@@ -19,7 +19,7 @@ from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pac
 from coengage.graph.products import NO_INDEX, Operand
 from coengage.graph.sampling import ItemFeatures, UserSample, count_windows, sample_users
 from coengage.graph.sorting import Integers
-from coengage.graph.weights import compute_item_statistics, compute_target_factors
+from coengage.graph.weights import compute_item_statistics, compute_target_factors, find_newest_time
 
 
 def create_operand(rows: Rows, column_count: int) -> Operand:
@@ -56,7 +56,7 @@ def sample_graph(
     histories: Histories, ranking: RankingConfig, sampling: SamplingBudget, edge_cap: int, seed: int = 0
 ) -> tuple[NDArray[np.uint32], UserSample, ItemSample]:
     """Return the item degrees and the operands of both joins."""
-    statistics = compute_item_statistics(histories, histories.timestamps.max(initial=0), ranking)
+    statistics = compute_item_statistics(histories, find_newest_time(histories.timestamps, ranking), ranking)
     degrees, target_factors = statistics.degrees, compute_target_factors(statistics, len(histories.items), ranking)
     first_windows = compute_offsets(count_windows(degrees, sampling))[:-1]
     features = ItemFeatures(np.arange(len(degrees), dtype=np.uint32), degrees, target_factors, first_windows)

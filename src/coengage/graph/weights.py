@@ -13,6 +13,9 @@ from coengage.graph.packing import SCORE_SHIFT
 from coengage.graph.sorting import mark_run_starts
 
 DECAY_FLOOR = 1e-3
+# A time is an outlier if the half-life before it has less than this share of a typical half-life's engagements.
+_MIN_TRAFFIC_SHARE = 0.1
+_MAX_OUTLIER_SHARE = 0.05
 # An item is a hub if its degree exceeds both MIN_HUB_DEGREE and HUB_SHARE of all U-I edges.
 MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
@@ -34,6 +37,16 @@ class ItemStatistics(NamedTuple):
 
 def _raise_degrees(degrees: NDArray[np.uint32], exponent: float) -> NDArray[np.float32]:
     return degrees.astype(np.float32) ** np.float32(-exponent)
+
+
+def find_newest_time(times: NDArray[np.int64], ranking: RankingConfig) -> int:
+    """Return the time from which decay counts. A few events long after an old log must not decay all the others."""
+    if ranking.half_life is None or len(times) == 0:
+        return int(times.max(initial=0))
+    times = np.sort(times)
+    recent_counts = np.arange(1, len(times) + 1) - np.searchsorted(times, times - 1000 * ranking.half_life)
+    outlier_count = np.argmax(recent_counts[::-1] >= _MIN_TRAFFIC_SHARE * np.median(recent_counts))
+    return int(times[-1 - outlier_count] if outlier_count <= _MAX_OUTLIER_SHARE * len(times) else times[-1])
 
 
 def compute_decay(times: NDArray[np.int64], newest_time: int, ranking: RankingConfig) -> NDArray[np.float32]:
