@@ -1,6 +1,7 @@
 import asyncio
 import shutil
 import signal
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -23,7 +24,7 @@ async def test_member_keeps_its_data_after_a_crash_on_a_full_disk(tmp_path, monk
                 return (await own_member.call("maintenance/status", {}, timeout=timeout))["header"]["member_id"]
 
             async with asyncio.TaskGroup() as tasks:
-                member_task = tasks.create_task(EtcdMember(config, client).run())
+                member_task = tasks.create_task(EtcdMember(config, client, Mock()).run())
                 member_id = await read_member_id()
                 with monkeypatch.context() as patch:
                     patch.setattr(etcd_member, "_MIN_FREE_BYTES", shutil.disk_usage(tmp_path).total)

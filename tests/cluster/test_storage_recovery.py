@@ -9,7 +9,7 @@ import pytest
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.etcd_wal import read_log_position
 from coengage.core.errors import UnavailableError
-from tests.support.cluster_storage import StorageCluster
+from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
 from tests.support.waiting import wait_until_async
 
 
@@ -23,19 +23,6 @@ async def read_values(cluster, indexes):
         async with connect_to_member(cluster, index) as member:
             values.append((await member.get("/key", timeout=60)).value)
     return values
-
-
-def save_disk(cluster, index):
-    directory = cluster.get_data_directory(index)
-    cluster.kill_node(index)
-    shutil.copytree(directory, directory.with_suffix(".old"))
-    cluster.start_node(index)
-    cluster.wait_until_ready()
-
-
-def restore_old_disk(directory):
-    shutil.rmtree(directory)
-    directory.with_suffix(".old").rename(directory)
 
 
 def overwrite_files(directory, pattern):

@@ -1,5 +1,6 @@
 """Real storage node processes that a test starts, kills and pauses."""
 
+import shutil
 import signal
 
 import pytest
@@ -73,6 +74,19 @@ class StorageCluster:
                         await member.get("/", timeout=90)
 
         run_coroutine(read_from_all_members())
+
+
+def save_disk(cluster, index):
+    directory = cluster.get_data_directory(index)
+    cluster.kill_node(index)
+    shutil.copytree(directory, directory.with_suffix(".old"))
+    cluster.start_node(index)
+    cluster.wait_until_ready()
+
+
+def restore_old_disk(directory):
+    shutil.rmtree(directory)
+    directory.with_suffix(".old").rename(directory)
 
 
 @pytest.fixture

@@ -108,7 +108,9 @@ class EtcdClient:
         self._has_selected_members = bool(addresses)
         self._reads_stalled_until = 0.0
         self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
-        self._highest_revisions: dict[str, int] = {}  # By cluster ID.
+        self.highest_revisions: dict[str, int] = {}  # By cluster ID.
+        self.saved_revisions: dict[str, int] = {}  # They are reported instead until the first response.
+        self._has_seen_older_revision = False
         self._report_task: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -169,6 +171,16 @@ class EtcdClient:
         with contextlib.suppress(LeaseExpiredError):
             await self.call("lease/revoke", {"ID": str(lease)}, "idempotent_write", timeout)
 
+    async def discard_lost_revisions(self) -> bool:
+        """Return whether etcd's revision has fallen below one that this client has seen, and forget that one."""
+        if not self._has_seen_older_revision:
+            return False
+        seen_revision = max(self.highest_revisions.values(), default=0)
+        if is_lost := (await self.txn([], [_EMPTY_WRITE], idempotent=True)).revision < seen_revision:
+            self.highest_revisions.clear()
+        self._has_seen_older_revision = False
+        return is_lost
+
     async def call(
         self, path: str, request: Message, kind: RequestKind = "read", timeout: float = DEFAULT_TIMEOUT
     ) -> Message:
@@ -202,13 +214,15 @@ class EtcdClient:
     async def _run_attempt(self, call: _Call, attempt_number: int, _: Progress) -> Message:
         index = (call.first_index + attempt_number) % len(self._urls)
         if attempt_number >= len(self._urls):
-            if self._highest_revisions and (self._report_task is None or self._report_task.done()):
-                self._report_task = asyncio.create_task(self._report_revisions())
+            revisions = self.highest_revisions or self.saved_revisions
+            if revisions and (self._report_task is None or self._report_task.done()):
+                self._report_task = asyncio.create_task(self._report_revisions(revisions))
             await asyncio.sleep(0.05)
         if call.pending_counts[index] == _MAX_PENDING_ATTEMPTS_PER_MEMBER:
             raise PeerError
         call.pending_counts[index] += 1
         call.unresolved_count += 1
+        seen_revision = max(self.highest_revisions.values(), default=0)
         try:
             async with (
                 asyncio.timeout(_UNHEDGED_TIMEOUT if call.kind == "write" else None),
@@ -221,7 +235,7 @@ class EtcdClient:
         else:
             if response.ok and "error" not in message:
                 self._preferred_index = index
-                self._record_revision(message)
+                self._record_revision(message, seen_revision)
                 return message
             _handle_error_response(call, message)
         call.pending_counts[index] -= 1
@@ -232,17 +246,18 @@ class EtcdClient:
         if self._preferred_index == index:
             self._preferred_index = (index + 1) % len(self._urls)
 
-    def _record_revision(self, message: Message) -> None:
+    def _record_revision(self, message: Message, seen_revision: int) -> None:
         if revision := decode_revision(message):
+            self._has_seen_older_revision |= revision < seen_revision
             cluster_id = message["header"].get("cluster_id", "")
-            self._highest_revisions[cluster_id] = max(revision, self._highest_revisions.get(cluster_id, 0))
+            self.highest_revisions[cluster_id] = max(revision, self.highest_revisions.get(cluster_id, 0))
 
-    async def _report_revisions(self) -> None:
+    async def _report_revisions(self, revisions: dict[str, int]) -> None:
         """Tell the storage nodes what was committed, so that they don't form a quorum from old disks."""
 
         async def send_report(address: str) -> None:
             with contextlib.suppress(aiohttp.ClientError, OSError):
-                (await session.put(f"http://{address}{REVISION_REPORT_PATH}", json=self._highest_revisions)).release()
+                (await session.put(f"http://{address}{REVISION_REPORT_PATH}", json=revisions)).release()
 
         async with create_peer_session(self._config, _REPORT_INTERVAL) as session:
             await asyncio.gather(asyncio.sleep(_REPORT_INTERVAL), *map(send_report, self._config.cluster.storage_nodes))

@@ -1,11 +1,17 @@
 """The state of a storage node's etcd directory: its Raft log, and a high-water mark that we keep beside it."""
 
+import contextlib
+import re
 import shutil
 from pathlib import Path
 
 import msgspec
 
+from coengage.cluster.etcd_wal import read_commit_index, write_isolated_log
 from coengage.core.files import write_atomically
+
+# A database page stores each key before its value. Unused pages hold earlier values.
+_APPLIED_INDEX_PATTERN = re.compile(rb"consistent_index(\0{3}.{5})", re.DOTALL)
 
 
 class HighWaterMark(msgspec.Struct, frozen=True):
@@ -33,6 +39,20 @@ class EtcdDisk:
     def write_mark(self, mark: HighWaterMark) -> None:
         self.mark = mark
         write_atomically(self._mark_path, [msgspec.json.encode(mark)])
+
+    def read_commit_index(self) -> int:
+        """Return the index of the last entry that etcd would refuse to overwrite."""
+        applied_indexes = []
+        with contextlib.suppress(OSError):
+            applied_indexes = _APPLIED_INDEX_PATTERN.findall((self.directory / "member/snap/db").read_bytes())
+        return max([read_commit_index(self.directory), *map(int.from_bytes, applied_indexes)])
+
+    def write_isolated_copy(self, output_directory: Path) -> None:
+        shutil.rmtree(output_directory, ignore_errors=True)
+        output_directory.mkdir(0o700)
+        write_isolated_log(self.directory, output_directory)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copytree(self.directory / "member/snap", output_directory / "member/snap")
 
     def reset_for_joining(self) -> None:
         shutil.rmtree(self.directory / "member", ignore_errors=True)

@@ -56,13 +56,17 @@ class EtcdRoster:
 
     async def compare_databases(self) -> None:
         """Raise CorruptFileError if a majority agrees on keys and values that differ from the own member's."""
+        own_checksum, checksums = await self.collect_checksums()
+        checksum, count = collections.Counter(checksums).most_common(1)[0]
+        if own_checksum and checksum and own_checksum != checksum and count >= self._config.cluster.majority:
+            raise CorruptFileError("etcd's database differs from the majority's")
+
+    async def collect_checksums(self) -> tuple[str | None, list[str | None]]:
+        """Return the checksum of the own database and those of all members, at one revision. None: no answer."""
         revision = (await self._etcd.range(_BARRIER_KEY)).revision
         addresses = self._config.cluster.storage_nodes
         checksums = [await self._compute_database_checksum(address, revision) for address in addresses]
-        own_checksum = checksums[addresses.index(self._config.node.address)]
-        checksum, count = collections.Counter(checksums).most_common(1)[0]
-        if own_checksum and checksum and own_checksum != checksum and count >= self._config.cluster.majority:
-            raise CorruptFileError(f"etcd's database differs from the majority's at {revision=}")
+        return checksums[addresses.index(self._config.node.address)], checksums
 
     async def _compute_database_checksum(self, address: str, revision: int) -> str | None:
         # etcd's database has no checksums, and the gateway of etcd 3.4 has no route for HashKV.

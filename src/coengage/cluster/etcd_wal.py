@@ -1,4 +1,4 @@
-"""Reads the end of etcd's write-ahead log, which etcd reports only after it has started to vote.
+"""Reads the end of etcd's write-ahead log, which etcd reports only after it has started to vote, and copies the log.
 
 A log file is a sequence of frames: a 64-bit length word, a Protocol Buffers record, and padding.
 """
@@ -10,10 +10,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import google_crc32c
+
 _LENGTH_WORD = struct.Struct("<Q")
-_RECORD_TYPE, _RECORD_DATA = 1, 3
-_ENTRY_RECORD, _ENTRY_TERM, _ENTRY_INDEX = 2, 2, 3
-_SNAPSHOT_RECORD, _SNAPSHOT_TERM, _SNAPSHOT_INDEX = 5, 2, 1
+_RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
+_METADATA_RECORD, _METADATA_CLUSTER_ID = 1, 2
+_STATE_RECORD, _STATE_TERM, _STATE_COMMIT_INDEX = 3, 1, 3
+_CHECKSUM_RECORD = 4  # Starts a file. A record's checksum covers the data of all records up to it.
+_ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
+_POSITION_FIELDS = {_ENTRY_RECORD: (2, 3), _SNAPSHOT_RECORD: (2, 1)}  # The field numbers of the term and the index.
 
 
 class LogPosition(NamedTuple):
@@ -30,13 +35,65 @@ def read_log_position(etcd_directory: Path) -> LogPosition:
         for frame in _read_frames_backward(path):
             with contextlib.suppress(LookupError, TypeError):  # A power loss can tear the last frames.
                 record = _decode_fields(frame)
-                if record[_RECORD_TYPE] == _SNAPSHOT_RECORD:
-                    snapshot = _decode_fields(record[_RECORD_DATA])
-                    position = max(position, LogPosition(snapshot[_SNAPSHOT_TERM], snapshot[_SNAPSHOT_INDEX]))
-                elif record[_RECORD_TYPE] == _ENTRY_RECORD:
-                    entry = _decode_fields(record[_RECORD_DATA])
-                    return max(position, LogPosition(entry[_ENTRY_TERM], entry[_ENTRY_INDEX]))
+                position = max(position, _decode_position(record[_RECORD_TYPE], record[_RECORD_DATA]))
+                if record[_RECORD_TYPE] == _ENTRY_RECORD:
+                    return position
     return position
+
+
+def read_commit_index(etcd_directory: Path) -> int:
+    """Return the last recorded commit index. etcd does not sync it, so later entries may be committed too."""
+    for path in sorted(etcd_directory.glob("member/wal/*.wal"), reverse=True):
+        for frame in _read_frames_backward(path):
+            with contextlib.suppress(LookupError, TypeError):
+                if (record := _decode_fields(frame))[_RECORD_TYPE] == _STATE_RECORD:
+                    return _decode_fields(record[_RECORD_DATA])[_STATE_COMMIT_INDEX]
+    return 0
+
+
+def write_isolated_log(etcd_directory: Path, output_directory: Path) -> None:
+    """Copy the log with all entries committed, and with another cluster ID, which the other members reject."""
+    paths = sorted(etcd_directory.glob("member/wal/*.wal"))
+    for directory in ("member", "member/wal"):
+        (output_directory / directory).mkdir(0o700)
+    checksum = 0
+    with (output_directory / "member/wal" / paths[0].name).open("wb") as file:
+        for record_type, data in _isolate_records(_read_intact_records(paths)):
+            checksum = google_crc32c.extend(checksum, data)
+            frame = _encode_fields({_RECORD_TYPE: record_type, _RECORD_CHECKSUM: checksum, _RECORD_DATA: data})
+            padding = -len(frame) % 8
+            file.write(_LENGTH_WORD.pack(len(frame) | (padding and 0x80 | padding) << 56) + frame + bytes(padding))
+
+
+def _isolate_records(records: Iterator[tuple[int, bytes]]) -> Iterator[tuple[int, bytes]]:
+    position = LogPosition()
+    for record_type, data in records:
+        if record_type == _METADATA_RECORD:
+            yield record_type, _encode_fields(_decode_fields(data) | {_METADATA_CLUSTER_ID: 1})
+        else:
+            position = max(position, _decode_position(record_type, data))
+            yield record_type, data
+    yield _STATE_RECORD, _encode_fields({_STATE_TERM: position.term, _STATE_COMMIT_INDEX: position.entry_index})
+
+
+def _read_intact_records(paths: list[Path]) -> Iterator[tuple[int, bytes]]:
+    """Yield the type and data of each record before the first that is torn or corrupt."""
+    checksum = 0
+    with contextlib.suppress(LookupError, TypeError):
+        for path in paths:
+            for record in map(_decode_fields, reversed(list(_read_frames_backward(path)))):
+                if record[_RECORD_TYPE] != _CHECKSUM_RECORD:
+                    if google_crc32c.extend(checksum, record[_RECORD_DATA]) != record[_RECORD_CHECKSUM]:
+                        return
+                    yield record[_RECORD_TYPE], record[_RECORD_DATA]
+                checksum = record[_RECORD_CHECKSUM]
+
+
+def _decode_position(record_type: int, data: bytes) -> LogPosition:
+    if record_type not in _POSITION_FIELDS:
+        return LogPosition()
+    fields = _decode_fields(data)
+    return LogPosition(*(fields[number] for number in _POSITION_FIELDS[record_type]))
 
 
 def _read_frames_backward(path: Path) -> Iterator[bytes]:
@@ -67,6 +124,19 @@ def _decode_fields(message: bytes) -> dict[int, Any]:
         else:
             fields[tag >> 3] = value
     return fields
+
+
+def _encode_fields(fields: dict[int, Any]) -> bytes:
+    return b"".join(
+        _encode_varint(number << 3) + _encode_varint(value)
+        if isinstance(value, int)
+        else _encode_varint(number << 3 | 2) + _encode_varint(len(value)) + value
+        for number, value in fields.items()
+    )
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
 
 
 def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:

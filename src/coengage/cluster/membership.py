@@ -8,6 +8,7 @@ import msgspec
 import structlog
 
 from coengage.cluster.etcd import Compare, EtcdClient, Put
+from coengage.cluster.etcd_witness import RevisionWitness
 from coengage.core.config import Config
 from coengage.core.config.cluster import Role
 from coengage.core.errors import UnavailableError
@@ -41,6 +42,7 @@ class Registration:
         self._etcd = etcd
         self._key = NODES_PREFIX + config.node.name
         self._value = msgspec.json.encode(NodeInfo(config.node.name, role, config.node.address, time.time()))
+        self._witness = RevisionWitness(config, etcd, role)
         self._lease = 0
         self._revision = 0
         self._is_stored = False
@@ -51,6 +53,7 @@ class Registration:
             while True:
                 try:
                     await self._refresh_key()
+                    await self._witness.update_record()
                 except UnavailableError as error:
                     logger.warning("registration failed", cause=str(error))
                     await asyncio.sleep(_RETRY_INTERVAL)

@@ -13,7 +13,7 @@ from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership, LeadershipLostError
 from coengage.controller.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.controller.publication import PublicationLoop
-from coengage.controller.records import BuildStatus, RollbackRequest
+from coengage.controller.records import BuildStatus, Publication, RollbackRequest
 from coengage.controller.schedule import Schedule
 from coengage.controller.store import (
     BUILD_REQUEST_KEY,
@@ -26,6 +26,7 @@ from coengage.controller.store import (
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
+from coengage.log.catalog import SALVAGED_PUBLICATIONS_PREFIX
 from coengage.log.cut import read_newest_offset
 
 MAX_TERM_FAILURES = 3  # The cause may be this controller, for example if it is cut off from the workers.
@@ -74,6 +75,11 @@ class Coordinator:
         result = await self._leadership.etcd.range(CONTROLLER_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
         self._keys |= {item.key: item for item in result.items}
         self._revision = result.revision
+        publisher = self._publication_loop.publisher
+        for item in result.items:
+            if item.key.startswith(SALVAGED_PUBLICATIONS_PREFIX):
+                current = decode_record(item.value, Publication).current
+                publisher.min_version = max(publisher.min_version, current.version if current else 0)
 
     async def _write_status(self) -> None:
         stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(self._runner.status)

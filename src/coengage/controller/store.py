@@ -10,6 +10,7 @@ from coengage.cluster.etcd import EtcdClient, Put, Range, RangeResult
 from coengage.controller.records import Publication, ServerReport, Snapshot
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import Manifest
+from coengage.log.catalog import PUBLICATION_KEY as PUBLICATION_KEY
 
 Record = TypeVar("Record")
 
@@ -20,7 +21,6 @@ BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the reque
 ROLLBACK_REQUEST_KEY = "/controller/rollback-request"
 MANIFESTS_PREFIX = "/manifests/"
 _PARTIAL_NAME_PREFIX = "partial-"  # Such a manifest lists files of a running build, for the servers to prefetch.
-PUBLICATION_KEY = "/publication/state"
 REPORTS_PREFIX = "/publication/reports/"
 # Part of every transaction that writes the publication or a report, so that a poll reads one empty key.
 MARK_CHANGED = Put("/publication/changed", b"")

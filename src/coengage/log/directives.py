@@ -8,11 +8,14 @@ import pyarrow.compute as pc
 
 from coengage.core.events import DIRECTIVE_SCHEMA, EVENT_SCHEMA, Action
 
+# A salvaged deletion keeps the events that were acknowledged after `cutoff_ms`. Its row's `timestamp` holds that time.
+LOGGED_DIRECTIVE_SCHEMA = pa.schema([*DIRECTIVE_SCHEMA, ("acknowledged_at", pa.int64()), ("cutoff_ms", pa.int64())])
+NO_CUTOFF = 0
 
-def encode_directives(action: Action, ids: Sequence[str]) -> pa.Table:
-    zeros = np.zeros(len(ids), np.int32)
-    actions = pa.DictionaryArray.from_arrays(zeros, [action.name])
-    return pa.table([list(ids), pa.repeat("", len(ids)), actions, zeros], schema=EVENT_SCHEMA)
+
+def encode_directives(action: Action, ids: Sequence[str], cutoff_ms: int = NO_CUTOFF) -> pa.Table:
+    actions = pa.DictionaryArray.from_arrays(np.zeros(len(ids), np.int32), [action.name])
+    return pa.table([list(ids), pa.repeat("", len(ids)), actions, np.full(len(ids), cutoff_ms)], schema=EVENT_SCHEMA)
 
 
 def remove_superseded(rows: pa.Table) -> pa.Table:
@@ -24,9 +27,10 @@ def remove_superseded(rows: pa.Table) -> pa.Table:
 
 
 def decode_directives(rows: pa.Table) -> pa.Table:
-    """Return the directives in force among `rows`, in DIRECTIVE_SCHEMA."""
+    """Return the directives in force among `rows`, in LOGGED_DIRECTIVE_SCHEMA."""
     last_rows = remove_superseded(rows)
-    return pa.table([_get_actions(last_rows), last_rows["user_id"], last_rows["offset"]], schema=DIRECTIVE_SCHEMA)
+    columns = last_rows.select(["user_id", "offset", "acknowledged_at", "timestamp"]).columns
+    return pa.table([_get_actions(last_rows), *columns], schema=LOGGED_DIRECTIVE_SCHEMA)
 
 
 def select_deletions(directives: pa.Table) -> pa.Table:
@@ -37,8 +41,10 @@ def remove_deleted(events: pa.Table, deletions: pa.Table) -> pa.Table:
     """Remove the events that precede their user's deletion. A user's first row in `deletions` counts."""
     if deletions.num_rows == 0 or events.num_rows == 0:
         return events
-    deletion_offsets = deletions["offset"].take(pc.index_in(events["user_id"], deletions["id"]))
-    return events.filter(pc.greater(events["offset"], deletion_offsets.fill_null(0)))
+    indexes = pc.index_in(events["user_id"], deletions["id"])
+    offsets, cutoffs = (deletions[name].take(indexes).fill_null(0).to_numpy() for name in ("offset", "cutoff_ms"))
+    is_after_cutoff = (cutoffs != NO_CUTOFF) & (events["acknowledged_at"].to_numpy() > cutoffs)
+    return events.filter((events["offset"].to_numpy() > offsets) | is_after_cutoff)
 
 
 def _get_actions(rows: pa.Table) -> pa.ChunkedArray:

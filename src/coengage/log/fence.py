@@ -27,7 +27,7 @@ _FENCES_END = get_prefix_end(_FENCES_PREFIX)
 _CONCURRENCY_MS = 300
 _RETENTION_MS = 120_000
 _MAX_CLOCK_ERROR_MS = 3000
-_MAX_ID_COUNT = 20_000  # A larger commit fences all IDs.
+MAX_ID_COUNT = 20_000  # A larger commit fences all IDs.
 
 
 class LateWriteError(UnavailableError):
@@ -40,37 +40,41 @@ class _Fence(msgspec.Struct, array_like=True):
 
 
 class FencedWrite:
-    def __init__(self, segment: Segment, blocks: list[Buffer], arrival_ms: int) -> None:
+    def __init__(self, segment: Segment, blocks: list[Buffer], arrival_ms: int, checked_revision: int = 0) -> None:
         """`arrival_ms` is the cluster's time at which a server received the oldest batch in `segment`."""
         self.segment, self.blocks, self._arrival_ms = segment, blocks, arrival_ms
-        self._checked_revision = 0
+        self._checked_revision = checked_revision
+
+    @property
+    def _first_key(self) -> str:
+        return _get_key(self._arrival_ms)
 
     @property
     def condition(self) -> Compare:
-        return Compare(_get_key(self._arrival_ms), "mod_revision", "<", self._checked_revision + 1, _FENCES_END)
+        return Compare(self._first_key, "mod_revision", "<", self._checked_revision + 1, _FENCES_END)
 
     def create_fence(self, name: str, time_ms: int) -> list[Operation]:
-        fence = _Fence(self._hash_ids().tobytes() if self.segment.row_count <= _MAX_ID_COUNT else None)
+        fence = _Fence(self._hash_ids().tobytes() if self.segment.row_count <= MAX_ID_COUNT else None)
         expiry = Delete(_FENCES_PREFIX, end=_get_key(time_ms - _RETENTION_MS))
         return [Put(_get_key(time_ms) + name, msgspec.msgpack.encode(fence)), expiry]
 
     async def check_new_fences(self, etcd: EtcdClient, clock: ClusterClock) -> bool:
         """Make `condition` hold again, or raise LateWriteError. Return False if it already held."""
-        result = await etcd.range(
-            _get_key(self._arrival_ms), end=_FENCES_END, min_mod_revision=self._checked_revision + 1
-        )
+        result = await etcd.range(self._first_key, end=_FENCES_END, min_mod_revision=self._checked_revision + 1)
         now_ms = (await clock.read_time()).latest_ms
         if now_ms - self._arrival_ms > _RETENTION_MS:
             raise LateWriteError(f"the batch arrived {now_ms - self._arrival_ms} ms ago")
-        # A fence in the future is from before the clocks were set back.
-        start_key, end_key = _get_key(self._arrival_ms + _CONCURRENCY_MS), _get_key(now_ms + _MAX_CLOCK_ERROR_MS)
         fences = [
-            msgspec.msgpack.decode(item.value, type=_Fence) for item in result.items if start_key <= item.key < end_key
+            msgspec.msgpack.decode(item.value, type=_Fence) for item in result.items if self._is_later(item.key, now_ms)
         ]
         if fences and self._has_common_id(fences):
             raise LateWriteError("a later deletion, hide or unhide was saved while the batch waited: send it again")
         self._checked_revision = result.revision
         return bool(result.items)
+
+    def _is_later(self, fence_key: str, now_ms: int) -> bool:
+        # A fence in the future is from before the clocks were set back.
+        return _get_key(self._arrival_ms + _CONCURRENCY_MS) <= fence_key < _get_key(now_ms + _MAX_CLOCK_ERROR_MS)
 
     def _has_common_id(self, fences: list[_Fence]) -> bool:
         own_hashes = self._hash_ids()
@@ -89,6 +93,15 @@ class FencedWrite:
             return hashes
         is_user = pc.equal(rows["event_type"].cast(pa.string()), Action.DELETE_USER.name)
         return np.where(is_user.to_numpy(), hashes, ~hashes)
+
+
+class CheckedWrite(FencedWrite):
+    """Rows that account for the directives up to `checked_revision`, which was read at `arrival_ms`."""
+
+    _first_key = _FENCES_PREFIX
+
+    def _is_later(self, fence_key: str, now_ms: int) -> bool:
+        return True
 
 
 def _get_key(time_ms: int) -> str:

@@ -17,15 +17,12 @@ from coengage.log.catalog import Catalog
 from coengage.log.compaction import Compactor
 from coengage.log.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.garbage import GarbageCollector
-from coengage.log.repair import NodeRepairer, find_missing_segments
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.repair import SECONDS_PER_SEGMENT, NodeRepairer, find_missing_segments, list_segment_files
 from coengage.log.status import STATUS_KEY, LogStatus
 
 PASS_INTERVAL = 5.0
 MAX_UNMERGED_PASSES = 12  # A segment is merged after this many passes, however small the result.
 _BACKLOG_PASS_INTERVAL = 0.5
-_LISTING_TIMEOUT = 3.0
-_SECONDS_PER_SEGMENT = 1e-4  # Extends the interval and the timeout, because a pass reads the whole catalog.
 
 logger = structlog.get_logger(__name__)
 
@@ -70,12 +67,12 @@ class _Maintenance:
 
     def get_pass_interval(self) -> float:
         has_backlog = self._status is not None and self._status.unmerged_byte_count > 2 * MAX_MERGED_BYTES
-        return (_BACKLOG_PASS_INTERVAL if has_backlog else PASS_INTERVAL) + self._get_catalog_seconds()
+        catalog_seconds = SECONDS_PER_SEGMENT * len(self._previous_names or ())
+        return (_BACKLOG_PASS_INTERVAL if has_backlog else PASS_INTERVAL) + catalog_seconds
 
     async def run_pass(self, retained_offset: int) -> None:
         is_compacting = self._compaction_task and not self._compaction_task.done()
-        results = zip(self._addresses, await asyncio.gather(*map(self._list_segments, self._addresses)), strict=True)
-        listings = {address: listing for address, listing in results if listing is not None}
+        listings = await list_segment_files(self._files, self._addresses, len(self._previous_names or ()))
         catalog = await self._collector.collect_garbage(listings)
         if not is_compacting:
             # Segments that are newer than the previous pass stay unmerged, because tailers are reading them.
@@ -89,18 +86,6 @@ class _Maintenance:
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
         self._past_revisions.append(catalog.revision)
         await self._publish_status(catalog, self._start_repairs(catalog, listings))
-
-    def _get_catalog_seconds(self) -> float:
-        return _SECONDS_PER_SEGMENT * len(self._previous_names or ())
-
-    async def _list_segments(self, address: str) -> dict[str, int] | None:
-        try:
-            async with asyncio.timeout(_LISTING_TIMEOUT + self._get_catalog_seconds()):
-                sizes = await self._files.list_files(address)
-        except (UnavailableError, TimeoutError):
-            return None
-        prefixes = (f"{WRITTEN_DIRECTORY}/", f"{MERGED_DIRECTORY}/")
-        return {name: size for name, size in sizes.items() if name.startswith(prefixes)}
 
     def _start_repairs(self, catalog: Catalog, listings: dict[str, dict[str, int]]) -> dict[str, int]:
         """Return the number of segments that each listed node lacks."""

@@ -1,6 +1,7 @@
 """Restoration of one storage node's missing and corrupt copies."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections.abc import Mapping, Sequence
@@ -9,8 +10,10 @@ import structlog
 
 from coengage.cluster.file_client import FileClient
 from coengage.core.errors import UnavailableError
-from coengage.log.segment import Segment
+from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 
+SECONDS_PER_SEGMENT = 1e-4  # Allowed for listing a file, or reading its descriptor.
+_LISTING_TIMEOUT = 3.0
 _CONCURRENT_COPIES = 4
 _MAX_FAILURE_COUNT = 8  # Per pass. A few segments without an intact copy must not block the others.
 _PASS_SECONDS = 30.0  # After this time, the listing is outdated.
@@ -18,6 +21,23 @@ _MIN_SCRUB_RATE = 2e6  # Bytes per second.
 _MAX_SCRUB_PERIOD = 86_400.0  # The rate rises so that every copy is verified within this time.
 
 logger = structlog.get_logger(__name__)
+
+
+async def list_segment_files(
+    files: FileClient, addresses: Sequence[str], segment_count: int
+) -> dict[str, dict[str, int]]:
+    """Return the file sizes by name of each node that answers, in the order of `addresses`."""
+    prefixes = (f"{WRITTEN_DIRECTORY}/", f"{MERGED_DIRECTORY}/")
+
+    async def list_node(address: str) -> dict[str, int] | None:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_LISTING_TIMEOUT + SECONDS_PER_SEGMENT * segment_count):
+                sizes = await files.list_files(address)
+            return {name: size for name, size in sizes.items() if name.startswith(prefixes)}
+        return None
+
+    results = zip(addresses, await asyncio.gather(*map(list_node, addresses)), strict=True)
+    return {address: listing for address, listing in results if listing is not None}
 
 
 def find_missing_segments(segments: Sequence[Segment], listing: Mapping[str, int]) -> list[Segment]:

@@ -1,6 +1,7 @@
 """The storage role: an etcd member, and a file service for the log's segments."""
 
 import asyncio
+import functools
 import gc
 import sys
 
@@ -11,6 +12,7 @@ from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
 from coengage.core.config import Config
 from coengage.log.local_files import StorageFileClient
+from coengage.log.salvage_queue import SalvageQueue
 from coengage.log.segment import MERGED_DIRECTORY
 from coengage.log.storage_routes import add_log_routes
 
@@ -22,10 +24,13 @@ async def run_node(config: Config) -> None:
     mounts = {MERGED_DIRECTORY: merged_directory / config.node.name} if merged_directory else {}
     service = FileService(config, config.node.data_directory / "files", mounts)
     async with EtcdClient(config) as etcd, StorageFileClient(config, service.store) as files:
-        member = EtcdMember(config, etcd)
+        salvage_queue = SalvageQueue(config, service.store)
+        member = EtcdMember(config, etcd, salvage_queue)
+        service.select_deletable = functools.partial(salvage_queue.select_deletable, member.fork_registry)
         service.application.add_routes([*member.routes, ClockService().route])
         add_log_routes(service, config, etcd, files)
         async with service, asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             await member.is_ready.wait()
+            tasks.create_task(salvage_queue.run(etcd, files))
             await Registration(etcd, config, "storage").run()

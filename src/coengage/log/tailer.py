@@ -17,24 +17,24 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.events import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.core.events import LOGGED_EVENT_SCHEMA
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.commit_times import PollHistory
-from coengage.log.directives import decode_directives, remove_deleted, select_deletions
+from coengage.log.directives import LOGGED_DIRECTIVE_SCHEMA, decode_directives, remove_deleted, select_deletions
 from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 
 MAX_CHUNK_ROWS = 250_000
 _PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
-_NO_DIRECTIVES, _NO_EVENTS = DIRECTIVE_SCHEMA.empty_table(), LOGGED_EVENT_SCHEMA.empty_table()
+_NO_DIRECTIVES, _NO_EVENTS = LOGGED_DIRECTIVE_SCHEMA.empty_table(), LOGGED_EVENT_SCHEMA.empty_table()
 
 logger = structlog.get_logger(__name__)
 
 
 class LogChunk(NamedTuple):
-    directives: pa.Table  # DIRECTIVE_SCHEMA. They apply before `events`.
+    directives: pa.Table  # LOGGED_DIRECTIVE_SCHEMA. They apply before `events`.
     events: pa.Table  # LOGGED_EVENT_SCHEMA in offset order, without backfill and without deleted events.
     read_at: float | None  # If set, the log is applied up to this monotonic time once this chunk is.
 
