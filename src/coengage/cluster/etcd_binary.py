@@ -11,6 +11,7 @@ from pathlib import Path
 
 import filelock
 import platformdirs
+import structlog
 
 from coengage.cluster.etcd_process import ETCD_ENVIRONMENT
 from coengage.core.config import Config
@@ -18,6 +19,8 @@ from coengage.core.errors import CoengageError, InvalidInputError
 
 # Earlier versions lack learners and our flags, and 3.5.0 to 3.5.2 can lose applied writes in a crash.
 _SUPPORTED_VERSIONS = ">=3.4.16,!=3.5.0,!=3.5.1,!=3.5.2"
+
+logger = structlog.get_logger(__name__)
 
 
 def find_etcd(config: Config) -> Path:
@@ -40,6 +43,8 @@ def _is_supported_etcd(path: Path) -> bool:
         return False
     match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     version = tuple(map(int, match.groups())) if match else ()
+    if version >= (3, 6):
+        logger.warning("this etcd version is untested: 3.4 and 3.5 are tested", path=str(path), version=version)
     return (3, 4, 16) <= version < (3, 5, 0) or version >= (3, 5, 3)
 
 

@@ -94,9 +94,9 @@ class EtcdMember:
 
     async def run(self) -> None:
         self._executable = await asyncio.to_thread(find_etcd, self._config)
-        create_directory(self._disk.directory)
-        self._disk.directory.chmod(0o700)
         while True:
+            create_directory(self._disk.directory)
+            self._disk.directory.chmod(0o700)
             check_etcd_ports(self._config)
             mode = await self._wait_for_admission()
             self._is_running, self._crashed_at = True, None
@@ -256,6 +256,8 @@ class EtcdMember:
     async def _check_member(self, own_member: EtcdClient) -> None:
         """Promote the member if it is a learner, and advance the high-water mark."""
         status = await own_member.call("maintenance/status", {}, timeout=2)
+        if not self._disk.has_log_directory():  # etcd would keep acknowledging writes to its unlinked file.
+            raise CorruptFileError("etcd's write-ahead log was deleted")
         if status.get("isLearner"):
             await self._roster.promote_learner(status["header"]["member_id"])
             logger.info("etcd has caught up and votes again")
@@ -306,6 +308,7 @@ class EtcdMember:
         )
 
     def _is_disk_full(self) -> bool:
+        create_directory(self._disk.directory)
         return shutil.disk_usage(self._disk.directory).free < _MIN_FREE_BYTES
 
     async def _serve_state(self, _: web.Request) -> web.Response:

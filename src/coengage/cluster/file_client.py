@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import io
 import time
 from collections import Counter, defaultdict
@@ -145,7 +146,7 @@ class FileClient:
     ) -> list[memoryview]:
         """Read each (file, start, end). If `verify(request_index, data)` raises CorruptFileError, try another copy.
 
-        With `is_bulk`, the response has a lower priority than the sender's other traffic.
+        The node then replaces its copy. With `is_bulk`, the response yields to the node's other traffic.
         """
         route = "ranges?bulk" if is_bulk else "ranges"
         queries = [(file.name, int(start), int(end)) for file, start, end in requests]
@@ -156,8 +157,12 @@ class FileClient:
             for index in indexes:
                 _, start, end = queries[index]
                 data, body = body[: end - start], body[end - start :]
-                if verify:
-                    verify(index, data)
+                try:
+                    if verify:
+                        verify(index, data)
+                except CorruptFileError:
+                    await self._request_repair(address, requests[index][0])
+                    raise
                 results.append(data)
             return results
 
@@ -172,6 +177,11 @@ class FileClient:
             return decode_rows(body, [len(requests[index][1]) for index in indexes])
 
         return await self._fetch_all([file for file, _ in requests], fetch)
+
+    async def _request_repair(self, address: str, file: FileReference) -> None:
+        sources = dataclasses.replace(file, addresses=tuple(peer for peer in file.addresses if peer != address))
+        with contextlib.suppress(PeerError):
+            await self._call("POST", address, "repairs", data=msgspec.msgpack.encode(sources))
 
     async def _fetch_all(
         self, files: Sequence[FileReference], fetch: _Fetch[Result], hedge_delay: float | None = None

@@ -11,6 +11,7 @@ from typing import Any, Self
 
 import msgspec
 import numpy as np
+import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -24,11 +25,16 @@ from coengage.core.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_file_checksum
 from coengage.core.rows import Buffer, compute_offsets
+from coengage.core.tasks import cancel_tasks
 
 _MAX_QUERY_BYTES = 1 << 30
 # Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
 _RANGE_THREAD_COUNT = 2
 _REMEMBERED_PREFIX_COUNT = 16
+_MAX_REPAIR_COUNT = 16
+_MIN_REPAIR_INTERVAL = 5.0  # Per file, because many readers report the same one.
+
+logger = structlog.get_logger(__name__)
 
 
 class FileService:
@@ -43,6 +49,7 @@ class FileService:
         # A late upload, such as that of a resumed worker, must not recreate a deleted build.
         self._deleted_prefixes: deque[str] = deque(maxlen=_REMEMBERED_PREFIX_COUNT)
         self._uploads: dict[asyncio.Task[None], str] = {}  # The file name of each pending upload's connection.
+        self._repairs: dict[str, asyncio.Task[None]] = {}  # By file name.
         self.application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_QUERY_BYTES)
         self.application.add_routes(
             [
@@ -53,6 +60,7 @@ class FileService:
                 web.post("/v1/ranges", self._read_ranges),
                 web.post("/v1/rows", self._read_rows),
                 web.put("/v1/replicas", self._replicate_file),
+                web.post("/v1/repairs", self._start_repair),
                 web.get("/v1/checksums/{name:.+}", self._get_checksum),
             ]
         )
@@ -72,6 +80,7 @@ class FileService:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        await cancel_tasks(*self._repairs.values())
         await self._resources.aclose()
 
     async def _put_file(self, request: web.Request) -> web.Response:
@@ -107,13 +116,33 @@ class FileService:
 
     async def _replicate_file(self, request: web.Request) -> web.Response:
         file, sync = await _decode_request(request, tuple[FileReference, bool])
+        await self._download_file(file, sync=sync)
+        return _encode_response(None)
+
+    async def _download_file(self, file: FileReference, *, sync: bool) -> None:
         self.store.check_free_space(file.name, file.size)
         await self._client.download(file, self.store.get_path(file.name), sync=sync)
+
+    async def _start_repair(self, request: web.Request) -> web.Response:
+        async def repair_file() -> None:
+            try:
+                await self._download_file(file, sync=True)
+                logger.warning("replaced a corrupt file", name=file.name)
+            except (CoengageError, OSError) as error:
+                logger.error("cannot replace a corrupt file", name=file.name, error=str(error))
+            await asyncio.sleep(_MIN_REPAIR_INTERVAL)
+            del self._repairs[file.name]
+
+        file = await _decode_request(request, FileReference)
+        if file.name not in self._repairs and len(self._repairs) < _MAX_REPAIR_COUNT:
+            self._repairs[file.name] = asyncio.create_task(repair_file())
         return _encode_response(None)
 
     async def _get_checksum(self, request: web.Request) -> web.Response:
         path = self.store.get_path(request.match_info["name"])
-        return _encode_response(await asyncio.to_thread(compute_file_checksum, path))
+        with contextlib.suppress(OSError):
+            return _encode_response(await asyncio.to_thread(compute_file_checksum, path))
+        return _encode_response(None)
 
     async def _read_ranges(self, request: web.Request) -> web.StreamResponse:
         queries = await _decode_request(request, list[RangeQuery])

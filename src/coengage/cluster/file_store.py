@@ -47,7 +47,9 @@ class FileStore:
 
     def get_free_bytes(self, name: str = "") -> int:
         """Return the space beyond the reserved space, on the disk that would hold `name`."""
-        return shutil.disk_usage(self._mounts.get(name.partition("/")[0], self._directory)).free - self._reserved_bytes
+        root = self._mounts.get(name.partition("/")[0], self._directory)
+        create_directory(root)  # A repair follows its deletion.
+        return shutil.disk_usage(root).free - self._reserved_bytes
 
     def check_free_space(self, name: str, size: int) -> None:
         """Raise UnavailableError if a file of `size` bytes would use the reserved space."""
@@ -86,7 +88,7 @@ class FileStore:
         """Return the size of each complete file whose name starts with `prefix`."""
         sizes = {}
         for name, path in self._walk_tree(prefix):
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(OSError):  # An unreadable file counts as missing.
                 if not name.endswith(("/", TEMPORARY_SUFFIX)):
                     sizes[name] = path.stat().st_size
         return sizes

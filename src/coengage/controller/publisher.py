@@ -151,7 +151,7 @@ class Publisher:
         previous = publication.previous
         template = previous if previous and previous.graph == graph else publication.current
         assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
-        candidate = VersionRecord(max(publication.last_version, self.min_version) + 1, graph, assignments)
+        candidate = VersionRecord(max(publication.last_version + 1, self.min_version + 1), graph, assignments)
         return replace(publication, candidate=candidate, switching=False, last_version=candidate.version)
 
     def _find_rejection(self, version: int, groups: list[list[Holding]]) -> str | None:

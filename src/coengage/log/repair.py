@@ -81,7 +81,10 @@ class NodeRepairer:
 
     async def _scrub_segments(self, segments: Sequence[Segment]) -> None:
         now = time.monotonic()
-        times = {segment.name: self._verification_times.get(segment.name, now) for segment in segments}
+        # The order is random, so that a series of short leaderships doesn't verify only the oldest segments.
+        times = {
+            segment.name: self._verification_times.get(segment.name) or now - random.random() for segment in segments
+        }
         self._verification_times = times
         rate = max(_MIN_SCRUB_RATE, sum(segment.size for segment in segments) / _MAX_SCRUB_PERIOD)
         self._next_scrub_time = max(self._next_scrub_time, now - _PASS_SECONDS)
