@@ -1,66 +1,95 @@
 import asyncio
 import contextlib
+import ctypes
 import random
+import socket
+import time
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock, patch
 
+import numpy as np
 import pytest
+import uvloop
 
+from coengage.cluster.credentials import write_credentials
+from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.retrieval.engine import Engine
+from coengage.retrieval.formats import ITEM_IDS
+from coengage.retrieval.messages import MALFORMED, OVERRUN, READ_IDS, encode_message
+from coengage.server.frames import FRAME
 from coengage.server.shards import client as shard_client
 from coengage.server.shards.client import ShardClient
 from coengage.server.shards.hedge_delay import HedgeDelay
-from coengage.server.shards.service import GRAPH_READ, LIVE_READ, SHARD_PORT_OFFSET, ShardService
+from coengage.server.shards.read_kernels import FRESH, GRAPH_READ, LIVE_READ
+from coengage.server.shards.service import SHARD_PORT_OFFSET, ShardService
+from coengage.server.shards.streams import PeerStreams
 from coengage.server.versions.routes import ShardRoute
+from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until_async
 
 VERSION = 7
+ANSWER_FUNCTION = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 5)
 
 
 class Replica:
-    """A shard service whose reply is its name followed by the message."""
+    """A shard service whose reply is its name followed by the message, or else `error_code`."""
 
-    def __init__(self, name, shard, version=VERSION, is_replayed=True, is_lagging=False):
-        engine = SimpleNamespace(answer=lambda message: name + bytes(message))
-        loaded = SimpleNamespace(
-            shard=shard, engine=engine, is_replayed=lambda: is_replayed, is_lagging=lambda: is_lagging
-        )
-        self.versions = {version: loaded}
-        self.connections = []
+    def __init__(self, name, shard, version=VERSION, is_replayed=True, is_lagging=False, error_code=None):
+        self.name, self.error_code, self.read_count = name, error_code, 0
+        self.output, self.answer_function = np.empty(32 << 20, np.uint8), ANSWER_FUNCTION(self.answer_message)
+        self.loaded = SimpleNamespace(version=version, shard=shard, max_lag=0 if is_lagging else 1000, engine=Mock())
+        self.loaded.applied_at = np.array([time.monotonic() * is_replayed])
+        self.loaded.engine.shard = SimpleNamespace(context_address=0, output_address=self.output.ctypes.data)
 
-    def create_protocol(self):
-        self.connections.append(ShardService(self.versions))
-        return self.connections[-1]
+    def answer_message(self, context, message, size, output):
+        reply = self.name + ctypes.string_at(message, size)
+        ctypes.memmove(output, reply, len(reply))
+        self.read_count += 1
+        return self.error_code or len(reply)
 
-    async def start(self, port=0):
-        self.server = await asyncio.get_running_loop().create_server(self.create_protocol, "127.0.0.1", port)
-        self.port = self.server.sockets[0].getsockname()[1]
+    async def start(self, port=0, config=None):
+        self.streams = PeerStreams()
+        self.service = ShardService(self.streams)
+        address = ctypes.cast(self.answer_function, ctypes.c_void_p).value
+        with patch("coengage.server.shards.service._get_function_address", return_value=address):
+            self.service.set_versions([self.loaded])
+        listener = socket.create_server(("127.0.0.1", port))
+        self.port = listener.getsockname()[1]
+        self.server = await PeerTransport(config or Config()).listen(self.service.create_protocol, listener)
 
     def stop(self):
         self.server.close()
-        for connection in self.connections:
-            connection.transport.abort()
+        for stream in self.streams._streams:
+            self.streams.shut_down_stream(stream)
 
     def pause(self):
-        for connection in self.connections:
-            connection.transport.pause_reading()
+        asyncio.get_running_loop().remove_reader(self.streams._epoll.fileno())
+
+    def resume(self):
+        asyncio.get_running_loop().add_reader(self.streams._epoll.fileno(), self.streams._handle_events)
 
 
 @contextlib.asynccontextmanager
-async def connect_client(*shards):
+async def connect_client(*shards, config=None):
     replicas = [replica for shard in shards for replica in shard]
     for replica in replicas:
-        await replica.start()
+        await replica.start(config=config)
     addresses = [tuple(f"127.0.0.1:{replica.port - SHARD_PORT_OFFSET}" for replica in shard) for shard in shards]
-    client = ShardClient(Config(), Mock())
+    client = ShardClient(config or Config(), Mock())
     client.set_routes({VERSION: [ShardRoute(mapped, mapped) for mapped in addresses]})
+
+    def read_shards(kind=LIVE_READ, message=b"?"):
+        return client.read_shards(VERSION, kind, dict.fromkeys(range(len(shards)), message))
+
     try:
-        yield lambda kind=LIVE_READ: client.read_shards(VERSION, kind, dict.fromkeys(range(len(shards)), b"?"))
+        yield read_shards
     finally:
         await asyncio.sleep(0.01)
         for replica in replicas:
             replica.stop()
+        await wait_until_async(AsyncMock(side_effect=lambda: not client.streams._streams), "closed streams")
 
 
 async def wait_for_reply(read_shards, expected_reply):
@@ -80,6 +109,63 @@ async def test_a_replica_without_the_requested_state_is_never_used(options):
     async with connect_client([Replica(b"a", **options), Replica(b"b", 0)]) as read_shards:
         for _ in range(20):
             assert await read_shards() == ({0: b"b?"}, False)
+
+
+@pytest.mark.parametrize("error_code", [MALFORMED, OVERRUN])
+async def test_a_failed_answer_is_repeated_on_another_replica(error_code):
+    failing = Replica(b"a", 0, error_code=error_code)
+    async with connect_client([failing, Replica(b"b", 0)]) as read_shards:
+        while failing.read_count < 2:
+            assert await read_shards() == ({0: b"b?"}, False)
+
+
+async def test_a_real_engine_answers_over_a_socket_as_it_does_in_its_process(tmp_path):
+    engine = Engine(write_graph(generate_graph(1), tmp_path, 1), 0, tmp_path)
+    message = encode_message(READ_IDS, ITEM_IDS, 3, np.arange(3, dtype=np.uint32).tobytes())
+    expected, replica = engine.answer(message), Replica(b"a", 0)
+    async with connect_client([replica]) as read_shards:
+        replica.loaded.engine = engine
+        replica.service.set_versions([replica.loaded])
+        assert await read_shards(message=message) == ({0: expected}, False)
+
+
+async def test_a_removed_version_is_refused():
+    replica = Replica(b"a", 0)
+    async with connect_client([replica]) as read_shards:
+        await read_shards()
+        replica.service.set_versions([])
+        with pytest.raises(UnavailableError, match="shard 0"):
+            await read_shards()
+
+
+@pytest.mark.parametrize("security", ["none", "challenge", "tls"])
+def test_concurrent_rounds_of_any_size_get_their_own_replies(security, tmp_path, monkeypatch):
+    monkeypatch.setattr("coengage.server.shards.hedge_delay._INITIAL_HEDGE_DELAY", 1000.0)  # No timer delivers them.
+    config = Config()
+    if security != "none":
+        write_credentials(tmp_path, ["127.0.0.1"])
+        config = Config(security={"secrets_directory": tmp_path, "encrypt_data": security == "tls"})
+    messages = [random.Random(size).randbytes(size) for size in (0, 9 << 20, *range(1, 600), 70_000, 12 << 20, 5)]
+
+    async def read_concurrently():
+        async with connect_client([Replica(b"a", 0)], [Replica(b"", 1)], config=config) as read_shards:
+            await read_shards()
+            return await asyncio.wait_for(asyncio.gather(*(read_shards(message=data) for data in messages)), 60)
+
+    for message, (replies, _) in zip(messages, uvloop.run(read_concurrently()), strict=True):
+        assert (bytes(replies[0]), bytes(replies[1])) == (b"a" + message, message)
+
+
+async def test_a_frame_may_arrive_bytewise_and_an_oversized_one_ends_the_connection():
+    replica = Replica(b"a", 0)
+    await replica.start()
+    reader, writer = await asyncio.open_connection("127.0.0.1", replica.port)
+    for byte in np.array((2, 9, VERSION, 0, LIVE_READ), FRAME).tobytes() + b"??" + b"\xff" * FRAME.itemsize:
+        writer.write(bytes([byte]))
+        await asyncio.sleep(0.001)
+    assert await reader.read() == np.array((3, 9, VERSION, 0, FRESH), FRAME).tobytes() + b"a??"
+    writer.close()
+    replica.stop()
 
 
 async def test_a_lagging_reply_is_replaced_by_a_fresh_one(monkeypatch):
@@ -124,12 +210,12 @@ async def test_a_paused_replica_is_avoided_until_it_resumes():
         for reply in (b"a?", b"b?"):
             await wait_for_reply(read_shards, reply)
         paused.pause()
-        answer = paused.versions[VERSION].engine.answer = Mock(return_value=b"resumed")
+        paused.name, paused.read_count = b"resumed", 0
         for _ in range(100):
             await read_shards()
-        paused.connections[0].transport.resume_reading()
-        await wait_for_reply(read_shards, b"resumed")
-        assert answer.call_count <= 3
+        paused.resume()
+        await wait_for_reply(read_shards, b"resumed?")
+        assert paused.read_count <= 3
 
 
 async def test_a_restarted_replica_is_used_again():

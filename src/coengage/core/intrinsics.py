@@ -18,6 +18,7 @@ from coengage.core.kernels import compile_kernel
 
 # Kernels on raw memory allocate nothing, so they need no reference counting.
 compile_entry = compile_kernel(_nrt=False, no_cfunc_wrapper=True)
+compile_c_entry = compile_kernel(_nrt=False)  # Also callable through a C function pointer.
 compile_helper = compile_kernel(_nrt=False, no_cfunc_wrapper=True, no_cpython_wrapper=True, cache=False)
 compile_inline = compile_kernel(
     _nrt=False, no_cfunc_wrapper=True, no_cpython_wrapper=True, cache=False, forceinline=True
@@ -43,6 +44,7 @@ def define_intrinsic(signature: Any, generate: Callable[..., Any]) -> Any:
         2: lambda _context, first, second: (signature, emit),
         3: lambda _context, first, second, third: (signature, emit),
         4: lambda _context, first, second, third, fourth: (signature, emit),
+        5: lambda _context, first, second, third, fourth, fifth: (signature, emit),
     }
     return intrinsic(typing_functions[len(signature.args)])
 

@@ -29,6 +29,7 @@ Exchange: TypeAlias = Generator[dict[int, bytes], Mapping[int, Buffer], Result]
 
 PROTOCOL_VERSION = 1
 FIND_NODES, READ_IDS, READ_PROFILES, READ_LISTS = range(4)
+MALFORMED, OVERRUN = -1, -2  # Returned instead of the size of a reply.
 MESSAGE = np.dtype(
     [
         ("protocol_version", "i1"),

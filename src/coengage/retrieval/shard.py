@@ -18,10 +18,20 @@ from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, MAX_ROW_LENGTH, ROW_HEADER_SIZE, TABLE_NAMES, decode_row
 from coengage.retrieval.live_state import LiveState
 from coengage.retrieval.memory import Allocator, fill_struct, map_huge_pages
-from coengage.retrieval.messages import FIND_NODES, LIST_QUERY, NODE, READ_IDS, READ_LISTS, Exchange, encode_message
+from coengage.retrieval.messages import (
+    FIND_NODES,
+    LIST_QUERY,
+    MALFORMED,
+    NODE,
+    OVERRUN,
+    READ_IDS,
+    READ_LISTS,
+    Exchange,
+    encode_message,
+)
 from coengage.retrieval.profiles import SEED_TABLE_LENGTH
 from coengage.retrieval.shard_files import ShardFiles
-from coengage.retrieval.shard_reads import MALFORMED, OUTPUT_CAPACITY, OVERRUN, answer_message
+from coengage.retrieval.shard_reads import OUTPUT_CAPACITY, answer_message
 from coengage.retrieval.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, create_hot_table, create_tables
 from coengage.retrieval.texts import decode_texts, encode_texts
 

@@ -2,7 +2,7 @@
 
 from coengage.core.events import MAX_ID_BYTES
 from coengage.core.intrinsics import (
-    compile_entry,
+    compile_c_entry,
     compile_helper,
     compile_inline,
     copy_bytes,
@@ -44,10 +44,12 @@ from coengage.retrieval.messages import (
     FIND_NODES,
     LIST_QUERY,
     LIST_QUERY_SIZE,
+    MALFORMED,
     MESSAGE,
     MESSAGE_HEADER_SIZE,
     NODE,
     NODE_SIZE,
+    OVERRUN,
     PROTOCOL_VERSION,
     QUEUE_QUERY_SIZE,
     READ_IDS,
@@ -76,7 +78,6 @@ from coengage.retrieval.tables import (
 )
 from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get_text_size
 
-MALFORMED, OVERRUN = -1, -2
 OUTPUT_CAPACITY = 1 << 30  # Exceeds the largest reply, and a batch of responses with only escaped, longest IDs.
 _DRAFT_OFFSET = OUTPUT_CAPACITY * 3 // 4
 _PREFETCH_DISTANCE = 8
@@ -235,7 +236,7 @@ def _write_live_lists(live_state_address: int, message_address: int, drafts: int
     return target
 
 
-@compile_entry
+@compile_c_entry
 def answer_message(context_address: int, message_address: int, size: int, reply: int) -> int:
     """Write the reply, and return its size with the padding, or MALFORMED or OVERRUN."""
     if not (_has_valid_header(message_address, size) and _has_valid_queries(context_address, message_address)):

@@ -9,8 +9,10 @@ import numpy as np
 from coengage.core.rows import Buffer
 
 MAX_PAYLOAD_BYTES = 1 << 30
-# Payload size, call ID, graph version, shard and kind.
-_HEADER = struct.Struct("<IQqHH")
+FRAME_FORMAT = "IQqHH"
+FRAME = np.dtype(list(zip(("payload_size", "call_id", "version", "shard", "kind"), FRAME_FORMAT, strict=True)))
+FRAME_HEADER_SIZE = FRAME.itemsize
+_HEADER = struct.Struct(f"<{FRAME_FORMAT}")
 _MIN_BUFFER_BYTES = 32 << 10
 _MIN_READ_BYTES = 4 << 10
 

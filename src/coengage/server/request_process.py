@@ -92,6 +92,7 @@ class RequestProcess:
         configure_logging(config.node.name)
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
         self._shards = ShardClient(config, metrics)
+        self._shard_service = ShardService(self._shards.streams)
         retriever = Retriever(
             config.serving, settings.node_state, self._versions, self._shards, lambda: self.channel.call("confirm")
         )
@@ -115,9 +116,11 @@ class RequestProcess:
     async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:
             self._versions[files.version] = await open_version(files, self._config.serving)
+            self._shard_service.set_versions(self._versions.values())
 
     async def unload_version(self, version: int) -> None:
         async with self._version_lock:
+            self._shard_service.set_versions(loaded for loaded in self._versions.values() if loaded.version != version)
             await release_version(self._versions, version)
 
     async def start_serving(self) -> None:
@@ -141,7 +144,7 @@ class RequestProcess:
         )
 
     async def _serve_peer(self, connection: socket.socket) -> None:
-        await self._peer_transport.accept(lambda: ShardService(self._versions), connection)
+        await self._peer_transport.accept(self._shard_service.create_protocol, connection)
 
 
 async def _run_process(control_socket: socket.socket) -> None:

@@ -14,7 +14,7 @@ from coengage.server.http.problems import JSON_RESPONSE_HEAD
 from coengage.server.http.request_queue import Batch
 from coengage.server.node_state import NodeState
 from coengage.server.shards.client import ShardClient
-from coengage.server.shards.service import LIVE_READ
+from coengage.server.shards.read_kernels import LIVE_READ
 from coengage.server.versions.loaded_version import LoadedVersion
 from coengage.server.versions.state import ServingState, SharedServingState
 

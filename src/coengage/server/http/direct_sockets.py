@@ -21,13 +21,13 @@ from coengage.server.http.request_queue import (
 from coengage.server.http.socket_kernels import (
     DESCRIPTOR_LIMIT,
     EVENT_CAPACITY,
-    EVENT_SIZE,
     POLLER,
     RECEIVE_BYTES,
     SOCKET,
     receive_requests,
     send_responses,
 )
+from coengage.server.system_calls import EVENT_SIZE
 
 _EVENT_MASK = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
 

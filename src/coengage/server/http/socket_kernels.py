@@ -1,11 +1,8 @@
 """Kernels that receive requests from sockets and send responses to them. See journal/request-path.md."""
 
-import platform
 import select
-import socket
 
 import numpy as np
-from numba import types
 
 from coengage.core.events import MAX_ID_BYTES
 from coengage.core.intrinsics import (
@@ -23,12 +20,11 @@ from coengage.core.intrinsics import (
 from coengage.retrieval.memory import define_struct
 from coengage.server.http.request_pattern import HEADER_VALUE_MARKER, MAX_MATCH_BYTES, USER_ID_MARKER
 from coengage.server.http.request_queue import QUEUED_REQUEST, RECORD_SIZE, USER_ID_END, USER_ID_OFFSET
+from coengage.server.system_calls import EVENT_SIZE, SEND_FLAGS, epoll_wait, recv, send, writev
 
 DESCRIPTOR_LIMIT = 1 << 16
 RECEIVE_BYTES = 128 << 10
 EVENT_CAPACITY = 2048
-# The size of `struct epoll_event`, which is packed on x86-64 only. Its last 8 bytes start with the descriptor.
-EVENT_SIZE = 12 if platform.machine() == "x86_64" else 16
 
 # One per file descriptor. `prototype` is the address of a QUEUED_REQUEST with the options of the pattern.
 SOCKET = define_struct("connection_id", "request_count", "response_count", "pattern", "pattern_size", "prototype")
@@ -48,13 +44,7 @@ _SOCKET_SIZE = SOCKET.itemsize
 _MAX_VECTOR_COUNT = 1024  # IOV_MAX
 _LOW_BITS = 0x0101010101010101
 _READABLE = select.EPOLLIN
-_SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _SPACE, _HASH, _PERCENT, _AMPERSAND, _PLUS, _TILDE, _DIGIT_ZERO, _LETTER_A = b" #%&+~0a"
-
-_epoll_wait = types.ExternalFunction("epoll_wait", types.int32(types.int32, types.int64, types.int32, types.int32))
-_recv = types.ExternalFunction("recv", types.int64(types.int32, types.int64, types.int64, types.int32))
-_send = types.ExternalFunction("send", types.int64(types.int32, types.int64, types.int64, types.int32))
-_writev = types.ExternalFunction("writev", types.int64(types.int32, types.int64, types.int32))
 
 
 @compile_inline
@@ -126,7 +116,7 @@ def receive_requests(poller_address: int, records: int, free_count: int, arrival
     poller = view_struct(poller_address, POLLER)
     poller.unmatched_descriptor = -1
     if poller.next_event >= poller.event_count:
-        poller.next_event, poller.event_count = 0, _epoll_wait(poller.epoll, poller.events, EVENT_CAPACITY, 0)
+        poller.next_event, poller.event_count = 0, epoll_wait(poller.epoll, poller.events, EVENT_CAPACITY, 0)
     count = 0
     while poller.next_event < poller.event_count and count < free_count:
         poller.next_event += 1
@@ -135,7 +125,7 @@ def receive_requests(poller_address: int, records: int, free_count: int, arrival
         state = view_struct(poller.sockets + _SOCKET_SIZE * descriptor, SOCKET)
         if state.connection_id == 0:  # It was removed after the epoll_wait call.
             continue
-        size = max(0, _recv(descriptor, poller.buffer, RECEIVE_BYTES, 0))
+        size = max(0, recv(descriptor, poller.buffer, RECEIVE_BYTES, 0))
         cursor, end = poller.buffer, poller.buffer + size
         while cursor < end:
             record_address = records + RECORD_SIZE * count
@@ -188,9 +178,9 @@ def send_responses(sockets: int, records: int, count: int, vectors_address: int)
         if vector_count == 0:
             continue
         if vector_count == 1:
-            size = _send(descriptor, load_i64(vector_address), load_i64(vector_address + 8), _SEND_FLAGS)
+            size = send(descriptor, load_i64(vector_address), load_i64(vector_address + 8), SEND_FLAGS)
         else:
-            size = _writev(descriptor, vector_address, vector_count)
+            size = writev(descriptor, vector_address, vector_count)
         complete_count = _advance_vectors(vector_address, vector_count, max(0, size))
         view_struct(state_address, SOCKET).response_count += complete_count
         sent_count += complete_count

@@ -12,7 +12,8 @@ from coengage.core.rows import Buffer
 from coengage.server.metrics import Counter, SharedMetrics
 from coengage.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
 from coengage.server.shards.peer import AVOIDED, HEALTHY, SLOW, SLOW_SECONDS, UNRESPONSIVE, ShardPeer
-from coengage.server.shards.service import FRESH, LAGGING
+from coengage.server.shards.read_kernels import FRESH, LAGGING
+from coengage.server.shards.streams import PeerStreams
 from coengage.server.versions.routes import ShardRoute
 
 READ_TIMEOUT = 2.0
@@ -25,8 +26,14 @@ class _Round:
     """The concurrent reads of one round."""
 
     def __init__(
-        self, version: int, kind: int, messages: Mapping[int, Buffer], replicas: Sequence[Sequence[ShardPeer]]
+        self,
+        streams: PeerStreams,
+        version: int,
+        kind: int,
+        messages: Mapping[int, Buffer],
+        replicas: Sequence[Sequence[ShardPeer]],
     ) -> None:
+        self._streams = streams
         self._version, self._kind, self._messages, self._replicas = version, kind, messages, replicas
         self._tried_peers: set[ShardPeer] = set()
         self._outstanding_counts = dict.fromkeys(messages, 0)
@@ -43,16 +50,23 @@ class _Round:
     async def run(self, hedge_delay: float) -> None:
         # The timeout is counted in timer expirations, so that a pause of this process doesn't exhaust it.
         self._timer = self._loop.call_later(hedge_delay, self._hedge_reads, hedge_delay)
+        self._streams.deliver_replies()  # They determine the peers' health.
+        self._streams.waiters.add(self._count_missing_replies)
         try:
             for shard in self._messages:
-                if not self._send_read(shard, UNRESPONSIVE):
+                if not self._queue_read(shard, UNRESPONSIVE):
                     self._fail(shard)
+            self._streams.send_queued_reads()
             await self._completion
         finally:
             self._timer.cancel()
+            self._streams.waiters.remove(self._count_missing_replies)
 
-    def _send_read(self, shard: int, worst_health: int) -> bool:
-        """Send to the healthiest untried replica. Return False if none has `worst_health` or better."""
+    def _count_missing_replies(self) -> int:
+        return len(self._messages) - len(self.replies)
+
+    def _queue_read(self, shard: int, worst_health: int) -> bool:
+        """Read from the healthiest untried replica. Return False if none has `worst_health` or better."""
         now, chosen_peer = time.monotonic(), None
         for peer in self._replicas[shard]:
             if peer not in self._tried_peers and (health := peer.check_health(now)) <= worst_health:
@@ -63,7 +77,7 @@ class _Round:
             return False
         self._tried_peers.add(chosen_peer)
         self._outstanding_counts[shard] += 1
-        chosen_peer.send_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
+        chosen_peer.queue_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
         return True
 
     def _receive_reply(self, shard: int, kind: int, payload: Buffer) -> None:
@@ -76,7 +90,7 @@ class _Round:
         if kind == LAGGING:
             self._lagging_replies[shard] = payload
         has_fallback = shard in self._lagging_replies
-        if self._outstanding_counts[shard] or self._send_read(shard, SLOW if has_fallback else UNRESPONSIVE):
+        if self._outstanding_counts[shard] or self._queue_read(shard, SLOW if has_fallback else UNRESPONSIVE):
             return
         if has_fallback:
             self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
@@ -92,15 +106,17 @@ class _Round:
     def _hedge_reads(self, elapsed: float) -> None:
         delay = min(elapsed, MAX_HEDGE_DELAY)
         self._timer = self._loop.call_later(delay, self._hedge_reads, elapsed + delay)
+        self._streams.deliver_replies()
         for shard in self._messages.keys() - self.replies.keys():
             if elapsed < SLOW_SECONDS:
-                self._send_read(shard, SLOW)
+                self._queue_read(shard, SLOW)
             elif shard in self._lagging_replies:
                 self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
             elif elapsed < READ_TIMEOUT:
-                self._send_read(shard, AVOIDED)
+                self._queue_read(shard, AVOIDED)
             else:
                 self._fail(shard)
+        self._streams.send_queued_reads()
 
     def _fail(self, shard: int) -> None:
         if not self._completion.done():
@@ -112,6 +128,7 @@ class ShardClient:
     def __init__(self, config: Config, metrics: SharedMetrics) -> None:
         self._transport = PeerTransport(config)
         self._metrics = metrics
+        self.streams = PeerStreams()
         self._peers: dict[str, ShardPeer] = {}
         self._replicas: dict[int, list[list[ShardPeer]]] = {}  # By version and shard, in order of preference.
         self._reordered_at = 0.0
@@ -122,7 +139,7 @@ class ShardClient:
         for address in self._peers.keys() - addresses:
             asyncio.get_running_loop().call_later(2 * READ_TIMEOUT, self._peers.pop(address).close)
         for address in addresses - self._peers.keys():
-            self._peers[address] = ShardPeer(address, self._transport, self._hedge_delay)
+            self._peers[address] = ShardPeer(address, self._transport, self.streams, self._hedge_delay)
         self._replicas = {
             version: [[self._peers[address] for address in route.ready or route.mapped] for route in shards]
             for version, shards in routes.items()
@@ -137,7 +154,7 @@ class ShardClient:
         if (now := time.monotonic()) - self._reordered_at > _REORDER_INTERVAL:
             self._reordered_at = now
             self._reorder_replicas()
-        read_round = _Round(version, kind, messages, self._replicas[version])
+        read_round = _Round(self.streams, version, kind, messages, self._replicas[version])
         await read_round.run(self._hedge_delay.seconds)
         self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
         self._metrics.increment(Counter.HEDGED_SHARD_READS, read_round.message_count - len(messages))

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import socket
 import time
 from collections.abc import Callable
 from typing import TypeAlias
@@ -10,9 +11,11 @@ from typing import TypeAlias
 from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
-from coengage.server.frames import FrameProtocol
+from coengage.server.shards.handover import SocketHandover
 from coengage.server.shards.hedge_delay import HedgeDelay
-from coengage.server.shards.service import FRESH, PING, REFUSED, SHARD_PORT_OFFSET
+from coengage.server.shards.read_kernels import FRESH, PING, REFUSED
+from coengage.server.shards.service import SHARD_PORT_OFFSET
+from coengage.server.shards.streams import PeerStreams
 
 # Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
 ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
@@ -26,28 +29,16 @@ _SILENCE_TIMEOUT = 5.0  # A new connection recovers from a partition sooner than
 _AVOIDANCE_SECONDS = 0.25
 
 
-class _Connection(FrameProtocol):
-    def __init__(self, peer: "ShardPeer") -> None:
-        super().__init__()
-        self._peer = peer
-
-    def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
-        self._peer.receive_reply(call_id, kind, payload)
-
-    def connection_lost(self, error: Exception | None) -> None:
-        if self._peer.connection is self:
-            self._peer.fail_calls()
-
-
 class ShardPeer:
-    def __init__(self, address: str, transport: PeerTransport, hedge_delay: HedgeDelay) -> None:
+    def __init__(self, address: str, transport: PeerTransport, streams: PeerStreams, hedge_delay: HedgeDelay) -> None:
         """`address` is the "host:port" of the peer's file service."""
         self._host, _, port = address.rpartition(":")
         self._port = int(port) + SHARD_PORT_OFFSET
         self._transport = transport
         self._hedge_delay = hedge_delay
         self.mean_latency = 0.0
-        self.connection: _Connection | None = None
+        self._streams = streams
+        self._stream: int | None = None
         self._is_connecting = False
         self._call_ids = itertools.count()
         self._calls: dict[int, tuple[int, ReplyCallback, float]] = {}  # Shard, callback and send time.
@@ -57,9 +48,9 @@ class ShardPeer:
 
     def check_health(self, now: float) -> int:
         """Return one of HEALTHY to UNRESPONSIVE. Reconnect in the background if necessary."""
-        if self.connection is None:
+        if self._stream is None:
             if not self._is_connecting and now >= self._avoided_until:
-                self.send_read(0, 0, PING, b"", lambda *_: None)
+                self.queue_read(0, 0, PING, b"", lambda *_: None)
             return UNRESPONSIVE
         overdue_seconds = now - self._silent_since - self._hedge_delay.seconds if self._calls else 0
         if overdue_seconds < SLOW_SECONDS:
@@ -68,14 +59,15 @@ class ShardPeer:
             self.close()
         return UNRESPONSIVE
 
-    def send_read(self, version: int, shard: int, kind: int, message: Buffer, callback: ReplyCallback) -> None:
+    def queue_read(self, version: int, shard: int, kind: int, message: Buffer, callback: ReplyCallback) -> None:
+        """`PeerStreams.send_queued_reads` must follow."""
         now = time.monotonic()
         if not self._calls:
             self._silent_since = now
         call_id = next(self._call_ids)
         self._calls[call_id] = shard, callback, now
-        if self.connection:
-            self.connection.send_frame(call_id, version, shard, kind, message)
+        if self._stream:
+            self._streams.queue_read(self._stream, call_id, version, shard, kind, message)
             return
         self._unsent_frames.append((call_id, version, shard, kind, message))
         if not self._is_connecting:
@@ -83,37 +75,40 @@ class ShardPeer:
             self._avoided_until = math.inf  # Until its first reply: a paused server still accepts connections.
             start_task(self._connect())
 
-    def receive_reply(self, call_id: int, kind: int, payload: Buffer) -> None:
-        self._silent_since = time.monotonic()
-        self._avoided_until = 0.0 if kind == FRESH else self._silent_since + _AVOIDANCE_SECONDS
+    def receive_reply(self, call_id: int, kind: int, payload: Buffer, received_at: float) -> None:
+        self._silent_since = received_at
+        self._avoided_until = 0.0 if kind == FRESH else received_at + _AVOIDANCE_SECONDS
         shard, callback, sent_at = self._calls.pop(call_id)
-        latency = min(self._silent_since - sent_at, 4 * self._hedge_delay.seconds)
+        latency = min(received_at - sent_at, 4 * self._hedge_delay.seconds)
         self.mean_latency += _LATENCY_SMOOTHING * (latency - self.mean_latency)
         self._hedge_delay.observe_latency(latency)
         callback(shard, kind, payload)
 
     def fail_calls(self) -> None:
         calls, self._calls = self._calls, {}
-        self.connection = None
+        self._stream = None
         self._unsent_frames.clear()
         self._avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
         for shard, callback, _ in calls.values():
             callback(shard, REFUSED, b"")
 
     def close(self) -> None:
-        if self.connection:
-            self.connection.transport.abort()
+        if self._stream:
+            self._streams.shut_down_stream(self._stream)
 
     async def _connect(self) -> None:
+        sockets: list[socket.socket] = []
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT):
-                self.connection = await self._transport.connect(lambda: _Connection(self), self._host, self._port)
+                await self._transport.connect(lambda: SocketHandover(sockets.append), self._host, self._port)
+            self._stream = self._streams.add_stream(sockets.pop(), self)
         except OSError:
-            self.connection = None
+            self._stream = None
         self._is_connecting = False
-        if self.connection is None or self.connection.transport.is_closing():
+        if self._stream is None:
             self.fail_calls()
-            return
-        for frame in self._unsent_frames:
-            self.connection.send_frame(*frame)
-        self._unsent_frames.clear()
+        else:
+            for frame in self._unsent_frames:
+                self._streams.queue_read(self._stream, *frame)
+            self._unsent_frames.clear()
+        self._streams.send_queued_reads()

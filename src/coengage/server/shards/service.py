@@ -1,36 +1,41 @@
-"""Answers the shard reads of other servers."""
+"""Accepts the connections of other servers, and tells the kernel that answers their reads which versions to use."""
 
-from collections.abc import Mapping
+import functools
+from collections.abc import Iterable
+from typing import Any
 
-from coengage.core.errors import UnavailableError
-from coengage.server.frames import FrameProtocol
+import numpy as np
+from numba.core.types import CompileResultWAP
+
+from coengage.retrieval.shard_reads import answer_message
+from coengage.server.shards.handover import SocketHandover
+from coengage.server.shards.read_kernels import SERVED_VERSION
+from coengage.server.shards.streams import PeerStreams
 from coengage.server.versions.loaded_version import LoadedVersion
 
 SHARD_PORT_OFFSET = 1
 
-# Kinds of request frames. A live read needs a replica that has replayed the log, and a graph read does not.
-PING, GRAPH_READ, LIVE_READ = range(3)
-# Kinds of reply frames.
-FRESH, LAGGING, REFUSED = range(3)
+
+def _get_function_address(kernel: Any) -> int:
+    return CompileResultWAP(kernel.overloads[kernel.signatures[0]]).address
 
 
-class ShardService(FrameProtocol):
-    """One connection from a peer."""
+def _describe_version(loaded: LoadedVersion) -> tuple[float, ...]:
+    shard = loaded.engine.shard
+    addresses = _get_function_address(answer_message), shard.context_address, shard.output_address
+    return loaded.version, loaded.shard, *addresses, np.asarray(loaded.applied_at).ctypes.data, loaded.max_lag
 
-    def __init__(self, versions: Mapping[int, LoadedVersion]) -> None:
-        super().__init__()
-        self._versions = versions
 
-    def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
-        loaded = self._versions.get(version)
-        if kind == PING:
-            reply_kind, reply = FRESH, b""
-        elif loaded is None or loaded.shard != shard or (kind == LIVE_READ and not loaded.is_replayed()):
-            reply_kind, reply = REFUSED, b""
-        else:
-            reply_kind = LAGGING if kind == LIVE_READ and loaded.is_lagging() else FRESH
-            try:
-                reply = loaded.engine.answer(payload)
-            except UnavailableError:
-                reply_kind, reply = REFUSED, b""
-        self.send_frame(call_id, version, shard, reply_kind, reply)
+class ShardService:
+    def __init__(self, streams: PeerStreams) -> None:
+        self._streams = streams
+        self._bounds = np.zeros(2, np.int64)
+
+    def set_versions(self, versions: Iterable[LoadedVersion]) -> None:
+        """Answer from `versions`, whose engines must be warm. They stay mapped until the next call."""
+        self._versions = list(versions)
+        self._records = np.array([_describe_version(loaded) for loaded in self._versions], SERVED_VERSION)
+        self._bounds[:] = self._records.ctypes.data, self._records.ctypes.data + self._records.nbytes
+
+    def create_protocol(self) -> SocketHandover:
+        return SocketHandover(functools.partial(self._streams.add_stream, versions=self._bounds.ctypes.data))

@@ -14,7 +14,7 @@ from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.messages import Exchange
 from coengage.server.node_state import SteadyClock
 from coengage.server.shards.client import ShardClient
-from coengage.server.shards.service import GRAPH_READ
+from coengage.server.shards.read_kernels import GRAPH_READ
 from coengage.server.versions.loaded_version import LoadedVersion
 
 _RETRY_DELAY = 0.25

@@ -40,21 +40,21 @@ class LoadedVersion:
             pool_window=config.pool_window,
             live_bytes=config.live_memory,
         )
-        self._applied_at = map_shared_file(files.freshness_path).cast("d")
-        self._max_lag = config.pool_max_lag
+        self.applied_at = map_shared_file(files.freshness_path).cast("d")
+        self.max_lag = config.pool_max_lag
 
     def set_applied_time(self, applied_at: float) -> None:
-        self._applied_at[0] = applied_at
+        self.applied_at[0] = applied_at
 
     def is_replayed(self) -> bool:
-        return self._applied_at[0] > 0
+        return self.applied_at[0] > 0
 
     def get_pool_lag(self) -> float:
         """Return the seconds by which the live state may trail the log. It grows if the main process stops."""
-        return time.monotonic() - self._applied_at[0] if self.is_replayed() else math.inf
+        return time.monotonic() - self.applied_at[0] if self.is_replayed() else math.inf
 
     def is_lagging(self) -> bool:
-        return self.get_pool_lag() > self._max_lag
+        return self.get_pool_lag() > self.max_lag
 
 
 async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedVersion:
