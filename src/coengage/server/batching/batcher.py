@@ -4,11 +4,11 @@ import asyncio
 import math
 import time
 
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import OVERLOAD_DETAIL, UnavailableError
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.server.batching.interval import BatchInterval
-from coengage.server.batching.responder import OVERLOAD_DETAIL, Responder
+from coengage.server.batching.responder import Responder
 from coengage.server.http.direct_sockets import DirectSockets
 from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress, RequestQueue
 

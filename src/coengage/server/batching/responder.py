@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.errors import OVERLOAD_DETAIL
 from coengage.core.intrinsics import get_address
 from coengage.core.tasks import start_task
 from coengage.retrieval.engine import PackedResponses
@@ -17,7 +18,6 @@ from coengage.server.http.request_queue import ARRIVAL_TIME_OFFSET, NO_MIN_VERSI
 from coengage.server.metrics import Counter
 from coengage.server.retriever import Retriever, ServingSnapshot
 
-OVERLOAD_DETAIL = "the server is overloaded"
 _OVERLOAD_RESPONSE = encode_error_response(HttpError(503, OVERLOAD_DETAIL))
 
 
