@@ -96,7 +96,12 @@ The first 3M-node baseline run, which also compiled the kernels, exceeded my 170
 ## Overlapping stages in one process
 
 Overlapping stages each had `thread_count` threads, so the peak of a small build depended on timing (47 to 55 MB at 15,000
-users), and the viral item's memory test failed once. The stages now share the threads. The peaks are then 46, 114, 151 and
-195 MB at 15,000, 30,000, 60,000 and 120,000 users, in each of six runs. The first doubling, at 2.46 times, exceeds that test's
-former bound of 2.3; we did not find which allocation causes the step. That bound is **relaxed** to 2.6. The test also bounds
-the next doubling by 2.3, and both together by 4.
+users), and the viral item's memory test failed once. The stages now share the threads. The peaks were then 46, 114, 151 and
+195 MB at 15,000, 30,000, 60,000 and 120,000 users. The first doubling, at 2.46 times, exceeded that test's bound of 2.3, and
+release 0.2.0 relaxed the bound to 2.6.
+
+Tracing each task showed the step in `train` alone. At 30,000 users the partitions, and so the `records` tasks, go from 2
+to 4. Each batch of records holds the features of its own endpoints, so most nodes were in several batches. `train`
+unpacked all batches, and then copied them into one. It now unpacks one at a time and keeps each node once. The peaks are
+35, 53, 78 and 122 MB, and the bound is 2.3 again. The encoder now counts a node once when it chooses anchors and step
+sizes, so codes change.

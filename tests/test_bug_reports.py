@@ -160,6 +160,6 @@ def test_memory_is_linear_in_the_users_of_a_viral_item(tmp_path):
 
     Recommender.fit(generate_group_events())  # Compiles the kernels, which is slow under tracemalloc.
     small_peak, medium_peak, large_peak = map(measure_peak_memory, [15_000, 30_000, 60_000])
-    assert medium_peak < 2.6 * small_peak  # journal/build-scaling.md describes this step.
+    assert medium_peak < 2.3 * small_peak
     assert large_peak < 2.3 * medium_peak
     assert large_peak < 4 * small_peak

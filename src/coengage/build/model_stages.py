@@ -13,6 +13,7 @@ from coengage.build.plan import Plan
 from coengage.build.tables import (
     concatenate_columns,
     fetch_rows,
+    iterate_messages,
     read_columns,
     read_messages,
     read_pieces,
@@ -29,7 +30,7 @@ from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.lists import truncate_rows
 from coengage.graph.packing import unpack_lists
 from coengage.graph.pagerank import NodeType, SourceNodes
-from coengage.graph.records import EdgeRecords, Edges, NodeFeatures, concatenate_records, join_records
+from coengage.graph.records import EdgeRecords, Edges, NodeFeatures, join_records, merge_records
 from coengage.graph.sorting import sort_lexically
 from coengage.model.encoder import Encoder, encode_nodes, load_encoder_class
 from coengage.model.quantizer import (
@@ -139,7 +140,7 @@ def train_encoder(store: Store, inputs: TrainInputs, task: int) -> TrainResult:
     """Train the encoder, and the quantizer's first level on its output."""
     config, user_count = inputs.graph.plan.config, inputs.graph.plan.get_node_count(NodeType.USER)
     encoder = load_encoder_class(config.encoder).fit(
-        concatenate_records(read_messages(store, inputs.records, 0, EdgeRecords)), config.seed
+        merge_records(iterate_messages(store, inputs.records, 0, EdgeRecords)), config.seed
     )
     parent_count, _ = get_level_sizes(user_count)
     sample = _embed_users(store, inputs.graph, encoder, 0, min(user_count, parent_count * SAMPLES_PER_CENTROID))

@@ -1,7 +1,7 @@
 """Typed access to a build's files: named tuples of arrays, shuffles, and rows that span partitions."""
 
 import random
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import pairwise
 from typing import Any, NamedTuple, TypeVar
@@ -81,13 +81,28 @@ def write_messages(store: Store, name: str, partition: int, messages: Iterable[N
     return write_columns(store, name, partition, pack_arrays([flatten_columns(message) for message in messages]))
 
 
+def _fetch_messages(store: Store, files: Sequence[FileReference], index: int) -> RowRanges:
+    indexes = np.array([index], np.uint32)
+    return store.read_rows([(file, indexes) for file in files])
+
+
+def _unpack_messages(rows: RowRanges, message_type: type[Columns]) -> list[Columns]:
+    return [restore_columns(message_type, arrays) for arrays in unpack_arrays(copy_rows(rows))]
+
+
 def read_messages(
     store: Store, files: Sequence[FileReference], index: int, message_type: type[Columns]
 ) -> list[Columns]:
     """Return message `index` of each of `files`."""
-    indexes = np.array([index], np.uint32)
-    rows = copy_rows(store.read_rows([(file, indexes) for file in files]))
-    return [restore_columns(message_type, arrays) for arrays in unpack_arrays(rows)]
+    return _unpack_messages(_fetch_messages(store, files, index), message_type)
+
+
+def iterate_messages(
+    store: Store, files: Sequence[FileReference], index: int, message_type: type[Columns]
+) -> Iterator[Columns]:
+    """Like `read_messages`, but unpack one message at a time."""
+    for row in _fetch_messages(store, files, index).split([1] * len(files)):
+        yield from _unpack_messages(row, message_type)
 
 
 def write_pieces(store: Store, name: str, arrays: Arrays) -> list[FileReference]:

@@ -1,16 +1,17 @@
 """Edge-centric records: edges with everything that a reader needs to know about their endpoints."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists, compute_offsets
-from coengage.graph.lists import concatenate_lists, get_entry_rows
+from coengage.core.rows import NeighborLists
+from coengage.graph.lists import concatenate_lists, get_entry_rows, take_rows
 from coengage.graph.pagerank import NodeType, SourceNodes
-from coengage.graph.sorting import find_distinct
+from coengage.graph.products import NO_INDEX
+from coengage.graph.sorting import find_distinct, sort_lexically
 
 
 class EdgeType(IntEnum):
@@ -82,9 +83,21 @@ def join_records(edges: Edges, fetch_features: Callable[[NodeType, NDArray[np.ui
     return EdgeRecords(edge_types, edges.weights, source_rows, target_rows, concatenate_features(features))
 
 
-def concatenate_records(batches: Sequence[EdgeRecords]) -> EdgeRecords:
-    edge_types, weights, source_rows, target_rows, nodes = zip(*batches, strict=True)
-    first_rows = compute_offsets([len(features.indexes) for features in nodes])[:-1].astype(np.uint32)
-    shifts = np.repeat(first_rows, [len(column) for column in weights])
-    rows = np.concatenate(source_rows) + shifts, np.concatenate(target_rows) + shifts
-    return EdgeRecords(np.concatenate(edge_types), np.concatenate(weights), *rows, concatenate_features(nodes))
+def _select_features(nodes: NodeFeatures, rows: NDArray[np.int64]) -> NodeFeatures:
+    lists = (take_rows(neighbors, rows, NO_INDEX) for neighbors in (nodes.item_neighbors, nodes.user_neighbors))
+    return NodeFeatures(nodes.is_item[rows], nodes.indexes[rows], nodes.degrees[rows], *lists)
+
+
+def merge_records(batches: Iterable[EdgeRecords]) -> EdgeRecords:
+    """Concatenate the edges of `batches`, keeping the features of each node once. Only one batch is held at a time."""
+    node_keys, features, columns = np.empty(0, np.int64), [], []
+    for edge_types, weights, source_rows, target_rows, nodes in batches:
+        keys = nodes.is_item.astype(np.int64) << 32 | nodes.indexes
+        new_rows = np.flatnonzero(np.isin(keys, node_keys, assume_unique=True, invert=True))
+        node_keys = np.append(node_keys, keys[new_rows])
+        features.append(_select_features(nodes, new_rows))
+        columns.append((edge_types, weights, keys[source_rows], keys[target_rows]))
+    edge_types, weights, *endpoints = map(np.concatenate, zip(*columns, strict=True))
+    order = sort_lexically(node_keys)
+    source_rows, target_rows = order[np.searchsorted(node_keys[order], endpoints)].astype(np.uint32)
+    return EdgeRecords(edge_types, weights, source_rows, target_rows, concatenate_features(features))
