@@ -8,6 +8,7 @@ imported without being declared.
 | --- | --- | --- |
 | aiohttp | `BaseConnector._create_connection`, for the peer handshake and etcd's connection rate | The client reference tells subclasses to override it, but gives another signature and no result type. `socket_factory` returns a socket before it is connected, so it can't run a handshake. |
 | aiohttp | `ResponseHandler`, `_release` and `_conns`, to stop an idle connection's read timer and to reuse the newest connection | None |
+| distributed | An entry in `Worker.extensions`, for the tasks' shared state | `WorkerPlugin`, which replaced it |
 | distributed | `Scheduler.worker_send` and `Worker.stream_handlers`, to send a stage before its tasks | `Client.run` is a separate call that waits for the worker, and is not ordered with tasks. |
 | distributed | `heartbeat_interval`, `Server.close`, and the name `time` in `distributed.batched` | None |
 | tornado | `IOLoop.time`, replaced by `time.monotonic` in controller and worker processes | None. Its documentation says that a monotonic clock is **not supported** any more. Without it, a clock set back stalls every periodic callback, heartbeats included. |

@@ -3,6 +3,7 @@ import time
 from unittest.mock import AsyncMock, Mock
 
 from distributed.batched import BatchedSend
+from tornado.ioloop import PeriodicCallback
 
 from coengage.build.dask_settings import configure_dask
 from coengage.core.config import parse_config
@@ -27,3 +28,14 @@ async def test_message_is_sent_after_the_clock_is_set_back(monkeypatch):
     await asyncio.wait_for(is_complete.wait(), 5)
     stream.abort()
     assert messages == [{"op": "first"}, {"op": "second"}]
+
+
+async def test_periodic_callback_continues_after_the_clock_is_set_back(monkeypatch):
+    configure_dask(parse_config({}))
+    read_unix_time, calls = time.time, asyncio.Semaphore(0)
+    callback = PeriodicCallback(calls.release, 5)
+    callback.start()
+    monkeypatch.setattr("time.time", lambda: read_unix_time() - 3600)
+    for _ in range(3):
+        assert await asyncio.wait_for(calls.acquire(), 5)
+    callback.stop()

@@ -36,7 +36,8 @@ def configure_dask(config: Config) -> dict[str, Any]:
             "distributed.diagnostics.computations.max-history": 1,
         }
     )
-    # Dask's message batching waits for a Tornado deadline in Unix time. A clock set back by 1 h would stall it for 1 h.
+    # Dask's batches and heartbeats wait for Tornado deadlines in Unix time, so a clock set back by 1 h would stall
+    # them for 1 h. Neither library has a setting for this: see journal/dependencies.md.
     vars(distributed.batched)["time"] = IOLoop.time = time.monotonic  # type: ignore[method-assign, assignment]
     logging.getLogger("distributed").setLevel(logging.WARNING)
     tls_files = get_tls_files(config)

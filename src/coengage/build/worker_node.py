@@ -11,11 +11,11 @@ import time
 import zlib
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 import pyarrow as pa
 import structlog
-from distributed import Status, Worker, get_worker
+from distributed import Status, Worker, WorkerPlugin, get_worker
 
 from coengage.build.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
 from coengage.build.file_exchange import FileExchange
@@ -29,7 +29,6 @@ from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.log.cut import LogCut
 
-_CONTEXT_EXTENSION = "coengage"
 _POLL_INTERVAL = 1.0
 _CONNECT_TIMEOUT = 10.0
 _IDLE_POLLS_BEFORE_TRIM = 30
@@ -59,9 +58,10 @@ class _ReceivedStage:
 
 
 @dataclass
-class _TaskContext:
+class _TaskContext(WorkerPlugin):
     """What the tasks of one scheduler connection share."""
 
+    name = "coengage"
     exchange: FileExchange
     stages: dict[str, _ReceivedStage] = field(default_factory=dict)
 
@@ -72,8 +72,7 @@ class _TaskContext:
         if stage_id in self.stages:
             self.stages.pop(stage_id).cancellation.set_result(None)
 
-    def close(self) -> None:
-        """Dask calls this when the worker closes."""
+    def teardown(self, worker: Worker) -> None:
         for stage_id in list(self.stages):
             self.remove_stage(stage_id)
 
@@ -81,7 +80,7 @@ class _TaskContext:
 def execute_task(stage_id: str, index: int, build_id: str) -> TaskOutcome | Exception:
     """Run one attempt in a Dask worker thread. Pickling keeps Dask from traversing inputs and results."""
     start_time, start_cpu_time = time.monotonic(), time.thread_time()
-    context = get_worker().extensions[_CONTEXT_EXTENSION]
+    context = cast(_TaskContext, get_worker().plugins[_TaskContext.name])
     try:
         stage = context.stages[stage_id]
         task, inputs = stage.function_and_inputs
@@ -100,6 +99,7 @@ def _get_thread_count(config: Config) -> int:
 
 
 def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange) -> Worker:
+    context = _TaskContext(exchange)
     worker = Worker(
         scheduler_address,
         name=config.node.address,
@@ -111,9 +111,9 @@ def _create_worker(config: Config, scheduler_address: str, exchange: FileExchang
             "slow_peers": lambda _: exchange.peers.report_slow_peers(exchange.client.received_bytes),
             "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
         },
+        plugins=(context,),
         **configure_dask(config),
     )
-    worker.extensions[_CONTEXT_EXTENSION] = context = _TaskContext(exchange)
     worker.stream_handlers.update(
         add_stage=context.add_stage, remove_stage=context.remove_stage, set_peers=exchange.peers.set_peers
     )
