@@ -1,6 +1,9 @@
+import time
 from unittest import mock
 
-from coengage.build.dask_scheduler import start_scheduler
+import pytest
+
+from coengage.build.dask_scheduler import BuildScheduler, start_scheduler
 from coengage.core.config import parse_config
 
 
@@ -10,3 +13,13 @@ async def test_scheduler_restarts_after_its_connection_pool_failed_to_close(tmp_
         async with start_scheduler(config, etcd, None) as build_scheduler:
             error = RuntimeError("Cannot change state of expiring Timeout")
             build_scheduler.scheduler.rpc.close = mock.AsyncMock(side_effect=[error, None])
+
+
+@pytest.mark.parametrize(("live_age", "paused_age"), [(0, 10), (3600, 3610), (0, -3590)])
+def test_only_the_paused_worker_is_unresponsive_after_a_clock_step(live_age, paused_age):
+    workers = {}
+    for name, age in ("live", live_age), ("paused", paused_age):
+        workers[name] = mock.Mock(last_seen=time.time() - age, nthreads=2)
+        workers[name].name = name
+    scheduler = BuildScheduler(mock.Mock(workers=workers, running=set(workers.values())), None, None, None)
+    assert list(scheduler.get_free_threads()) == ["live"]

@@ -107,11 +107,12 @@ class BuildScheduler:
             self._send_message(worker, "remove_stage", stage_id=stage.stage_id)
 
     def _get_responsive_workers(self) -> dict[str, WorkerState]:
-        workers = self.scheduler.running
+        workers, now = self.scheduler.running, time.time()
         # Relative to the newest heartbeat, so that a pause or clock jump of this process suspects nobody.
-        newest_heartbeat = max((worker.last_seen for worker in workers), default=0)
+        # After the clock was set back, older heartbeats have later times.
+        newest_time = min((worker.last_seen for worker in workers), key=lambda seen: abs(now - seen), default=0)
         timeout = _MISSED_HEARTBEATS * heartbeat_interval(len(self.scheduler.workers))
-        return {str(worker.name): worker for worker in workers if newest_heartbeat - worker.last_seen < timeout}
+        return {str(worker.name): worker for worker in workers if abs(newest_time - worker.last_seen) < timeout}
 
     def _send_message(self, worker: WorkerState, handler: str, **arguments: object) -> None:
         """Use the stream that carries the worker's tasks, so that the message precedes later tasks."""
