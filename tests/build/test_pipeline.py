@@ -12,6 +12,7 @@ from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tables import read_lists
 from coengage.core.config import parse_config
+from coengage.core.errors import InvalidInputError
 from coengage.graph.budgets import SMALL_LISTS, SMALL_SAMPLING
 from coengage.graph.lists import concatenate_lists
 from coengage.graph.pagerank import NodeType
@@ -116,6 +117,13 @@ def test_tiny_logs_of_an_unlisted_event_type_build(tmp_path, event_count, shard_
     events = create_events(range(event_count), range(event_count), ["removed"] * event_count)
     manifest = run_build(tmp_path, events, shard_count=shard_count)
     assert manifest.event_count == manifest.user_count == manifest.item_count == event_count
+
+
+def test_too_many_items_are_refused_before_the_joins(tmp_path, monkeypatch):
+    monkeypatch.setattr("coengage.build.pipeline.MAX_ITEM_COUNT", 10)
+    with pytest.raises(InvalidInputError, match=r"item_count=\d+ must be at most 10"):
+        run_build(tmp_path, EVENTS[:1000])
+    assert not (tmp_path / "build/segments").exists()
 
 
 def test_one_repeated_pair_leaves_other_partitions_empty(tmp_path):

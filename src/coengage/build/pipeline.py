@@ -54,6 +54,7 @@ from coengage.graph.pagerank import NodeType
 from coengage.graph.products import NO_INDEX
 from coengage.model.quantizer import get_level_sizes
 from coengage.retrieval.encoders import REPLICATED_ID_BYTES
+from coengage.retrieval.formats import MAX_ITEM_COUNT
 
 # Each stage's typical share of a large build's time.
 STAGE_SHARES = {
@@ -89,8 +90,9 @@ def _assign_indexes(executor: Executor, source: EventSource, config: Config, bud
     user_boundaries = compute_offsets([result.user_count for result in aggregates])
     item_boundaries = compute_offsets([result.item_count for result in indexes])
     user_count, item_count = int(user_boundaries[-1]), int(item_boundaries[-1])
-    if max(user_count, item_count) >= NO_INDEX:
-        raise InvalidInputError(f"{user_count=} and {item_count=} must be below {NO_INDEX}: set build.history_window")
+    for name, count, limit in ("user_count", user_count, NO_INDEX - 1), ("item_count", item_count, MAX_ITEM_COUNT):
+        if count > limit:
+            raise InvalidInputError(f"{name}={count} must be at most {limit}: set build.history_window")
     lists = get_list_budget(user_count + item_count, budget_scale)
     newest_time = max(result.newest_time for result in aggregates)
     plan = Plan(config.build, config.ranking, sampling, lists, newest_time, (user_boundaries, item_boundaries))
