@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from coengage.build.list_stages import HOT_SHARE, MAX_HOT_ITEMS
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import get_partition_count
 from coengage.build.remote_store import COPY_COUNT
@@ -29,7 +30,7 @@ _OPERAND_READS_PER_ROW = 35
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
 _PROCESS_BYTES = 250e6
-_HOT_ROW_BYTES_PER_ITEM, _MAX_HOT_ROW_BYTES = 8, 200e6
+_HOT_ROW_BYTES = 800
 _MAX_LIVE_EVENTS = 110e6  # These fill a shard's ring buffers.
 _MAX_LIVE_TABLE_USERS = 1 << 20  # A shard's live hash tables stop growing at this user count.
 
@@ -115,8 +116,8 @@ class Scenario:
     def shard_bytes(self) -> float:
         """One server's files of one version."""
         shard_count = self.layout.shard_count
-        hot_row_bytes = min(self.workload.item_count * _HOT_ROW_BYTES_PER_ITEM, _MAX_HOT_ROW_BYTES) * (shard_count > 1)
-        common_bytes = hot_row_bytes + self.estimate("common_bytes")
+        hot_row_count = min(self.workload.item_count * HOT_SHARE, MAX_HOT_ITEMS) * (shard_count > 1)
+        common_bytes = hot_row_count * _HOT_ROW_BYTES + self.estimate("common_bytes")
         return self.estimate("sharded_bytes") / shard_count + self.shard_id_bytes + common_bytes
 
     @property

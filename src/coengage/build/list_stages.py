@@ -41,8 +41,8 @@ from coengage.retrieval.encoders import (
 )
 from coengage.retrieval.formats import POPULAR_LENGTH
 
-_HOT_SHARE = 0.01
-_MAX_HOT_ITEMS = 250_000
+HOT_SHARE = 0.01
+MAX_HOT_ITEMS = 250_000
 
 
 class _HotLists(NamedTuple):
@@ -104,7 +104,7 @@ def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListRe
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
         arrays = encode_item_lists(first_item + start, slice_rows(neighbors, start, end))
         item_files.append(ShardFile(shard, end - start, store.write_arrays(f"item-lists/{partition}-{shard}", arrays)))
-    hot_count = min(int(len(nodes.degrees) * _HOT_SHARE), _MAX_HOT_ITEMS // inputs.plan.partition_count)
+    hot_count = min(int(len(nodes.degrees) * HOT_SHARE), MAX_HOT_ITEMS // inputs.plan.partition_count)
     hot_rows = sort_lexically(nodes.degrees)[::-1][: hot_count if inputs.shard_count > 1 else 0]
     hot_items = (hot_rows + first_item).astype(np.uint32)
     hot_lists = _HotLists(hot_items, take_rows(neighbors, hot_rows, budget.max_item_neighbors))

@@ -69,6 +69,7 @@ def command(
     click.echo(
         f"serving.shards = {plan.shard_count}, serving.processes = {plan.process_count}, "
         f'build.task_memory = "{plan.task_memory >> 20}MiB"\n'
+        f'build.history_window = "{history:.0f}s", log.retention = "{history:.0f}s"\n'
         f"Memory: {plan.server_memory_bytes / _GIB:,.1f} GiB per server, "
         f"{plan.worker_memory_bytes / _GIB:,.1f} GiB per worker\n"
         f"Serving: {plan.serving_cores:g} busy cores in server and storage processes\n"
