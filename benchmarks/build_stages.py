@@ -144,7 +144,7 @@ def main(nodes, threads, outliers, task_memory):
     print(f"{'stage':12}{'seconds':>9}{'CPU us/node':>13}{'slowest/median':>16}{'peak MiB':>10}")
     for name, seconds, cpu_seconds, skew, memory in executor.stages:
         print(f"{name:12}{seconds:9.1f}{cpu_seconds / nodes * 1e6:13.1f}{skew:16.2f}{memory:10}")
-    serving_bytes = sum(file.size for files in (manifest.common_files, *manifest.shard_files) for file in files)
+    serving_bytes = sum(file.size for file in manifest.serving_files)
     totals = {
         "seconds": round(sum(stage.seconds for stage in executor.stages), 1),
         "cpu_microseconds_per_node": round(sum(stage.cpu_seconds for stage in executor.stages) / nodes * 1e6, 1),

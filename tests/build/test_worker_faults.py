@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -28,6 +29,20 @@ def get_checksums(manifest):
 async def read_published_checksums(config):
     async with EtcdClient(config) as etcd:
         return get_checksums(await read_manifest(etcd, (await read_status(etcd)).current.graph.build_id))
+
+
+async def read_build_status(config):
+    async with EtcdClient(config) as etcd:
+        return (await read_status(etcd)).build
+
+
+@contextlib.contextmanager
+def pause_node(cluster, name):
+    cluster.signal_node(name, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.signal_node(name, signal.SIGCONT)
 
 
 @pytest.fixture(scope="module")
@@ -60,6 +75,17 @@ def test_export_command_reads_the_workers_files_and_overwrites_nothing(cluster, 
     assert "already exists" in run_cli(*arguments, "--url", cluster.url).stderr
 
 
+def test_export_without_any_copy_of_a_file_names_the_cause_and_remedy(cluster, tmp_path):
+    for path in cluster.data_directory.glob("worker-*/files/*/user-embeddings/0*"):
+        path.unlink()
+    arguments = "export", "--output-directory", tmp_path, "--table", "codes"
+    result = run_cli(*arguments, "--url", cluster.url)
+    assert result.returncode and "disk is nearly full" in result.stderr and "`coengage build`" in result.stderr
+    assert not list(tmp_path.iterdir())
+    cluster.run_command("build")
+    assert "codes" in cluster.run_command(*arguments)["tables"]
+
+
 def test_cluster_and_local_builds_are_identical(cluster, expected_checksums):
     assert asyncio.run(read_published_checksums(cluster.config)) == expected_checksums
 
@@ -87,6 +113,23 @@ def test_build_restarts_after_losing_both_copies_of_its_files(cluster, expected_
     assert first_build_id != published_build_id
     assert asyncio.run(read_published_checksums(cluster.config)) == expected_checksums
     assert not list(cluster.data_directory.glob(f"worker-2/files/{first_build_id}/*/*"))
+
+
+def test_build_restarts_after_losing_both_copies_during_publication(cluster, expected_checksums):
+    def get_publishing_build():
+        build = asyncio.run(read_build_status(cluster.config))
+        return build.state == "publishing" and build
+
+    with Client(cluster.url) as client, contextlib.ExitStack() as stack:
+        request_id = json.loads(client.send_request("POST", "/v1/builds"))["request_id"]
+        with pause_node(cluster, "server-0"):  # It must not download the files before the workers stop.
+            first_build_id = wait_until(get_publishing_build, "the publication", 300).build_id
+            for worker in "worker-0", "worker-1":
+                stack.enter_context(pause_node(cluster, worker))
+        build = wait_until(lambda: (build := client.get_status()["build"])["state"] == "idle" and build, "its end", 300)
+    assert (build["completed_request_id"], build["last_error"]) == (request_id, None)
+    assert build["build_id"] != first_build_id
+    assert asyncio.run(read_published_checksums(cluster.config)) == expected_checksums
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])

@@ -1,6 +1,7 @@
 import asyncio
 import shutil
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -56,6 +57,52 @@ async def test_full_disk_loses_export_files_oldest_first_and_never_serving_files
         await cleanup.evict_export_files({cluster.worker: free_bytes})
         names -= deleted
         assert await list_names(cluster) == names
+
+
+@pytest.fixture
+async def mirrored_workers(cluster):
+    """Return a factory of cleanups, and the export files of the current version that each of two mock workers holds."""
+    files = [
+        replace(describe_file(f"mirrored/{index}", CHUNKS), addresses=addresses)
+        for index, addresses in enumerate([("a", "b"), ("b", "a")] * 2)
+    ]
+    update = {"export_files": files}
+    await cluster.publish_graph("mirrored", shard_count=1, edit_manifest=lambda value: value.model_copy(update=update))
+    disks = {worker: {file.name for file in files} for worker in "ab"}
+    client = mock.AsyncMock()
+    client.list_files.side_effect = disks.get
+    client.delete.side_effect = lambda worker, names: disks[worker].difference_update(names)
+
+    async def create_cleanup():
+        cleanup = WorkerCleanup(cluster.leadership, client, cluster.loop)
+        await cleanup.delete_unused_files(disks, None)
+        return cleanup
+
+    return create_cleanup, disks
+
+
+async def test_full_disks_keep_one_copy_of_each_current_export_file_while_that_frees_enough(mirrored_workers):
+    create_cleanup, disks = mirrored_workers
+    cleanup = await create_cleanup()
+    await cleanup.evict_export_files({"a": 0, "b": 0})
+    assert disks == {"a": {"mirrored/0", "mirrored/2"}, "b": {"mirrored/1", "mirrored/3"}}
+    await cleanup.evict_export_files({"a": 0, "b": 2000})
+    assert disks == {"a": set(), "b": {"mirrored/1", "mirrored/3"}}
+
+
+async def test_new_leader_keeps_a_second_copy_whose_first_copy_is_gone(mirrored_workers):
+    create_cleanup, disks = mirrored_workers
+    disks["a"].remove("mirrored/0")
+    await (await create_cleanup()).evict_export_files({"a": 2000, "b": 0})
+    assert disks == {"a": {"mirrored/1", "mirrored/2", "mirrored/3"}, "b": {"mirrored/0"}}
+
+
+async def test_export_files_of_the_version_that_a_rollback_restored_are_deleted_last(cluster):
+    await cluster.loop.publish_graph(cluster.loop.publication.previous.graph)
+    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop), await list_names(cluster)
+    await cleanup.delete_unused_files([cluster.worker], None)
+    await cleanup.evict_export_files({cluster.worker: 0})
+    assert await list_names(cluster) == names - {"current/edges"}
 
 
 async def test_version_without_worker_copies_loads_from_a_server_or_else_counts_as_lost(cluster):

@@ -121,7 +121,13 @@ class BuildRunner:
         for put in encode_manifest(manifest):
             await self._leadership.write([put])
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
-        await self._publication_loop.publish_graph(graph, cut_clock_time)
+        try:
+            await self._publication_loop.publish_graph(graph, cut_clock_time)
+        except BuildError as error:
+            workers = self._scheduler.get_free_threads().keys()
+            if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
+                raise FilesLostError(error.stage, error.cause) from error
+            raise
         self.status = replace(
             self.status, full_budget_seconds=budget.estimate_full_seconds(read_clock() - cut_clock_time)
         )

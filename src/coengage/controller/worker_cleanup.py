@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from enum import Enum
+from itertools import product
 from typing import NamedTuple
 
 import structlog
@@ -23,11 +25,37 @@ _MIN_FREE_SHARE = 0.5
 logger = structlog.get_logger(__name__)
 
 
-class _BuildFiles(NamedTuple):
-    """A published build's file sizes, by worker and name."""
+class _CopyKind(Enum):
+    """In the order of eviction. Second copies come first, so that all workers free an equal share."""
 
-    serving: dict[str, dict[str, int]]
-    export: dict[str, dict[str, int]]
+    SECOND = "second"
+    REDUNDANT_FIRST = "redundant first"
+    LAST = "last"
+
+
+class _BuildFiles(NamedTuple):
+    """A published build's files, by worker and name."""
+
+    serving: dict[str, dict[str, FileReference]]
+    export: dict[str, dict[str, FileReference]]
+    absent_names: dict[str, set[str]]  # The export files that each worker no longer has.
+
+    def select_copies(self, worker: str, kind: _CopyKind, responsive_workers: Collection[str]) -> list[FileReference]:
+        """Return the copies of `kind` that `worker` holds, and that only exports read."""
+
+        def classify_copy(file: FileReference) -> _CopyKind:
+            holders = [
+                address
+                for address in file.addresses
+                if address in responsive_workers and file.name not in self.absent_names[address]
+            ]
+            if len(holders) == 1:
+                return _CopyKind.LAST
+            return _CopyKind.REDUNDANT_FIRST if holders[0] == worker else _CopyKind.SECOND
+
+        files = self.export[worker]
+        names = files.keys() - self.serving[worker].keys() - self.absent_names[worker]
+        return [files[name] for name in names if classify_copy(files[name]) == kind]
 
 
 class WorkerCleanup:
@@ -35,8 +63,7 @@ class WorkerCleanup:
         self._leadership = leadership
         self._client = client
         self._publication_loop = publication_loop
-        self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need, oldest first.
-        self._evictions: set[tuple[str, str]] = set()  # (build ID, worker)
+        self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need.
 
     async def delete_unused_manifests(self) -> None:
         """Call this only between builds."""
@@ -53,42 +80,52 @@ class WorkerCleanup:
         graphs = [record.graph for record in self._publication_loop.publication.get_records()]
         self._builds = {
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)
-            for graph in sorted(graphs, key=lambda graph: (graph.log_offset, graph.cut_time_ms))
+            for graph in graphs
         }
-        self._evictions = {eviction for eviction in self._evictions if eviction[0] in self._builds}
         await asyncio.gather(*(self._clean_worker(worker, running_build_id) for worker in workers))
 
     async def evict_export_files(self, free_bytes: Mapping[str, int]) -> None:
-        """Delete the oldest export files of each worker with few `free_bytes`, so that the running build can finish."""
-        await asyncio.gather(*(self._evict_oldest_files(*entry) for entry in free_bytes.items()))
+        """Delete export files on the workers with few `free_bytes`, so that the running build can finish."""
+        missing_bytes = {worker: self._get_min_free_bytes(worker) - count for worker, count in free_bytes.items()}
+
+        async def evict_files(build: _BuildFiles, worker: str, files: list[FileReference]) -> None:
+            names = [file.name for file in files]
+            missing_bytes[worker] -= sum(file.size for file in files)
+            try:
+                await self._delete_files(worker, names)
+            except UnavailableError:
+                build.absent_names[worker].difference_update(names)
+
+        current = self._publication_loop.publication.current
+        current_id = current.graph.build_id if current else None
+        for build_id, kind in product(sorted(self._builds, key=lambda name: name == current_id), _CopyKind):
+            build, evictions = self._builds[build_id], []
+            for worker, byte_count in missing_bytes.items():
+                if byte_count > 0 and (files := build.select_copies(worker, kind, free_bytes)):
+                    logger.warning("deleting export files", build_id=build_id, worker=worker, copies=kind.value)
+                    build.absent_names[worker].update(file.name for file in files)
+                    evictions.append(evict_files(build, worker, files))
+            await asyncio.gather(*evictions)
+
+    def _get_min_free_bytes(self, worker: str) -> float:
+        sizes = (sum(file.size for file in build.export[worker].values()) for build in self._builds.values())
+        return _MIN_FREE_SHARE * max(sizes, default=0)
 
     async def _read_build_files(self, build_id: str) -> _BuildFiles:
         manifest = await read_manifest(self._leadership.etcd, build_id)
-        serving_files = (file for files in (manifest.common_files, *manifest.shard_files) for file in files)
-        return _BuildFiles(_group_by_worker(serving_files), _group_by_worker(manifest.export_files))
+        serving, export = map(_group_by_worker, (manifest.serving_files, manifest.export_files))
+        return _BuildFiles(serving, export, defaultdict(set))
 
     async def _clean_worker(self, worker: str, running_build_id: str | None) -> None:
         with contextlib.suppress(UnavailableError):
             names = set(await self._client.list_files(worker))
             unused_builds = set(map(_get_build_id, names)) - {*self._builds, running_build_id}
             for files in self._builds.values():
+                files.absent_names[worker] = files.export[worker].keys() - names
                 names.difference_update(files.serving[worker], files.export[worker])
             # Downloaded copies, outputs of duplicate attempts, and deletions that the worker missed.
             unlisted_names = [name for name in names if _get_build_id(name) in self._builds]
             await self._delete_files(worker, unlisted_names, unused_builds)
-
-    async def _evict_oldest_files(self, worker: str, free_bytes: int) -> None:
-        for build_id, files in self._builds.items():
-            if (build_id, worker) in self._evictions:
-                continue
-            max_size = max(sum(other.export[worker].values()) for other in self._builds.values())
-            if free_bytes >= _MIN_FREE_SHARE * max_size:
-                return
-            logger.warning("deleting export files", build_id=build_id, worker=worker, free_bytes=free_bytes)
-            with contextlib.suppress(UnavailableError):
-                await self._delete_files(worker, files.export[worker].keys() - files.serving[worker].keys())
-                self._evictions.add((build_id, worker))
-            return
 
     async def _delete_files(self, worker: str, names: Collection[str], build_ids: Collection[str] = ()) -> None:
         # The workers don't check the fence, so an empty write checks it for them.
@@ -102,9 +139,9 @@ def _get_build_id(file_name: str) -> str:
     return file_name.partition("/")[0]
 
 
-def _group_by_worker(files: Iterable[FileReference]) -> dict[str, dict[str, int]]:
-    sizes: dict[str, dict[str, int]] = defaultdict(dict)
+def _group_by_worker(files: Iterable[FileReference]) -> dict[str, dict[str, FileReference]]:
+    groups: dict[str, dict[str, FileReference]] = defaultdict(dict)
     for file in files:
         for address in file.addresses:
-            sizes[address][file.name] = file.size
-    return sizes
+            groups[address][file.name] = file
+    return groups

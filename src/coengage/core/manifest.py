@@ -27,6 +27,10 @@ class Manifest(BaseModel, frozen=True):
     export_files: list[FileReference]  # Read only by `coengage export`.
 
     @property
+    def serving_files(self) -> list[FileReference]:
+        return [file for files in (self.common_files, *self.shard_files) for file in files]
+
+    @property
     def shard_count(self) -> int:
         return len(self.shard_files)
 

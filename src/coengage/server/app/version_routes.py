@@ -3,6 +3,7 @@
 from fastapi import FastAPI, HTTPException, Request, Response
 from msgspec import Struct
 
+from coengage.cluster.file_client import MissingFileError
 from coengage.controller.commands import read_status, request_build, roll_back
 from coengage.controller.store import read_manifest
 from coengage.core.errors import CoengageError, UnavailableError
@@ -72,11 +73,10 @@ def add_version_routes(app: FastAPI, context: ServerContext) -> None:
         files: dict[str, FileReference] = {}
         for record in filter(None, (status.previous, status.current)):
             manifest = await read_manifest(context.etcd, record.graph.build_id)
-            for group in (manifest.common_files, manifest.export_files, *manifest.shard_files):
-                files |= {file.name: file for file in group}
+            files |= {file.name: file for file in (*manifest.serving_files, *manifest.export_files)}
         return files
 
-    operation = describe_operation({FILE_MEDIA_TYPE: bytes}, error_statuses=[404])
+    operation = describe_operation({FILE_MEDIA_TYPE: bytes}, error_statuses=[404, 410])
     operation["parameters"] = [{"name": "name", "in": "path", "required": True, "schema": {"type": "string"}}]
 
     @app.get("/v1/export/files/{name:path}", response_class=Response, openapi_extra=operation)
@@ -88,4 +88,12 @@ def add_version_routes(app: FastAPI, context: ServerContext) -> None:
             exported_files = await list_exported_files()
         if name not in exported_files:
             raise HTTPException(404, "neither the current nor the previous version has this file")
-        return Response(await context.files.get(exported_files[name]), media_type=FILE_MEDIA_TYPE)
+        try:
+            return Response(await context.files.get(exported_files[name]), media_type=FILE_MEDIA_TYPE)
+        except MissingFileError as error:
+            raise HTTPException(
+                410,
+                f"none of the workers {', '.join(exported_files[name].addresses)} returned {name}. A worker deletes "
+                "export files when its disk is nearly full: check that they run and have free space, then run "
+                "`coengage build` and export again",
+            ) from error
