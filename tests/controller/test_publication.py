@@ -69,6 +69,25 @@ async def test_version_is_not_served_until_every_shard_is_ready(cluster):
     await wait_for(lambda: fast.host.shards.keys() == {2}, "version 1 to be unloaded")
 
 
+async def test_busy_server_keeps_its_lease_until_the_switch_time_or_a_confirmation(cluster, monkeypatch):
+    monkeypatch.setattr(version_lease, "LEASE_SECONDS", 600)
+    monkeypatch.setattr(publisher, "LEASE_WAIT_SECONDS", 660)
+    idle, busy = await start_servers(cluster, "ab")
+    monkeypatch.setattr("coengage.controller.publication.SWITCH_DELAY", 600)
+    monkeypatch.setattr(version_agent, "SWITCH_DELAY", 600)
+    busy.pacer.is_busy = lambda: True
+    idle.host.replay_allowed.clear()
+    publication = asyncio.create_task(cluster.publish_graph("second"))
+    await wait_for(lambda: any(route.ready for route in busy.host.routes.get(2, ())), "the busy server's report")
+    await asyncio.sleep(0.5)
+    idle.host.replay_allowed.set()
+    await wait_for(lambda: not idle.shared.read().has_lease(), "the announcement")
+    await asyncio.sleep(1)
+    assert busy.shared.read().has_lease() and not publication.done()
+    assert await busy.agent.confirm()
+    assert await publication == 2
+
+
 async def test_files_of_two_versions_are_kept(cluster):
     (server,) = await start_servers(cluster, "a", shard_count=1)
     for build_id in ("second", "third"):

@@ -10,7 +10,7 @@ from coengage.cli.node_files import override_config
 from coengage.cluster.clock import ClusterClock, ClusterTime
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
-from coengage.core.slots import get_shard_slots
+from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
 from coengage.log import tailer as tailer_module
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
@@ -85,6 +85,24 @@ async def test_every_event_is_delivered_once_during_compaction(log, tailer, requ
             await asyncio.gather(write_batches(0.01), write_batches(0.08))
             assert await first_consumer.wait_for_rows() == log.get_expected_rows(slots, include_backfill=False)
             assert await second_consumer.wait_for_rows() == log.get_expected_rows(include_backfill=False)
+
+
+async def test_large_merged_segment_is_replayed_one_stripe_at_a_time(log, tailer, monkeypatch):
+    for _ in range(3):
+        await log.append_events(600)
+    await log.compact_log()
+    monkeypatch.setattr("coengage.log.reader._GROUP_BYTES", 1)
+    subscription, chunks = tailer.subscribe(ALL_SLOTS, 0), []
+
+    async def apply_chunk(chunk):
+        chunks.append(convert_to_tuples(chunk.events))
+
+    async with run_in_background(subscription.run(apply_chunk)):
+        await subscription.caught_up.wait()
+    assert sorted(row for rows in chunks for row in rows) == log.get_expected_rows()
+    for rows in filter(None, chunks):
+        assert len({compute_slot(row[0].encode()) // SLOTS_PER_STRIPE for row in rows}) == 1
+        assert rows == sorted(rows, key=lambda row: row[4])
 
 
 async def test_compaction_between_a_poll_and_its_read(log, tailer, disable_relay, monkeypatch):

@@ -7,9 +7,15 @@ import pytest
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import describe_file
 from coengage.retrieval.shard_files import map_files
+from coengage.server.pacing import Pacer
 from coengage.server.versions.image import create_image
 
 CONTENTS = [random.Random(size).randbytes(size) for size in (1, 5_000_001, 64)]
+
+
+@pytest.fixture
+def pacer():
+    return Pacer(lambda: 0, process_count=1, refresh_interval=3600)
 
 
 @pytest.fixture
@@ -19,23 +25,23 @@ def files(tmp_path):
     return [describe_file(str(index), [content]) for index, content in enumerate(CONTENTS)]
 
 
-async def test_image_cannot_be_modified(files, tmp_path):
-    async with create_image(files, tmp_path) as image_path:
+async def test_image_cannot_be_written_or_extended(files, tmp_path, pacer):
+    async with create_image(files, tmp_path, pacer) as image_path:
         with pytest.raises(PermissionError), image_path.open("r+b", buffering=0) as image:
             image.write(b"x")
         with pytest.raises(PermissionError):
-            os.truncate(image_path, 0)
+            os.truncate(image_path, 1 << 30)
         assert list(map(bytes, map_files(files, image_path))) == CONTENTS
 
 
 @pytest.mark.parametrize("content", [b"", CONTENTS[2][::-1], CONTENTS[2] + b"x"], ids=["empty", "changed", "longer"])
-async def test_file_that_changed_after_its_download_is_refused(files, tmp_path, content):
+async def test_file_that_changed_after_its_download_is_refused(files, tmp_path, pacer, content):
     (tmp_path / "2").write_bytes(content)
     with pytest.raises(CorruptFileError, match="file 2"):
-        await create_image(files, tmp_path).__aenter__()
+        await create_image(files, tmp_path, pacer).__aenter__()
 
 
-async def test_shard_larger_than_the_available_memory_is_refused(files, tmp_path, monkeypatch):
+async def test_shard_larger_than_the_available_memory_is_refused(files, tmp_path, pacer, monkeypatch):
     monkeypatch.setattr("psutil.virtual_memory", lambda: SimpleNamespace(available=1 << 20))
     with pytest.raises(UnavailableError, match="needs 4 MiB of memory"):
-        await create_image(files, tmp_path).__aenter__()
+        await create_image(files, tmp_path, pacer).__aenter__()

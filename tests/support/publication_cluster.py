@@ -15,6 +15,7 @@ from coengage.controller.publication import PublicationLoop
 from coengage.controller.store import encode_manifest
 from coengage.core.config.cluster import NodeConfig
 from coengage.retrieval.shard_files import ShardFiles
+from coengage.server.pacing import Pacer
 from coengage.server.versions.agent import VersionAgent
 from coengage.server.versions.state import SharedServingState
 from tests.support.publication_simulation import create_graph
@@ -54,7 +55,8 @@ class AgentNode:
         self.directory.mkdir(parents=True, exist_ok=True)
         self.host = RecordingHost()
         self.shared = SharedServingState(config.node.data_directory / "state", create=True)
-        self.agent = VersionAgent(config, etcd, files, self.directory, self.host, self.shared)
+        self.pacer = Pacer(lambda: 0, 1, config.build.refresh_interval)
+        self.agent = VersionAgent(config, etcd, files, self.directory, self.host, self.shared, self.pacer)
         self.task = asyncio.create_task(self.run(config, etcd))
 
     async def run(self, config, etcd):
@@ -109,5 +111,6 @@ class PublicationCluster(contextlib.AsyncExitStack):
 
     async def publish_graph(self, build_id, **options):
         """Store and publish a graph, and return its version."""
-        await self.loop.publish_graph(await self.store_graph(build_id, **options))
+        async with asyncio.timeout(120):  # No other controller takes over if this one loses its lease.
+            await self.loop.publish_graph(await self.store_graph(build_id, **options))
         return self.loop.publication.current.version

@@ -2,7 +2,9 @@
 
 IDLE_POLL_INTERVAL = 1.0
 MAX_ACTIVE_POLL_INTERVAL = 0.5
+SWITCH_DELAY = MAX_ACTIVE_POLL_INTERVAL + 0.25  # By then, all servers have read an announcement.
 MIN_POLL_INTERVAL = 0.05
+SWITCH_POLL_INTERVAL = 0.01  # Of the controller, while servers have no lease.
 MAX_ACTIVE_READ_RATE = 200  # Reads per second, by all servers together.
 
 

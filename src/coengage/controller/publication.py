@@ -1,6 +1,7 @@
 """Runs the Publisher state machine against etcd."""
 
 import asyncio
+import time
 import uuid
 from collections.abc import Callable
 from dataclasses import replace
@@ -14,7 +15,7 @@ from coengage.cluster.etcd import Compare, Delete, Put
 from coengage.cluster.membership import list_nodes
 from coengage.controller.ages import estimate_cut_times, read_clock
 from coengage.controller.leadership import Leadership
-from coengage.controller.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL
+from coengage.controller.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
 from coengage.controller.publisher import Change, Proposal, Publisher
 from coengage.controller.records import GraphSummary, Publication
 from coengage.controller.store import MARK_CHANGED, PUBLICATION_KEY, REPORTS_PREFIX, SnapshotReader, encode_record
@@ -51,7 +52,8 @@ class PublicationLoop:
                 is_active = await self._advance_publisher()
             except UnavailableError as error:
                 logger.warning("cannot update the publication", cause=str(error))
-            await wait_for_event(self._proposal_changed, MIN_POLL_INTERVAL if is_active else IDLE_POLL_INTERVAL)
+            active_interval = SWITCH_POLL_INTERVAL if self.publication.switching else MIN_POLL_INTERVAL
+            await wait_for_event(self._proposal_changed, active_interval if is_active else IDLE_POLL_INTERVAL)
 
     async def publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
         """Return once a new version of `graph` is current. Cancellation withdraws the proposal.
@@ -110,7 +112,8 @@ class PublicationLoop:
     async def _write_change(self, change: Change, publication_revision: int) -> None:
         self._written_at = read_clock()
         ages = {build_id: self._written_at - cut_time for build_id, cut_time in self._cut_times.items()}
-        put = Put(PUBLICATION_KEY, encode_record(replace(change.publication, ages=ages)))
+        publication = replace(change.publication, ages=ages, switch_time=time.time() + SWITCH_DELAY)
+        put = Put(PUBLICATION_KEY, encode_record(publication))
         evictions = [Delete(REPORTS_PREFIX + instance) for instance in change.evicted_instances]
         is_unchanged = Compare(PUBLICATION_KEY, "mod_revision", "==", publication_revision)
         await self._leadership.write([put, MARK_CHANGED, *evictions], [is_unchanged])

@@ -41,6 +41,7 @@ class Publication:
     settled_proposal_id: str = ""
     rejection: str | None = None  # Why the settled proposal was not published.
     ages: dict[str, float] = field(default_factory=dict)  # Build ID -> seconds since its cut, at this write.
+    switch_time: float = 0.0  # While `switching`, the Unix time at which busy servers acknowledge. Only a hint.
 
     def get_records(self) -> list[VersionRecord]:
         """Return the versions whose files must be kept."""

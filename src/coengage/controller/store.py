@@ -83,10 +83,14 @@ class SnapshotReader:
         self._reports: dict[str, tuple[int, ServerReport]] = {}  # Instance ID -> (create_revision, report)
 
     async def read_snapshot(self) -> Snapshot:
-        marker = await self._etcd.get(MARK_CHANGED.key, timeout=self._timeout)
-        if marker and marker.mod_revision > self._revision:
+        # During a switch, changes are likely and requests wait for this read, so it takes one round trip.
+        if self.snapshot.publication.switching or await self._has_changed():
             await self._read_changes(self._revision)
         return self.snapshot
+
+    async def _has_changed(self) -> bool:
+        marker = await self._etcd.get(MARK_CHANGED.key, timeout=self._timeout)
+        return marker is not None and marker.mod_revision > self._revision
 
     async def _read_changes(self, after_revision: int) -> None:
         ranges = [Range(PUBLICATION_KEY), Range(REPORTS_PREFIX, prefix=True, min_mod_revision=after_revision + 1)]

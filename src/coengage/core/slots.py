@@ -2,6 +2,7 @@
 
 SLOT_BITS = 8  # An ID's slot is the top SLOT_BITS bits of its hash.
 SLOT_COUNT = 1 << SLOT_BITS
+SLOTS_PER_STRIPE = SLOT_COUNT // 16  # The users of different stripes share no queue of the active pool.
 _WORD_MASK = (1 << 64) - 1
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from typing import NamedTuple
@@ -10,7 +11,7 @@ import pyarrow as pa
 
 from coengage.cluster.file_client import FileClient
 from coengage.core.errors import CorruptFileError
-from coengage.core.slots import SLOT_COUNT
+from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.core.tasks import cancel_tasks
 from coengage.log.directives import decode_directives, select_deletions
 from coengage.log.relay_channel import RangeContents
@@ -48,12 +49,15 @@ class SegmentReader:
         first_index = slots.start // len(slots) % len(storage_nodes)  # Spreads the readers of adjacent ranges evenly.
         self._addresses = (*storage_nodes[first_index:], *storage_nodes[:first_index])
 
+    def _estimate_size(self, segment: Segment) -> int:
+        return segment.decoded_size * max(len(self._slots), segment.block_width) // SLOT_COUNT
+
     def _group_segments(self, segments: Iterable[Segment]) -> Iterator[list[Segment]]:
         """Split `segments`, in order, into groups of one format. A group has a bounded size or a single segment."""
         group: list[Segment] = []
         group_size = 0
         for segment in segments:
-            size = segment.decoded_size * max(len(self._slots), segment.block_width) // SLOT_COUNT
+            size = self._estimate_size(segment)
             if group and (group_size + size > _GROUP_BYTES or segment.is_merged != group[0].is_merged):
                 yield group
                 group, group_size = [], 0
@@ -65,7 +69,10 @@ class SegmentReader:
     async def read_groups(
         self, segments: Iterable[Segment], *, is_bulk: bool = False
     ) -> AsyncGenerator[tuple[list[Segment], pa.Table], None]:
-        """Yield each group and its rows in ROW_SCHEMA, each user's in log order. The next is fetched meanwhile."""
+        """Yield the segments that are now complete, and rows in ROW_SCHEMA, each user's in log order.
+
+        The next group is fetched meanwhile. No read fails between the parts of a segment.
+        """
         groups = list(self._group_segments(segments))
         next_fetch = None
         try:
@@ -73,7 +80,13 @@ class SegmentReader:
                 blocks, contents = await (next_fetch or self._fetch_blocks(group, is_bulk))
                 if index < len(groups):
                     next_fetch = asyncio.create_task(self._fetch_blocks(groups[index], is_bulk))
-                if group[0].is_merged or sum(map(len, contents)) > _MAX_INLINE_BYTES:
+                if group[0].is_merged and self._estimate_size(group[0]) > _GROUP_BYTES:
+                    for start, end in _find_stripe_bounds(blocks):  # Bounds the temporary memory.
+                        rows = await asyncio.to_thread(
+                            decode_blocks, blocks[start:end], contents[start:end], self._slots
+                        )
+                        yield group if end == len(blocks) else [], rows
+                elif group[0].is_merged or sum(map(len, contents)) > _MAX_INLINE_BYTES:
                     yield group, await asyncio.to_thread(decode_blocks, blocks, contents, self._slots)
                 else:
                     yield group, decode_blocks(blocks, contents, self._slots)
@@ -110,6 +123,12 @@ class SegmentReader:
                 _verify_run(run, data)
                 return data
         return None
+
+
+def _find_stripe_bounds(blocks: Sequence[Block]) -> Iterator[tuple[int, int]]:
+    stripes = [block.first_slot // SLOTS_PER_STRIPE for block in blocks]
+    starts = [index for index in range(1, len(blocks)) if stripes[index] != stripes[index - 1]]
+    return itertools.pairwise([0, *starts, len(blocks)])
 
 
 def _verify_run(run: Sequence[Block], data: memoryview) -> None:

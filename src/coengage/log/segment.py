@@ -85,7 +85,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
         for index in range(first_index, -(-slots.stop // block_width)):
             end, checksum = self._get_index_entry(index)
             if end > start:
-                blocks.append(Block(self, start, end, checksum))
+                blocks.append(Block(self, start, end, checksum, index * block_width))
             start = end
         return blocks
 
@@ -98,6 +98,7 @@ class Block(NamedTuple):
     start: int
     end: int
     checksum: int
+    first_slot: int
 
     def verify(self, data: Buffer) -> None:
         if _compute_block_checksum(data) != self.checksum:

@@ -139,13 +139,14 @@ class Subscription:
         groups = self._event_reader.read_groups(live_segments, is_bulk=not self._has_priority)
         async with contextlib.aclosing(groups):
             async for group, rows in groups:
-                if group[0].is_merged:
+                if not group or group[0].is_merged:
                     rows = await asyncio.to_thread(self._select_merged_rows, rows)
                 if not self.caught_up.is_set():
                     rows = self._history.correct_times(rows)
                 for chunk in _split_table(remove_deleted(rows, self._deletions).drop_columns("slot")):
                     await apply(LogChunk(_NO_DIRECTIVES, chunk, None))
-                self._event_offset = group[-1].last_offset
+                if group:
+                    self._event_offset = group[-1].last_offset
         self._event_offset = max(self._event_offset, catalog.revision)
         if self._event_offset >= self._directive_offset:
             self._deletions = _NO_DIRECTIVES

@@ -1,7 +1,6 @@
 """The layout of one (version, shard)'s live state. All zeros is the empty state, so nobody initializes it."""
 
 import math
-import mmap
 import os
 from pathlib import Path
 
@@ -9,16 +8,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.intrinsics import compile_inline, load_u8, to_int64, view_struct
+from coengage.core.slots import SLOTS_PER_STRIPE
 from coengage.retrieval.formats import ENTRY_SIZE, NO_INDEX
 from coengage.retrieval.memory import (
     HUGE_PAGE_SIZE,
     Allocator,
-    collapse_pages,
+    allocate_huge_pages,
     define_struct,
     map_aligned_file,
     map_private_memory,
 )
-from coengage.retrieval.pool import BLOCK_SIZE, MAX_WINDOW, POOL, SLOTS_PER_STRIPE, TRENDING_ENTRIES_PER_SLOT
+from coengage.retrieval.pool import BLOCK_SIZE, MAX_WINDOW, POOL, TRENDING_ENTRIES_PER_SLOT
 from coengage.retrieval.record_store import MAX_PROBE_COUNT, RECORD_FIELDS, RECORD_HEADER_SIZE, RING_PADDING, STORE
 from coengage.retrieval.shard_files import ShardFiles
 from coengage.retrieval.tables import LOOKUP, get_code
@@ -49,6 +49,7 @@ DEFAULT_LIVE_BYTES = 8 << 30
 _RING_BYTES_PER_USER = 4096
 _MIN_RING_BYTES = 512 << 20
 _RING_BYTES_PER_BUCKET = 128
+_MAX_DENSE_BYTES_PER_USER = 512  # Lookups then soon allocate every page of the users' hash table.
 _HIDDEN_RING_BYTES = 256 << 20
 
 
@@ -90,7 +91,10 @@ class LiveState:
             sizes[f"{name}.buckets"] = 8 * (bucket_count + MAX_PROBE_COUNT)
             sizes[f"{name}.ring"] = capacity + RING_PADDING
 
-        self.regions = _map_regions(sizes, path, mmap.PAGESIZE + queue_bytes // block_count)
+        dense_sizes = {"words": queue_bytes // block_count}
+        if user_count > sizes["users.buckets"] // _MAX_DENSE_BYTES_PER_USER:
+            dense_sizes["users.buckets"] = sizes["users.buckets"]
+        self.regions = _map_regions(sizes, path, dense_sizes)
         self._allocator = Allocator()
         pool = self._allocator.create_struct(
             POOL,
@@ -124,9 +128,9 @@ class LiveState:
         return (self.regions[name][indexes >> 3] >> (indexes & 7)) & 1 == 1
 
 
-def _map_regions(sizes: dict[str, int], path: Path | None, dense_size: int) -> dict[str, NDArray[np.uint8]]:
-    """Every request reads from the first `dense_size` bytes, which get huge pages if they are shared."""
-    offsets = np.cumsum([0, *(size + -size % mmap.PAGESIZE for size in sizes.values())]).tolist()
+def _map_regions(sizes: dict[str, int], path: Path | None, dense_sizes: dict[str, int]) -> dict[str, NDArray[np.uint8]]:
+    """Every request reads from the first `dense_sizes` bytes of the regions, which get huge pages if shared."""
+    offsets = np.cumsum([0, *(size + -size % HUGE_PAGE_SIZE for size in sizes.values())]).tolist()
     if path is None:
         return {name: np.frombuffer(map_private_memory(size), np.uint8) for name, size in sizes.items()}
     with path.open("r+b") as file:
@@ -134,10 +138,9 @@ def _map_regions(sizes: dict[str, int], path: Path | None, dense_size: int) -> d
             raise ValueError(f"live_path={path} was opened with other arguments")
         file.truncate(offsets[-1])
     memory = map_aligned_file(path, writable=True)
-    dense_memory = memory[: round(dense_size / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE]
-    dense_memory[::HUGE_PAGE_SIZE].sum()  # Allocates a page in each.
-    collapse_pages(dense_memory)
-    return {name: memory[offset : offset + size] for (name, size), offset in zip(sizes.items(), offsets, strict=False)}
+    for name, offset in zip(sizes, offsets, strict=False):
+        allocate_huge_pages(memory[offset:][: round(dense_sizes.get(name, 0) / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
+    return {name: memory[offset:][:size] for (name, size), offset in zip(sizes.items(), offsets, strict=False)}
 
 
 @compile_inline

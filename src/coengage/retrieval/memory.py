@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import os
 from pathlib import Path
@@ -17,6 +18,7 @@ _LIBC = ctypes.CDLL(None, use_errno=True)  # The mmap module takes no address, a
 _LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 _LIBC.mmap.restype = ctypes.c_void_p
 _LIBC.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+_LIBC.mincore.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p]
 
 
 def define_struct(*integer_fields: str, **typed_fields: DTypeLike) -> np.dtype[np.void]:
@@ -30,10 +32,11 @@ def map_private_memory(size: int) -> mmap.mmap:
 
 
 def map_huge_pages(size: int) -> mmap.mmap:
-    """Return private memory that is allocated in huge pages, if Linux has them."""
+    """Return private memory that is allocated in huge pages, if Linux has them. The first two are allocated now."""
     memory = map_private_memory(size + -size % HUGE_PAGE_SIZE)
     with contextlib.suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
+    np.frombuffer(memory, np.uint8)[: 2 * HUGE_PAGE_SIZE : mmap.PAGESIZE] = 0
     return memory
 
 
@@ -41,6 +44,7 @@ def map_aligned_file(path: Path, *, writable: bool) -> NDArray[np.uint8]:
     """Map all of `path`, shared, at a multiple of HUGE_PAGE_SIZE. Only such a mapping can use the file's huge pages."""
     protection = mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0)
     with path.open("r+b" if writable else "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # Lasts as long as the mapping, and defers truncation.
         size = os.fstat(file.fileno()).st_size
         reservation = mmap.mmap(-1, size + HUGE_PAGE_SIZE, mmap.MAP_PRIVATE | _MAP_NORESERVE, protection)
         memory = np.frombuffer(reservation, np.uint8)  # Its release also unmaps the file.
@@ -51,9 +55,18 @@ def map_aligned_file(path: Path, *, writable: bool) -> NDArray[np.uint8]:
     return memory
 
 
-def collapse_pages(memory: NDArray[np.uint8]) -> None:
-    """Ask Linux 6.1 or later for huge pages. Each aligned HUGE_PAGE_SIZE of `memory` needs one written byte."""
+def allocate_huge_pages(memory: NDArray[np.uint8]) -> None:
+    """Ask Linux 6.1 or later for huge pages in aligned shared `memory`, whose content is kept."""
+    memory[::HUGE_PAGE_SIZE].sum()  # It skips a range without any page.
     _LIBC.madvise(memory.ctypes.data, len(memory), _MADV_COLLAPSE)
+
+
+def touch_resident_pages(memory: NDArray[np.uint8]) -> None:
+    """Add the pages that other processes have allocated to this process's page table. `memory` is page-aligned."""
+    pages = memory[:: mmap.PAGESIZE]
+    is_resident = np.zeros(len(pages), np.bool_)
+    _LIBC.mincore(memory.ctypes.data, len(memory), is_resident.ctypes.data)
+    pages[is_resident].sum()
 
 
 class Allocator:

@@ -22,7 +22,7 @@ from coengage.core.intrinsics import (
     view_struct,
 )
 from coengage.core.lane_compression import store_packed
-from coengage.core.slots import SLOT_COUNT
+from coengage.core.slots import SLOTS_PER_STRIPE
 from coengage.core.vectors import count_lanes, find_first_lane, load_halves
 from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
 from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
@@ -34,7 +34,6 @@ POOL = define_struct(
     *("clock", "window", "words", "owners", "first_level_words", "trending_words"),
     *("cluster_count", "branch_count", "block_count", "first_stripe", "stripe_count", "first_slot", "slot_count"),
 )
-SLOTS_PER_STRIPE = SLOT_COUNT // 16
 BLOCK_LENGTH = 16
 BLOCK_SIZE = 8 * BLOCK_LENGTH
 TRENDING_ENTRIES_PER_SLOT = 32

@@ -17,7 +17,7 @@ from coengage.core.slots import SLOT_COUNT, get_shard_slots
 from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, MAX_ROW_LENGTH, ROW_HEADER_SIZE, TABLE_NAMES, decode_row
 from coengage.retrieval.live_state import LiveState
-from coengage.retrieval.memory import Allocator, fill_struct, map_huge_pages
+from coengage.retrieval.memory import Allocator, fill_struct, map_huge_pages, touch_resident_pages
 from coengage.retrieval.messages import (
     FIND_NODES,
     LIST_QUERY,
@@ -75,6 +75,8 @@ class Shard:
         for arrays in self.files.files:
             for array in arrays.values():
                 array.ravel().view(np.uint8)[:: mmap.PAGESIZE].sum()
+        for region in self.live_state.regions.values():
+            touch_resident_pages(region)
 
     def answer(self, message: Buffer) -> bytes:
         size = answer_message(self.context_address, get_address(message), len(message), self.output_address)

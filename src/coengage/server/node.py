@@ -20,11 +20,11 @@ from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
 from coengage.server.app.application import create_app
 from coengage.server.app.event_routes import handle_event_call
-from coengage.server.download_pacing import DownloadPacer
 from coengage.server.listener import open_listener
 from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.server.node_context import NodeContext
 from coengage.server.node_state import NodeState, SteadyClock
+from coengage.server.pacing import Pacer
 from coengage.server.process_pool import ProcessPool
 from coengage.server.request_process import ProcessSettings, create_public_tls_context, lower_background_priority
 from coengage.server.retriever import Retriever
@@ -88,7 +88,11 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
         etcd = await stack.enter_async_context(EtcdClient(config))
         metrics = SharedMetrics(node_state.metrics_path, config.serving.processes)
-        pacer = DownloadPacer(lambda: sum(metrics.read_totals().responses.values()))
+        pacer = Pacer(
+            lambda: sum(metrics.read_totals().responses.values()),
+            config.serving.processes,
+            config.build.refresh_interval,
+        )
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
         await stack.enter_async_context(FileService(config, directory))
         log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
@@ -96,8 +100,8 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
-        host = GraphHost(config.serving, node_state.clock, pool, shards, tailer, tasks)
-        agent = VersionAgent(config, etcd, files, directory, host, serving_state)
+        host = GraphHost(config.serving, node_state.clock, pool, shards, tailer, pacer, tasks)
+        agent = VersionAgent(config, etcd, files, directory, host, serving_state, pacer)
         retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
         context = NodeContext(config, etcd, files, log_writer, retriever, metrics)
         tasks.create_task(_serve_application(context, settings.application_socket_path))

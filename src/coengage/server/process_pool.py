@@ -37,6 +37,9 @@ class ProcessPool:
         self._versions[files.version] = files
         await self._broadcast("load_version", files)
 
+    async def warm_version(self, version: int) -> None:
+        await self._broadcast("warm_version", version)
+
     async def unload_version(self, version: int) -> None:
         self._versions.pop(version, None)
         await self._broadcast("unload_version", version)

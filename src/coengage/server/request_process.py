@@ -79,6 +79,7 @@ class RequestProcess:
             self.configure,
             self.set_routes,
             self.load_version,
+            self.warm_version,
             self.unload_version,
             self.start_serving,
             self.drain,
@@ -117,6 +118,11 @@ class RequestProcess:
         async with self._version_lock:
             self._versions[files.version] = await open_version(files, self._config.serving)
             self._shard_service.set_versions(self._versions.values())
+
+    async def warm_version(self, version: int) -> None:
+        """Map the replayed live state now, so that the first requests have no page faults."""
+        async with self._version_lock:
+            await asyncio.to_thread(self._versions[version].engine.warm)
 
     async def unload_version(self, version: int) -> None:
         async with self._version_lock:

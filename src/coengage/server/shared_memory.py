@@ -1,5 +1,6 @@
 """Anonymous shared memory, which the kernel frees with the last process that uses it, even after SIGKILL."""
 
+import fcntl
 import mmap
 import os
 from pathlib import Path
@@ -17,6 +18,19 @@ class SharedFile:
         self.descriptor = os.memfd_create(f"coengage-{name}", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
         os.ftruncate(self.descriptor, size)
         self.path = get_descriptor_path(self.descriptor)
+
+    def get_allocated_size(self) -> int:
+        return 512 * os.fstat(self.descriptor).st_blocks
+
+    def shrink_unless_mapped(self, size: int) -> int | None:
+        """Truncate to the next lower multiple of `size`, and return the bytes freed, or None if it is mapped."""
+        try:
+            fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return None
+        allocated_size = self.get_allocated_size()
+        os.ftruncate(self.descriptor, (os.fstat(self.descriptor).st_size - 1) // size * size)
+        return allocated_size - self.get_allocated_size()
 
     def close(self) -> None:
         os.close(self.descriptor)

@@ -22,7 +22,7 @@ class ServingConfig(Section):
     pool_max_lag: Duration = 1.0
     """Lag behind the log after which responses report a degraded pool."""
     live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20)
-    """Upper bound on a server's live state per version, such as "8GiB". Memory is used only as events arrive."""
+    """Upper bound on a server's live state per version, such as "8GiB". Most is allocated as events arrive."""
     max_batch_delay: Duration = 0.025
     """The longest time that a request waits for others to share its batch. An unloaded server doesn't wait."""
     max_connections: int = Field(default=10_000, ge=1)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 import uuid
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -13,14 +14,15 @@ from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient, Put
 from coengage.cluster.file_client import FileClient
 from coengage.controller.ages import estimate_cut_times, read_clock
-from coengage.controller.polling import IDLE_POLL_INTERVAL, get_active_poll_interval
-from coengage.controller.records import GraphSummary, Holding, ServerReport, Snapshot
+from coengage.controller.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
+from coengage.controller.records import GraphSummary, Holding, Publication, ServerReport, Snapshot
 from coengage.controller.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record, read_manifest
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.core.tasks import wait_for_event
 from coengage.retrieval.validation import validate_shard
+from coengage.server.pacing import Pacer
 from coengage.server.versions.files import VersionFiles
 from coengage.server.versions.image import create_image
 from coengage.server.versions.lease import VersionLease
@@ -76,11 +78,13 @@ class VersionAgent:
         directory: Path,
         host: VersionHost,
         shared: SharedServingState,
+        pacer: Pacer,
     ) -> None:
         self._etcd = etcd
         self._clock = ClusterClock(config, files)
         self._host = host
         self._shared = shared
+        self._pacer = pacer
         self._files = VersionFiles(directory, files)
         self._prefetcher = Prefetcher(etcd, self._files, self._get_current_shard)
         self._instance = uuid.uuid4().hex
@@ -136,10 +140,18 @@ class VersionAgent:
                 self._is_connected = False
             else:
                 self._is_connected = True
+                if not waiters:
+                    await self._wait_for_switch_time(snapshot.publication)
                 self._apply_snapshot(snapshot)
             for waiter in waiters:
                 waiter.set_result(self._is_connected and self._shared.read().version > 0)
             await wait_for_event(self._read_requested, self._get_poll_interval())
+
+    async def _wait_for_switch_time(self, publication: Publication) -> None:
+        """Keep the lease until all servers have read an announcement. To the protocol, this is a slow read."""
+        delay = min(publication.switch_time - time.time(), SWITCH_DELAY)
+        if publication.switching and delay > 0 and self._shared.read().has_lease() and self._pacer.is_busy():
+            await wait_for_event(self._read_requested, delay)
 
     def _get_current_shard(self) -> int | None:
         current = self._snapshot.publication.current
@@ -181,10 +193,10 @@ class VersionAgent:
             self._report_outdated.set()
 
     async def _write_reports(self) -> None:
-        written = None
         while True:
             await self._report_outdated.wait()
-            while written is not self._report:
+            written = None
+            while written != self._report:
                 written = self._report
                 put = Put(REPORTS_PREFIX + self._instance, encode_record(written))
                 # A write that is lost, late or evicted shows in a later snapshot, and is then repeated.
@@ -251,7 +263,7 @@ class VersionAgent:
         manifest = await read_manifest(self._etcd, held.graph.build_id)
         files = manifest.get_serving_files(shard)
         await self._files.fetch_files(files, self._find_peers(held.graph, shard))
-        async with create_image(files, self._files.directory) as image_path:
+        async with create_image(files, self._files.directory, self._pacer) as image_path:
             try:
                 await asyncio.to_thread(validate_shard, manifest, shard, image_path)
             except CorruptFileError as error:

@@ -10,6 +10,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
 from coengage.log.tailer import LogTailer
 from coengage.server.node_state import SteadyClock
+from coengage.server.pacing import Pacer
 from coengage.server.process_pool import ProcessPool
 from coengage.server.shards.client import ShardClient
 from coengage.server.shared_memory import SharedFile
@@ -30,6 +31,7 @@ class GraphHost:
         pool: ProcessPool,
         shards: ShardClient,
         tailer: LogTailer,
+        pacer: Pacer,
         tasks: asyncio.TaskGroup,
     ) -> None:
         self.versions: dict[int, LoadedVersion] = {}
@@ -38,6 +40,7 @@ class GraphHost:
         self._pool = pool
         self._shards = shards
         self._tailer = tailer
+        self._pacer = pacer
         self._tasks = tasks
         self._feeds: dict[int, LiveFeed] = {}
         self._cleanups: dict[int, AsyncExitStack] = {}
@@ -46,7 +49,7 @@ class GraphHost:
         cleanup = self._cleanups[version] = AsyncExitStack()
         live_file, freshness_file = SharedFile(f"live-{version}"), SharedFile(f"freshness-{version}", 8)
         cleanup.callback(freshness_file.close)
-        cleanup.push_async_callback(asyncio.to_thread, live_file.close)
+        cleanup.push_async_callback(self._pacer.release_memory, live_file)
         cleanup.push_async_callback(release_version, self._feeds, version)
         cleanup.push_async_callback(release_version, self.versions, version)
         cleanup.push_async_callback(self._pool.unload_version, version)
@@ -64,6 +67,7 @@ class GraphHost:
         task = self._tasks.create_task(subscription.run(self._feeds[version].apply_chunk))
         self._cleanups[version].callback(task.cancel)
         await subscription.caught_up.wait()
+        await self._pool.warm_version(version)
         # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
         while loaded.get_pool_lag() > self._config.pool_max_lag / 2 and time.monotonic() < deadline:

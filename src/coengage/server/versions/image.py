@@ -1,4 +1,4 @@
-"""A verified copy of a shard's files in sealed shared memory, which nothing can modify. See journal/shard-image.md."""
+"""A verified copy of a shard's files in sealed shared memory, which nothing can write. See journal/shard-image.md."""
 
 import asyncio
 import contextlib
@@ -12,44 +12,43 @@ import psutil
 
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference, compute_checksum
-from coengage.retrieval.memory import HUGE_PAGE_SIZE, collapse_pages, map_aligned_file
+from coengage.retrieval.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
 from coengage.retrieval.shard_files import compute_image_offsets
+from coengage.server.pacing import Pacer
 from coengage.server.shared_memory import SharedFile
 
-_THREAD_COUNT = max(len(os.sched_getaffinity(0)) // 4, 1)  # Requests need the other cores.
 _CHUNK_SIZE = 1 << 20
-_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW
+_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW  # Truncation is the only way to free it gradually.
 
 
 @contextlib.asynccontextmanager
-async def create_image(files: Sequence[FileReference], directory: Path) -> AsyncIterator[Path]:
+async def create_image(files: Sequence[FileReference], directory: Path, pacer: Pacer) -> AsyncIterator[Path]:
     """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
+    await pacer.finish_releases()  # So the server never needs memory for a third version.
     size = compute_image_offsets(files)[-1]
     if size > (available_size := psutil.virtual_memory().available):
         raise UnavailableError(f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available")
     image = SharedFile(Path(files[0].name).parts[0], size)
-    copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory))
+    copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
     try:
         await asyncio.shield(copy)
         yield image.path
     finally:
         await asyncio.gather(copy, return_exceptions=True)  # Its threads must not write to a reused descriptor.
-        await asyncio.to_thread(image.close)
+        await pacer.release_memory(image)
 
 
-def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path) -> None:
+def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path, thread_count: int) -> None:
     memory = map_aligned_file(image.path, writable=False)
 
-    def allocate_huge_page(offset: int) -> None:
-        os.pwrite(image.descriptor, b"\0", offset)
-        collapse_pages(memory[offset : offset + HUGE_PAGE_SIZE])
-
     def copy_file(file: FileReference, offset: int) -> None:
+        # Allocating file by file reuses the memory that the previous files had in the page cache.
+        end = offset + file.size
+        allocate_huge_pages(memory[offset - offset % HUGE_PAGE_SIZE : end + -end % HUGE_PAGE_SIZE])
         if compute_checksum(_copy_chunks(directory / file.name, image.descriptor, offset)) != file.checksum:
             raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
 
-    with ThreadPoolExecutor(_THREAD_COUNT, "shard-image") as executor:
-        list(executor.map(allocate_huge_page, range(0, len(memory) - HUGE_PAGE_SIZE + 1, HUGE_PAGE_SIZE)))
+    with ThreadPoolExecutor(thread_count, "shard-image") as executor:
         list(executor.map(copy_file, files, compute_image_offsets(files)))
     fcntl.fcntl(image.descriptor, fcntl.F_ADD_SEALS, _SEALS)
 
