@@ -6,7 +6,7 @@
 // Every response is validated. Output: one JSON line per second of the schedule, and sampled response bodies.
 //
 // These options imitate the client library:
-//   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS in all.
+//   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS and the retry budget.
 //   --route       Prefer the endpoints whose /readyz lists the user's slot, unless they are much busier than others.
 // Other options:
 //   --preconnect  Open a third of the connections during the ramp, as a long-running load balancer would have.
@@ -35,6 +35,8 @@ static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused",
 static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
 static const double DEGRADED_AVOID_SECONDS = 0.5;
 static const double MAX_LOAD_RATIO = 1.25, LOAD_MARGIN = 4, PEAK_DECAY = 0.05;  // As in coengage.api.client_routing.
+// As in coengage.api.client_retry_budget.
+static const double RETRIES_PER_READ = 0.1, RETRY_DECAY_SECONDS = 20, RESERVED_RETRY_COUNT = 100;
 static const double FIRST_BUCKET_SECONDS = 1e-5, BUCKET_RATIO = 1.03;
 
 typedef struct Connection Connection;
@@ -82,7 +84,7 @@ static const char *api_key;
 static long target_count, highest_version, unfinished_count;
 static Request *queued_requests;
 static Window *windows;
-static double start_time, ramp_seconds, next_sample_time, peak_count, median_latency = 0.01;
+static double start_time, ramp_seconds, next_sample_time, peak_count, retry_balance, median_latency = 0.01;
 
 static double get_elapsed_seconds(void) {
     struct timespec time;
@@ -267,6 +269,13 @@ static bool dispatch_request(double now) {
     return true;
 }
 
+static bool acquire_retry(const char *body) {
+    if (!strstr(body, "the server is overloaded")) return true;
+    bool is_allowed = retry_balance > -RESERVED_RETRY_COUNT;
+    retry_balance -= is_allowed;
+    return is_allowed;
+}
+
 static void handle_response(Connection *connection, int status, const char *body, double now) {
     Endpoint *endpoint = connection->endpoint;
     Attempt attempt = pop_attempt(connection);
@@ -276,13 +285,13 @@ static void handle_response(Connection *connection, int status, const char *body
         const char *slots = strstr(body, "\"slots\":");
         if (slots) sscanf(slots, "\"slots\":[%d,%d]", &endpoint->first_slot, &endpoint->end_slot);
         endpoint->is_down = status != 200;
-    } else if (status == 503 && is_retrying && request->attempt_count < MAX_ATTEMPTS) {
+    } else if (status == 503 && is_retrying && request->attempt_count < MAX_ATTEMPTS && acquire_retry(body)) {
         endpoint->avoided_until = now + AVOID_SECONDS;
         if (!request->is_finished && request->reference_count == 1) {
             windows[(int)request->scheduled_at].retry_count++;
             enqueue_request(request);
         }
-    } else if (!request->is_finished) {
+    } else if (!request->is_finished && (status != 503 || request->reference_count == 1)) {
         int outcome = validate_response(attempt, status, body);
         endpoint->degraded_until = outcome == DEGRADED ? now + DEGRADED_AVOID_SECONDS : 0;
         record_outcome(request, outcome);
@@ -437,6 +446,7 @@ int main(int argument_count, char **arguments) {
             if (!queued_requests && next_request.scheduled_at < fmin(now, duration)) {
                 enqueue_request(memcpy(malloc(sizeof(Request)), &next_request, sizeof(Request)));
                 unfinished_count++;
+                retry_balance += RETRIES_PER_READ - retry_balance / (rate * RETRY_DECAY_SECONDS);
                 double rate_share = ramp_seconds > 0 ? fmin(1, 0.01 + next_request.scheduled_at / ramp_seconds) : 1;
                 next_request.scheduled_at -= log(1 - drand48()) / (rate * rate_share);
                 next_request.target_index = (next_request.target_index + 1) % target_count;
