@@ -1,4 +1,6 @@
 import asyncio
+import itertools
+import random
 import time
 
 import pytest
@@ -7,7 +9,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.log import garbage, writer
 from coengage.log.catalog import read_catalog
-from coengage.log.commit_pacing import CommitPacer
+from coengage.log.commit_pacing import AlignmentPolicy, CommitPacer
 from coengage.log.cut import read_newest_offset
 from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
@@ -143,8 +145,33 @@ def test_pacer_rarely_delays_a_sequential_client():
 def test_aligned_pacer_keeps_its_phase_across_idle_intervals():
     pacer = CommitPacer(0.2)
     pacer.record_commit(1.0, 1.0, 1.0)
-    pacer.align_commits()
+    pacer.align_commits(1.6)
     assert [pacer.get_delay(now) for now in (1.05, 1.45, 9.05)] == pytest.approx([0.15, 0.15, 0])
+
+
+def test_relay_aligns_servers_that_each_get_few_batches():
+    policy, generator, aligned_count = AlignmentPolicy(0.2), random.Random(0), 0
+    arrival_times = sorted(generator.uniform(0, 60) for _ in range(1200))
+    for index, times in itertools.groupby(arrival_times, lambda arrival_time: arrival_time // 0.2 + 1):
+        waits = []
+        for arrival_time in times:
+            if policy.aligned_seconds:
+                waits.append((arrival_time, 0.2 * index))
+            else:
+                policy.record_commit([(arrival_time, arrival_time)], False, arrival_time)
+        if waits:
+            policy.record_commit(waits, False, 0.2 * index)
+        aligned_count += len(waits)
+    assert aligned_count > 0.95 * len(arrival_times)
+
+
+def test_relay_rarely_aligns_the_servers_of_a_sequential_client():
+    policy, now, delays = AlignmentPolicy(0.2), 0.0, []
+    for _ in range(3000):
+        delays.append(0.17 if policy.aligned_seconds else 0.0)
+        policy.record_commit([(now, now + delays[-1])], False, now + delays[-1])
+        now += delays[-1] + 0.03
+    assert sum(delays) < 0.05 * now
 
 
 def test_pacer_groups_independent_clients():

@@ -19,6 +19,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import Catalog
+from coengage.log.commit_pacing import AlignmentPolicy
 from coengage.log.committer import Committer, encode_segment
 from coengage.log.epoch import CommitRejectedError, list_epochs
 from coengage.log.fence import FencedWrite, LateWriteError
@@ -27,7 +28,7 @@ from coengage.log.quorum import QuorumUploader
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment, decode_blocks
 
-_GATHER_TIME = 0.02  # How long the first request of a commit waits for those of other servers.
+_GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
 _MAX_INLINE_BYTES = 4 << 20  # About 15 ms of work. A thread would wait for the GIL longer than that.
 _POLL_HISTORY_LENGTH = 8
 _POLL_TIMEOUT = 5.0
@@ -42,29 +43,36 @@ class AppendRelay:
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock, poller.create_attached_read)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
-        self._wait_helped_at = 0.0
+        self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
+        self._alignment = AlignmentPolicy(self._interval)
         # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.
         asyncio.get_running_loop().run_in_executor(None, pa.array, [0])
 
     async def handle_request(self, request: AppendRequest) -> AppendResponse:
         # Servers are steered to send at multiples of the interval on this node's clock.
-        lateness = (time.monotonic() + self._interval / 4) % self._interval - self._interval / 4
-        if request.has_wait_helped:
-            self._wait_helped_at = time.monotonic()
+        now = time.monotonic()
+        lateness = (now + self._interval / 4) % self._interval - self._interval / 4
         if not self._requests:
             self._next_commit = asyncio.create_task(self._commit_requests())
             # Otherwise asyncio logs a failure that occurs after all senders have disconnected.
             self._next_commit.add_done_callback(lambda task: task.cancelled() or task.exception())
         self._requests.append(request)
+        self._waits.append((now - request.waited_seconds, now))
         offsets = await asyncio.shield(self._next_commit)
-        has_wait_helped = time.monotonic() - self._wait_helped_at < 2 * self._interval
-        return AppendResponse(offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), lateness, has_wait_helped)
+        offset, seconds = offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), self._alignment.aligned_seconds
+        return AppendResponse(offset, lateness, seconds > 0, seconds)
+
+    async def _gather_requests(self) -> None:
+        deadline = self._waits[0][1] + _MAX_GATHER_TIME
+        while (delay := min(self._waits[-1][1] + _GATHER_GAP, deadline) - time.monotonic()) > 0.001:
+            await asyncio.sleep(delay)
 
     async def _commit_requests(self) -> dict[str, int]:
         """Return the offset by the name that each committed request's sender would have used."""
-        await asyncio.sleep(_GATHER_TIME)
+        await self._gather_requests()
         async with self._commit_lock:
-            requests, self._requests = self._requests, []
+            requests, waits, self._requests, self._waits = self._requests, self._waits, [], []
+            self._alignment.record_commit(waits, any(request.has_wait_helped for request in requests), time.monotonic())
             # A server that stops waiting commits by itself, which changes its epoch. Its request is then obsolete.
             requests.sort(key=lambda request: request.epoch.revision)
             requests = list({request.epoch.epoch_id: request for request in requests}.values())

@@ -20,8 +20,8 @@ from coengage.log.segment import Segment
 
 APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
 # All servers use the first node's relay, which minimizes commits and polls, until it moves this many bytes per second.
-# Each then uses the node that its name selects, and returns when that is nearly idle.
-SPREAD_BYTE_RATE, REGROUP_BYTE_RATE = 24e6, 1e6
+# Each then uses the node that its name selects, until that has been below half of its share for the delay.
+SPREAD_BYTE_RATE, _REGROUP_DELAY = 40e6, 10.0
 # A relay sends empty messages while it works, so that an etcd election doesn't make all servers bypass it.
 HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
 _REQUEST_TIMEOUT = 3.0  # For all attempts.
@@ -42,12 +42,14 @@ class AppendRequest(msgspec.Struct, array_like=True):
     block: memoryview
     arrival_ms: int
     has_wait_helped: bool  # See CommitPacer.
+    waited_seconds: float = 0.0  # For the commit interval.
 
 
 class AppendResponse(msgspec.Struct, array_like=True):
     offset: int | None  # None if the request's epoch has changed.
     lateness: float  # Seconds by which the next request should be earlier, to arrive with those of other servers.
-    has_wait_helped: bool  # For any recent request.
+    is_aligned: bool  # For servers of release 0.2.0.
+    aligned_seconds: float = 0.0  # See AlignmentPolicy.
 
 
 class TailRequest(msgspec.Struct, array_like=True):
@@ -109,7 +111,11 @@ class RelayChannel(Generic[Response]):
             _Connection(self._session, f"http://{address}{path}") for address in config.cluster.storage_nodes
         ]
         self._spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
-        self.is_spread = False
+        self._spread_until = 0.0
+
+    @property
+    def is_spread(self) -> bool:
+        return time.monotonic() < self._spread_until
 
     def is_connected(self) -> bool:
         return any(connection.socket is not None for connection in self._connections)
@@ -124,7 +130,8 @@ class RelayChannel(Generic[Response]):
                 continue
             if data := await connection.send_message(message, deadline):
                 response, byte_rate = self._decoder.decode(data)
-                self.is_spread = byte_rate > (REGROUP_BYTE_RATE if self.is_spread else SPREAD_BYTE_RATE)
+                if byte_rate > SPREAD_BYTE_RATE / (2 * len(connections) if self.is_spread else 1):
+                    self._spread_until = now + _REGROUP_DELAY
                 return response, send_time
         return None
 

@@ -21,7 +21,7 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.log.backpressure import Backpressure
-from coengage.log.commit_pacing import CommitPacer
+from coengage.log.commit_pacing import TRIAL_SECONDS, CommitPacer
 from coengage.log.committer import Committer, SegmentKind, encode_segment
 from coengage.log.cut import read_newest_offset
 from coengage.log.directives import encode_directives
@@ -37,6 +37,7 @@ _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed c
 # Direct commits by many servers overload the storage nodes, and then keep them overloaded. So after a slow commit,
 # unpaced groups use the relay too. See journal/full-load.md.
 _SLOW_COMMIT_SECONDS = 0.03
+_RELAY_PROBE_INTERVAL = 1.0  # An unpaced group uses the relay this often, to learn whether to align commits.
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
 
 logger = structlog.get_logger(__name__)
@@ -123,6 +124,7 @@ class _CommitQueue:
         self._pacer = CommitPacer(config.log.commit_interval)
         self._group = _Group()
         self._commit_seconds = 0.0  # The duration of the last commit.
+        self._next_probe_time = 0.0
 
     def append(self, rows: pa.Table, deadline: float) -> asyncio.Future[int]:
         self._check_deadline(deadline)
@@ -143,10 +145,10 @@ class _CommitQueue:
         while True:
             group = self._group
             try:
-                is_paced = await self._collect_batches(group)
+                waited_seconds = await self._collect_batches(group)
                 self._group = _Group()
                 start_time = time.monotonic()
-                group.set_outcome(await self._save_group(group, is_paced))
+                group.set_outcome(await self._save_group(group, waited_seconds))
                 self._commit_seconds = time.monotonic() - start_time
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
@@ -157,39 +159,51 @@ class _CommitQueue:
                 self._committer.discard_epoch()
                 group.set_outcome(error)
 
-    async def _collect_batches(self, group: _Group) -> bool:
-        """Wait until the group is due. Return whether it waited for the commit interval."""
+    async def _collect_batches(self, group: _Group) -> float:
+        """Wait until the group is due. Return the seconds that it waited for the commit interval, or 0 if it filled."""
         await group.is_nonempty.wait()
         wait_start = time.monotonic()
         if delay := self._pacer.get_delay(wait_start):
             await wait_for_event(group.is_full, delay)
         self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
-        return delay > 0 and not group.is_full.is_set()
+        return 0.0 if group.is_full.is_set() else delay
 
-    async def _save_group(self, group: _Group, is_paced: bool) -> int:
+    async def _save_group(self, group: _Group, waited_seconds: float) -> int:
         def encode_group(block_width: int | None = None) -> tuple[Segment, list[Buffer]]:
             return encode_segment(combine_batches(group.tables), self._kind, self._event_types, block_width)
 
         self._check_deadline(group.deadline)
         arrival_ms = await self._committer.convert_time(group.deadline - MAX_BATCH_AGES[self._kind])
         epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
-        prefers_relay = is_paced or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
-        if prefers_relay and epoch and self._kind == "live" and self._relay.is_connected():
+        if epoch and self._prefers_relay(group, waited_seconds):
             segment, (block,) = encode_group(SLOT_COUNT)
-            request = AppendRequest(epoch, segment, memoryview(block), arrival_ms, self._pacer.has_wait_helped)
-            response, _ = await self._relay.send_request(request) or (None, 0)
-            if response and response.offset:
-                self._committer.record_relayed_commit(response.offset)
-                self._pacer.advance_schedule(response.lateness)
-                if response.has_wait_helped or self._relay.is_spread:
-                    self._pacer.align_commits()
-                return response.offset
+            pacing = self._pacer.has_wait_helped, waited_seconds
+            if offset := await self._send_to_relay(
+                AppendRequest(epoch, segment, memoryview(block), arrival_ms, *pacing)
+            ):
+                return offset
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
         try:
             async with asyncio.timeout(group.deadline - time.monotonic()):
                 return await self._committer.save_segment(FencedWrite(segment, blocks, arrival_ms))
         except TimeoutError:
             raise self._create_deadline_error() from None
+
+    def _prefers_relay(self, group: _Group, waited_seconds: float) -> bool:
+        if self._kind != "live" or not self._relay.is_connected():
+            return False
+        is_probe = time.monotonic() >= self._next_probe_time and not group.is_full.is_set()
+        return waited_seconds > 0 or is_probe or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
+
+    async def _send_to_relay(self, request: AppendRequest) -> int | None:
+        self._next_probe_time = time.monotonic() + _RELAY_PROBE_INTERVAL
+        response, _ = await self._relay.send_request(request) or (None, 0)
+        if not response or not response.offset:
+            return None
+        self._committer.record_relayed_commit(response.offset)
+        self._pacer.advance_schedule(response.lateness)
+        self._pacer.align_commits(max(response.aligned_seconds, TRIAL_SECONDS * self._relay.is_spread))
+        return response.offset
 
     def _check_deadline(self, deadline: float) -> None:
         if time.monotonic() > deadline:
