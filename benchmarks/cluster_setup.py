@@ -6,10 +6,12 @@ import os
 import tempfile
 import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 
+from benchmarks.uuid_population import UuidPopulation, convert_file
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 
@@ -53,6 +55,9 @@ def start_loaded_cluster(population, config, workers=4, directory=None, **option
         log_directory, built_path = directory / "log", directory / "built-shards"
         if not built_path.exists():
             run_cli("generate", "--output-directory", log_directory, *arguments).check_returncode()
+            if isinstance(population, UuidPopulation):
+                with ThreadPoolExecutor(8) as pool:
+                    list(pool.map(convert_file, list(log_directory.iterdir())))
             cluster.run_command("import", log_directory)
         if not built_path.exists() or built_path.read_text() != str(cluster.config.serving.shards):
             cluster.run_command("build")

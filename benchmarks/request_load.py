@@ -10,6 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.uuid_population import UuidPopulation, format_uuids
+
 SOURCE_PATH = Path(__file__).with_name("load_generator.c")
 EXECUTABLE_PATH = SOURCE_PATH.parent / "bin" / "load_generator"
 MAX_RATE_PER_PROCESS = 40_000
@@ -35,6 +37,8 @@ def sample_users(user_count, sample_size, seed):
 def sample_user_ids(population, sample_size, seed, hot_user_share=0.0):
     users = sample_users(population.user_count, sample_size, seed)
     users[np.random.default_rng([seed, 1]).random(sample_size) < hot_user_share] = users[0]
+    if isinstance(population, UuidPopulation):
+        return format_uuids(users).to_pylist()
     return [f"{population.user_prefix}{user}" for user in users.tolist()]
 
 

@@ -20,6 +20,7 @@ from benchmarks.ingest import send_batches
 from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
 from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad, sample_user_ids, sample_users
+from benchmarks.uuid_population import UuidPopulation
 from coengage.api.synthetic import MIXED_TRAFFIC, Population
 from coengage.core.event_decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.core.timestamps import get_time_ms
@@ -93,12 +94,13 @@ def format_run(run):
     return f"{run['rate']:>7} {latencies:>7} {failure_count} {run['responses_per_cpu_second']:>6} {costs}"
 
 
-def measure_rates(cluster, population, rates, seconds):
+def measure_rates(cluster, population, rates, seconds, route):
     """Return the best efficiency within the limits, or 0. Stop at the second run that exceeds them."""
     print("requests/s, p50/p99 ms, failures, responses per CPU-second, µs (request+main+storage+etcd)")
     runs = []
     for rate in rates:
-        runs.append(measure_serving(cluster, Workload(population, rate, seconds, random.randrange(1 << 20))))
+        workload = Workload(population, rate, seconds, random.randrange(1 << 20), client_options=("--route",) * route)
+        runs.append(measure_serving(cluster, workload))
         print(format_run(runs[-1]), flush=True)
         if sum(not is_within_limits(run) for run in runs) == 2:
             break
@@ -112,18 +114,21 @@ def measure_rates(cluster, population, rates, seconds):
 @click.option("--processes", default=1, help="Request processes per server.")
 @click.option("--rate", "rates", type=int, multiple=True, help="Requests/s. Repeat it, ascending, for several runs.")
 @click.option("--seconds", default=10)
-@click.option("--string-ids", is_flag=True)
+@click.option("--string-ids", is_flag=True, help="Use IDs of up to 12 bytes instead of integers.")
+@click.option("--uuid-ids", is_flag=True, help="Use IDs of 36 bytes.")
+@click.option("--route", is_flag=True, help="Send each request to its user's shard, as the client library does.")
 @click.option("--peer", is_flag=True, help="Also measure the Redis peer, which needs redis-server and integer IDs.")
 @click.option("--directory", type=Path, help="Keeps the cluster for later runs, which skip the reference comparison.")
-def main(nodes, shards, replicas, processes, rates, seconds, string_ids, peer, directory):
-    population, config = Population(nodes, string_ids=string_ids), {"serving": {"processes": processes}}
+def main(nodes, shards, replicas, processes, rates, seconds, string_ids, uuid_ids, route, peer, directory):
+    population = UuidPopulation(nodes) if uuid_ids else Population(nodes, string_ids=string_ids)
+    config = {"serving": {"processes": processes}}
     is_new, options = not (directory and directory.exists()), {"shards": shards, "replicas": replicas}
     with start_loaded_cluster(population, config, directory=directory, **options) as (cluster, log_directory):
         if is_new:  # The reference must know every live event.
             sample_count = check_against_reference(cluster, population, REFERENCE_RATE_PER_SHARD * shards)
             print("responses equal to the reference:", sample_count)
         if rates:
-            print("coengage:", measure_rates(cluster, population, rates, seconds), "responses per CPU-second")
+            print("coengage:", measure_rates(cluster, population, rates, seconds, route), "responses per CPU-second")
         if peer:
             users = sample_users(population.user_count, PEER_REQUEST_COUNT, seed=0)
             run = measure_peer(uvloop.run(copy_lists(cluster.endpoints, log_directory, users)), users)

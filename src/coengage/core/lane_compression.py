@@ -5,15 +5,19 @@ from typing import Any
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.core.registry import cpu_target
 
 from coengage.core.intrinsics import define_intrinsic
-from coengage.core.vectors import LANE_COUNT, VECTOR, emit_load, emit_shuffle, emit_store, expand_mask
+from coengage.core.vectors import LANE_COUNT, VECTOR, emit_load, emit_shuffle, emit_store, expand_mask, has_cpu_feature
 
 _BYTE, _INT32, _INT64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
 _HALF_COUNT = LANE_COUNT // 2
 # For each mask of half a vector, its lanes with the selected ones first.
 _ORDERS = bytearray(lane for mask in range(256) for lane in sorted(range(8), key=lambda lane: ~mask >> lane & 1))
+
+
+def _emit_call(builder: Any, name: str, arguments: list[Any]) -> Any:
+    function_type = ir.FunctionType(arguments[0].type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
 
 
 def _permute_half(builder: Any, vector: Any, mask: Any, start: int) -> Any:
@@ -23,6 +27,8 @@ def _permute_half(builder: Any, vector: Any, mask: Any, start: int) -> Any:
     address = builder.add(builder.ptrtoint(table, _INT64), builder.mul(half_mask, _INT64(_HALF_COUNT)))
     source = half = emit_shuffle(builder, vector, range(start, start + _HALF_COUNT))
     order = builder.zext(emit_load(builder, address, ir.VectorType(_BYTE, _HALF_COUNT)), half.type)
+    if has_cpu_feature("avx2"):  # LLVM doesn't always recognize the loop as this instruction.
+        return _emit_call(builder, "llvm.x86.avx2.permd", [source, order])
     for lane in map(_INT32, range(_HALF_COUNT)):
         half = builder.insert_element(half, builder.extract_element(source, builder.extract_element(order, lane)), lane)
     return half
@@ -33,13 +39,10 @@ def _compress_parts(builder: Any, vector: Any, mask: Any) -> list[Any]:
 
     LLVM's compression is one instruction with AVX-512, but otherwise moves one lane at a time.
     """
-    _, _, features = cpu_target.target_context.codegen().magic_tuple()
-    if "+avx512f" not in features.split(","):
+    if not has_cpu_feature("avx512f"):
         return [_permute_half(builder, vector, mask, start) for start in (0, _HALF_COUNT)]
-    arguments = [vector, expand_mask(builder, mask), vector]
-    function_type = ir.FunctionType(vector.type, [argument.type for argument in arguments])
     name = f"llvm.experimental.vector.compress.v{LANE_COUNT}i32"
-    return [builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)]
+    return [_emit_call(builder, name, [vector, expand_mask(builder, mask), vector])]
 
 
 def _locate_parts(builder: Any, address: Any, mask: Any, lane_size: int) -> list[Any]:

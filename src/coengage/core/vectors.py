@@ -12,6 +12,7 @@ from typing import Any
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
+from numba.core.registry import cpu_target
 from numba.extending import lower_builtin, models, register_model, type_callable
 
 from coengage.core.intrinsics import cast_pointer, define_intrinsic
@@ -26,6 +27,11 @@ _VectorType = type("_VectorType", (types.Type,), {"__module__": __name__})
 VECTOR = _VectorType("int32x16")
 _pair = types.UniTuple(VECTOR, 2)
 register_model(_VectorType)(lambda manager, vector_type: models.PrimitiveModel(manager, vector_type, _LANES))
+
+
+def has_cpu_feature(name: str) -> bool:
+    _, _, features = cpu_target.target_context.codegen().magic_tuple()
+    return f"+{name}" in features.split(",")
 
 
 def emit_shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any = None) -> Any:
@@ -79,10 +85,23 @@ def _emit_load_halves(builder: Any, address: Any) -> Any:
     )
 
 
+def _emit_load_quarters(builder: Any, address: Any, start: int, stride: int) -> Any:
+    """Return the bytes of four 16-byte loads."""
+    addresses = (builder.add(address, _INT64(start + stride * quarter)) for quarter in range(4))
+    quarters = [emit_load(builder, source, ir.VectorType(ir.IntType(8), 16)) for source in addresses]
+    low, high = (emit_shuffle(builder, quarters[index], range(32), quarters[index + 1]) for index in (0, 2))
+    return emit_shuffle(builder, low, range(VECTOR_SIZE), high)
+
+
 def _emit_load_packed(builder: Any, address: Any) -> Any:
-    """Two overlapping loads cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
-    head, tail = (emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
-    positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
+    """Two overlapping vectors cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
+    if has_cpu_feature("avx512vbmi"):
+        head, tail = (emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
+        positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
+    else:  # Other CPUs shuffle bytes only within each 16.
+        head, tail = (_emit_load_quarters(builder, address, start, 20) for start in (0, 4))
+        offsets = [*range(16), *range(VECTOR_SIZE + 12, VECTOR_SIZE + 16)]
+        positions = [start + offset for start in range(0, VECTOR_SIZE, 16) for offset in offsets]
     words, next_words = (
         builder.bitcast(
             emit_shuffle(builder, head, (positions[start + index + index // 4] for index in range(VECTOR_SIZE)), tail),

@@ -14,14 +14,21 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.events import MAX_ID_BYTES
 from coengage.core.intrinsics import get_address
 from coengage.core.manifest import Manifest
-from coengage.core.rows import Buffer, Rows
+from coengage.core.rows import Rows
 from coengage.retrieval.accumulator import create_accumulator
 from coengage.retrieval.context import WEIGHT_FIELDS
 from coengage.retrieval.filters import create_head_bitmap
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
-from coengage.retrieval.memory import fill_struct, map_private_memory
-from coengage.retrieval.messages import MESSAGE, MESSAGE_HEADER_SIZE, OUTBOX_STRIDE, Exchange
+from coengage.retrieval.memory import fill_struct, map_huge_pages, map_private_memory
+from coengage.retrieval.messages import (
+    MESSAGE,
+    MESSAGE_HEADER_SIZE,
+    OUTBOX_STRIDE,
+    Exchange,
+    RawReplies,
+    exchange_with_peers,
+)
 from coengage.retrieval.planning import (
     PACKED_REQUEST,
     REQUEST,
@@ -48,6 +55,7 @@ from coengage.retrieval.requests import (
 from coengage.retrieval.response_json import WRITER, attach_remote_ids, encode_fragments, write_responses
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
 from coengage.retrieval.shard import Shard
+from coengage.retrieval.shard_reads import OUTPUT_CAPACITY
 from coengage.retrieval.texts import COPY_SIZE
 from coengage.retrieval.trending import TRENDING_LENGTH
 from coengage.retrieval.warmup import compile_kernels
@@ -95,6 +103,8 @@ class _Batch:
         self.results = np.frombuffer(map_private_memory(RESULT_SIZE * (MAX_BATCH_SIZE + 1) * MAX_COUNT), RESULT)
         self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
         self.results_address = self.results_end = self.results.ctypes.data
+        self.own_replies = np.frombuffer(map_huge_pages(OUTPUT_CAPACITY))
+        self.own_replies_address = self.own_replies_end = self.own_replies.ctypes.data
         self.buffers: list[object] = []
         self.cursors = array.array("q", [0] * 2 * shard_count)  # Into the replies, then into their queues.
         self.cursors_address = self.cursors.buffer_info()[0]
@@ -128,6 +138,7 @@ class Engine:
         self._trending = bytearray(_TRENDING_SIZE)
         self._trending_time_ms = -math.inf
         self._envelope: Envelope | None = None
+        self._null_cursors = array.array("q", [0] * 2 * manifest.shard_count)
         self._idle_batches: list[_Batch] = []
 
         context, allocator = self.shard.context, self.shard.allocator
@@ -191,7 +202,7 @@ class Engine:
                     yield {}
                 self._rank_rows(batch, start, end)
             plan_id_reads(self._context, batch.results_address, batch.results_end)
-            self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
+            yield from self._run_round(batch)
             attach_remote_ids(batch.cursors_address, batch.results_address, batch.results_end)
         for start, end in slices:
             if slice_size:
@@ -250,11 +261,11 @@ class Engine:
         for row, profile in profiles.items():
             batch.requests["request_profile"][row] = get_address(profile)
             batch.buffers.append(profile)
-        self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages())))
+        yield from self._run_round(batch)
 
         batch.with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)
         plan_list_reads(*arguments, batch.cursors_address, batch.lists_address, batch.with_trending)
-        self._accept_replies(batch, (yield from self.shard.exchange(self._collect_messages(batch.with_trending))))
+        yield from self._run_round(batch, batch.with_trending)
         batch.time_ms, batch.results_end = now_ms, batch.results_address
         return batch
 
@@ -268,18 +279,26 @@ class Engine:
         addresses = self._context, batch.cursors_address, batch.requests_address
         batch.results_end = rank_requests(*addresses, start, end, batch.results_end, with_trending, writer)
 
-    def _collect_messages(self, includes_empty: bool = False) -> dict[int, bytes]:
-        return {
+    def _run_round(self, batch: _Batch, includes_empty: bool = False) -> Exchange[None]:
+        """Have the messages in the outbox answered, and point the batch's cursors at the replies."""
+        messages = {
             shard: self._outbox[OUTBOX_STRIDE * shard : OUTBOX_STRIDE * shard + size + COPY_SIZE]
             for shard, size in enumerate(self._message_sizes.tolist())
             if size > MESSAGE_HEADER_SIZE or includes_empty
         }
-
-    def _accept_replies(self, batch: _Batch, replies: Mapping[int, Buffer]) -> None:
-        batch.buffers.append(replies)
-        for shard in range(len(self._message_sizes)):
-            batch.cursors[shard] = get_address(replies[shard]) if shard in replies else 0
+        own_message, cursors = messages.pop(self.shard.number, None), batch.cursors
+        cursors[:] = self._null_cursors
+        if messages:
+            replies = yield from exchange_with_peers(messages)
+            batch.buffers.append(replies)
+            spans = replies.spans if isinstance(replies, RawReplies) else None
+            for shard in messages:
+                cursors[shard] = spans[shard][0] if spans else get_address(replies[shard])
+        if own_message:
+            cursors[self.shard.number] = batch.own_replies_end
+            batch.own_replies_end += self.shard.write_reply(own_message, batch.own_replies_end)
 
     def _release(self, batch: _Batch) -> None:
         batch.buffers.clear()
+        batch.own_replies_end = batch.own_replies_address
         self._idle_batches.append(batch)

@@ -11,11 +11,13 @@ live lists that follow the rows: the trending sample if requested, then one per 
 A message ends with COPY_SIZE bytes of padding, and a reply with ROW_PADDING.
 """
 
-from collections.abc import Generator, Mapping
+import ctypes
+from collections.abc import Generator, Iterator, Mapping
 from typing import TypeAlias, TypeVar
 
 import numpy as np
 
+from coengage.core.errors import UnavailableError
 from coengage.core.intrinsics import compile_helper, compile_inline, view_struct
 from coengage.core.rows import Buffer
 from coengage.retrieval.context import CONTEXT
@@ -49,6 +51,29 @@ CODES_SIZE = 4 * CODE_COUNT
 QUEUE_QUERY_SIZE = CODES_SIZE + 2  # The user's codes, and a salt that selects overflow entries.
 # The distance between the shards' messages in the outbox. The odd number of cache lines avoids set conflicts.
 OUTBOX_STRIDE = 4 * MAX_BATCH_SIZE * MAX_COUNT + 5 * 64
+
+
+class RawReplies(Mapping[int, Buffer]):
+    """Replies whose memory lives as long as this object. Kernels read it in place, and indexing copies it."""
+
+    def __init__(self) -> None:
+        self.spans: dict[int, tuple[int, int]] = {}  # Address and size, by shard.
+
+    def __getitem__(self, shard: int) -> bytes:
+        return ctypes.string_at(*self.spans[shard])
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.spans)
+
+    def __len__(self) -> int:
+        return len(self.spans)
+
+
+def exchange_with_peers(messages: dict[int, bytes]) -> Exchange[Mapping[int, Buffer]]:
+    replies = (yield messages) if messages else {}
+    if set(replies) != messages.keys():
+        raise UnavailableError(f"expected replies from shards {sorted(messages)}, got {sorted(replies)}")
+    return replies
 
 
 @compile_helper

@@ -28,10 +28,11 @@ from coengage.retrieval.messages import (
     READ_LISTS,
     Exchange,
     encode_message,
+    exchange_with_peers,
 )
 from coengage.retrieval.profiles import SEED_TABLE_LENGTH
 from coengage.retrieval.shard_files import ShardFiles
-from coengage.retrieval.shard_reads import OUTPUT_CAPACITY, answer_message
+from coengage.retrieval.shard_reads import DRAFT_CAPACITY, OUTPUT_CAPACITY, answer_message
 from coengage.retrieval.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, create_hot_table, create_tables
 from coengage.retrieval.texts import decode_texts, encode_texts
 
@@ -63,6 +64,7 @@ class Shard:
             popular=self.allocator.pin(self.files.common["popular"]),
             live_state=self.live_state.address,
             lookups=self.allocator.allocate(LOOKUP_SIZE * LOOKUP_BLOCK_SIZE),
+            drafts=self.allocator.allocate(DRAFT_CAPACITY),
             seed_positions=self.allocator.allocate(2 * SEED_TABLE_LENGTH),
         )
         self.context_address = self.context.ctypes.data
@@ -78,20 +80,22 @@ class Shard:
         for region in self.live_state.regions.values():
             touch_resident_pages(region)
 
-    def answer(self, message: Buffer) -> bytes:
-        size = answer_message(self.context_address, get_address(message), len(message), self.output_address)
+    def write_reply(self, message: Buffer, target: int) -> int:
+        """Answer `message` at the address `target`, and return the reply's size."""
+        size = answer_message(self.context_address, get_address(message), len(message), target)
         if size == MALFORMED:
             raise InvalidInputError(f"malformed message of size={len(message)} for shard {self.number}")
         if size == OVERRUN:
             raise UnavailableError(f"the live state of shard {self.number} was overwritten during a read")
-        return self.output[:size]
+        return size
+
+    def answer(self, message: Buffer) -> bytes:
+        return self.output[: self.write_reply(message, self.output_address)]
 
     def exchange(self, messages: dict[int, bytes]) -> Exchange[dict[int, Buffer]]:
         """Run one round. This shard's own message is answered directly."""
         own_message = messages.pop(self.number, None)
-        replies = dict((yield messages)) if messages else {}
-        if replies.keys() != messages.keys():
-            raise UnavailableError(f"expected replies from shards {sorted(messages)}, got {sorted(replies)}")
+        replies = dict((yield from exchange_with_peers(messages)))
         if own_message is not None:
             replies[self.number] = self.answer(own_message)
         return replies

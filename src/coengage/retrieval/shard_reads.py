@@ -79,7 +79,8 @@ from coengage.retrieval.tables import (
 from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get_text_size
 
 OUTPUT_CAPACITY = 1 << 30  # Exceeds the largest reply, and a batch of responses with only escaped, longest IDs.
-_DRAFT_OFFSET = OUTPUT_CAPACITY * 3 // 4
+_STRIPES_PER_DRAFT = 64
+DRAFT_CAPACITY = 256 * _STRIPES_PER_DRAFT  # A stripe adds at most a header and two blocks of entries.
 _PREFETCH_DISTANCE = 8
 _BLOCK_LENGTH = 256  # Queries whose cache misses overlap. Their addresses fit in the context's `lookups`.
 
@@ -194,45 +195,45 @@ def _write_lists(table: int, queries: int, count: int, rows: int, target: int) -
 
 
 @compile_helper
-def _draft_queues(live_state_address: int, message_address: int, target: int) -> None:
-    """Write the live list of each QUEUE_QUERY without its texts."""
-    live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
-    queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
-    queries = queries_end - QUEUE_QUERY_SIZE * message.queue_count
-    block_size = QUEUE_QUERY_SIZE * (64 // view_struct(live_state.pool, POOL).stripe_count)
-    for block in range(queries, queries_end, block_size):
-        block_queries = range(block, min(block + block_size, queries_end), QUEUE_QUERY_SIZE)
-        for query in block_queries:
-            prefetch_home_blocks(live_state.pool, query)
-        for query in block_queries:
-            prefetch_other_blocks(live_state.pool, query, load_u16(query + CODES_SIZE))
-        for query in block_queries:
-            entries, salt = target + LIVE_LIST_HEADER_SIZE, load_u16(query + CODES_SIZE)
-            end, is_degraded = read_queues(live_state.pool, query, salt, probe_factor, entries)
-            target = write_live_list_header(target, end, end, is_degraded)
+def _write_queues(context_address: int, queries: int, queries_end: int, probe_factor: int, target: int) -> int:
+    """Write the live list of each QUEUE_QUERY. All are drafted first, so that the misses of their texts overlap."""
+    context = view_struct(context_address, CONTEXT)
+    live_state, draft = view_struct(context.live_state, LIVE_STATE), context.drafts
+    addresses = range(queries, queries_end, QUEUE_QUERY_SIZE)
+    for query in addresses:
+        prefetch_other_blocks(live_state.pool, query, load_u16(query + CODES_SIZE))
+    for query in addresses:
+        entries = draft + LIVE_LIST_HEADER_SIZE
+        end, is_degraded = read_queues(live_state.pool, query, load_u16(query + CODES_SIZE), probe_factor, entries)
+        prefetch_texts(live_state.new_items, entries, end)
+        draft = write_live_list_header(draft, end, end, is_degraded)
+    draft = context.drafts
+    for _ in addresses:
+        header = view_struct(draft, LIVE_LIST)
+        size = to_int64(header.byte_count)
+        copy_bytes(target, draft, size)
+        end, is_evicted = write_texts(live_state.new_items, draft + LIVE_LIST_HEADER_SIZE, draft + size, target + size)
+        target = write_live_list_header(target, target + size, end, header.is_degraded | is_evicted)
+        draft += size
+    return target
 
 
 @compile_helper
-def _write_live_lists(live_state_address: int, message_address: int, drafts: int, target: int) -> int:
-    live_state, message = view_struct(live_state_address, LIVE_STATE), view_struct(message_address, MESSAGE)
+def _write_live_lists(context_address: int, message_address: int, target: int) -> int:
+    message = view_struct(message_address, MESSAGE)
+    live_state = view_struct(view_struct(context_address, CONTEXT).live_state, LIVE_STATE)
     if message.with_trending:
         end = read_trending_sample(live_state.pool, target + LIVE_LIST_HEADER_SIZE)
         target = finish_live_list(live_state.new_items, target, end, end)
-    _draft_queues(live_state_address, message_address, drafts)
-    draft = drafts
-    for _ in range(message.queue_count):
-        end = draft + view_struct(draft, LIVE_LIST).byte_count
-        prefetch_texts(live_state.new_items, draft + LIVE_LIST_HEADER_SIZE, end)
-        draft = end
-    for _ in range(message.queue_count):
-        header = view_struct(drafts, LIVE_LIST)
-        size = to_int64(header.byte_count)
-        copy_bytes(target, drafts, size)
-        end, is_evicted = write_texts(
-            live_state.new_items, drafts + LIVE_LIST_HEADER_SIZE, drafts + size, target + size
-        )
-        target = write_live_list_header(target, target + size, end, header.is_degraded | is_evicted)
-        drafts += size
+    queries_end, probe_factor = message_address + message.byte_count, to_int64(message.probe_factor)
+    queries = queries_end - QUEUE_QUERY_SIZE * message.queue_count
+    block_size = QUEUE_QUERY_SIZE * (_STRIPES_PER_DRAFT // view_struct(live_state.pool, POOL).stripe_count)
+    for block in range(queries - block_size, queries_end, block_size):
+        block_end = min(block + block_size, queries_end)
+        for query in range(block_end, min(block_end + block_size, queries_end), QUEUE_QUERY_SIZE):
+            prefetch_home_blocks(live_state.pool, query)
+        if block >= queries:
+            target = _write_queues(context_address, block, block_end, probe_factor, target)
     return target
 
 
@@ -256,7 +257,7 @@ def answer_message(context_address: int, message_address: int, size: int, reply:
             block = queries + LIST_QUERY_SIZE * start
             end = _write_lists(table, block, min(_BLOCK_LENGTH, count - start), context.lookups, end)
         store_i64(reply, end - reply)
-        end = _write_live_lists(context.live_state, message_address, reply + _DRAFT_OFFSET, end)
+        end = _write_live_lists(context_address, message_address, end)
     else:
         end = _answer_texts(context_address, table, message.kind == READ_PROFILES, queries, count, reply)
     if has_overrun_reader(live_state.users, user_head) or has_overrun_reader(live_state.new_items, item_head):

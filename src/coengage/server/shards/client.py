@@ -9,11 +9,12 @@ from coengage.cluster.peer_transport import PeerTransport
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
+from coengage.server.frames import FRAME_HEADER_SIZE
 from coengage.server.metrics import Counter, SharedMetrics
 from coengage.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
 from coengage.server.shards.peer import AVOIDED, HEALTHY, SLOW, SLOW_SECONDS, UNRESPONSIVE, ShardPeer
 from coengage.server.shards.read_kernels import FRESH, LAGGING
-from coengage.server.shards.streams import PeerStreams
+from coengage.server.shards.streams import PeerStreams, ReceivedReplies
 from coengage.server.versions.routes import ShardRoute
 
 READ_TIMEOUT = 2.0
@@ -39,9 +40,10 @@ class _Round:
         self._outstanding_counts = dict.fromkeys(messages, 0)
         self._loop = asyncio.get_running_loop()
         self._completion: asyncio.Future[None] = self._loop.create_future()
-        self.replies: dict[int, Buffer] = {}
-        self._lagging_replies: dict[int, Buffer] = {}  # Used unless a fresh one arrives promptly.
-        self.is_lagging = False
+        self.replies = ReceivedReplies()
+        self._spans = self.replies.spans
+        self._lagging_replies: dict[int, tuple[int, int]] = {}  # Used unless a fresh one arrives promptly.
+        self.is_lagging, self.byte_count = False, 0
 
     @property
     def message_count(self) -> int:
@@ -63,7 +65,7 @@ class _Round:
             self._streams.waiters.remove(self._count_missing_replies)
 
     def _count_missing_replies(self) -> int:
-        return len(self._messages) - len(self.replies)
+        return len(self._messages) - len(self._spans)
 
     def _queue_read(self, shard: int, worst_health: int) -> bool:
         """Read from the healthiest untried replica. Return False if none has `worst_health` or better."""
@@ -80,15 +82,18 @@ class _Round:
         chosen_peer.queue_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
         return True
 
-    def _receive_reply(self, shard: int, kind: int, payload: Buffer) -> None:
+    def _receive_reply(self, shard: int, kind: int, frame: int, payload_size: int) -> None:
+        self.replies.frames.append(frame)
+        self.byte_count += payload_size
+        span = frame + FRAME_HEADER_SIZE, payload_size
         self._outstanding_counts[shard] -= 1
-        if shard in self.replies or self._completion.done():
+        if shard in self._spans or self._completion.done():
             return
         if kind == FRESH:
-            self._accept_reply(shard, payload, is_lagging=False)
+            self._accept_reply(shard, span, is_lagging=False)
             return
         if kind == LAGGING:
-            self._lagging_replies[shard] = payload
+            self._lagging_replies[shard] = span
         has_fallback = shard in self._lagging_replies
         if self._outstanding_counts[shard] or self._queue_read(shard, SLOW if has_fallback else UNRESPONSIVE):
             return
@@ -97,17 +102,17 @@ class _Round:
         else:
             self._fail(shard)
 
-    def _accept_reply(self, shard: int, payload: Buffer, is_lagging: bool) -> None:
-        self.replies[shard] = payload
+    def _accept_reply(self, shard: int, span: tuple[int, int], is_lagging: bool) -> None:
+        self._spans[shard] = span
         self.is_lagging |= is_lagging
-        if len(self.replies) == len(self._messages) and not self._completion.done():
+        if len(self._spans) == len(self._messages) and not self._completion.done():
             self._completion.set_result(None)
 
     def _hedge_reads(self, elapsed: float) -> None:
         delay = min(elapsed, MAX_HEDGE_DELAY)
         self._timer = self._loop.call_later(delay, self._hedge_reads, elapsed + delay)
         self._streams.deliver_replies()
-        for shard in self._messages.keys() - self.replies.keys():
+        for shard in self._messages.keys() - self._spans.keys():
             if elapsed < SLOW_SECONDS:
                 self._queue_read(shard, SLOW)
             elif shard in self._lagging_replies:
@@ -147,7 +152,7 @@ class ShardClient:
 
     async def read_shards(
         self, version: int, kind: int, messages: Mapping[int, Buffer]
-    ) -> tuple[dict[int, Buffer], bool]:
+    ) -> tuple[Mapping[int, Buffer], bool]:
         """Return every shard's reply, and whether any came from a replica whose live state lags."""
         if version not in self._replicas:
             raise UnavailableError(f"version {version} is no longer loaded")
@@ -158,7 +163,7 @@ class ShardClient:
         await read_round.run(self._hedge_delay.seconds)
         self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
         self._metrics.increment(Counter.HEDGED_SHARD_READS, read_round.message_count - len(messages))
-        self._metrics.increment(Counter.SHARD_READ_BYTES, sum(map(len, read_round.replies.values())))
+        self._metrics.increment(Counter.SHARD_READ_BYTES, read_round.byte_count)
         return read_round.replies, read_round.is_lagging
 
     def _reorder_replicas(self) -> None:

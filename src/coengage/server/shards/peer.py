@@ -15,10 +15,10 @@ from coengage.server.shards.handover import SocketHandover
 from coengage.server.shards.hedge_delay import HedgeDelay
 from coengage.server.shards.read_kernels import FRESH, PING, REFUSED
 from coengage.server.shards.service import SHARD_PORT_OFFSET
-from coengage.server.shards.streams import PeerStreams
+from coengage.server.shards.streams import PeerStreams, ReceivedReplies
 
-# Called with the shard, the kind of the reply and its payload. A lost connection counts as REFUSED.
-ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
+# Called with the shard, and the reply's kind, frame address and payload size. A lost connection counts as REFUSED.
+ReplyCallback: TypeAlias = Callable[[int, int, int, int], None]
 
 # In order of preference. An AVOIDED peer is new, or has recently refused a read or reported lag.
 HEALTHY, SLOW, AVOIDED, UNRESPONSIVE = range(4)
@@ -27,6 +27,10 @@ _LATENCY_SMOOTHING = 0.2
 _CONNECT_TIMEOUT = 2.0
 _SILENCE_TIMEOUT = 5.0  # A new connection recovers from a partition sooner than TCP's retransmission does.
 _AVOIDANCE_SECONDS = 0.25
+
+
+def _discard_reply(shard: int, kind: int, frame: int, payload_size: int) -> None:
+    ReceivedReplies().frames.append(frame)
 
 
 class ShardPeer:
@@ -50,7 +54,7 @@ class ShardPeer:
         """Return one of HEALTHY to UNRESPONSIVE. Reconnect in the background if necessary."""
         if self._stream is None:
             if not self._is_connecting and now >= self._avoided_until:
-                self.queue_read(0, 0, PING, b"", lambda *_: None)
+                self.queue_read(0, 0, PING, b"", _discard_reply)
             return UNRESPONSIVE
         overdue_seconds = now - self._silent_since - self._hedge_delay.seconds if self._calls else 0
         if overdue_seconds < SLOW_SECONDS:
@@ -75,14 +79,14 @@ class ShardPeer:
             self._avoided_until = math.inf  # Until its first reply: a paused server still accepts connections.
             start_task(self._connect())
 
-    def receive_reply(self, call_id: int, kind: int, payload: Buffer, received_at: float) -> None:
+    def receive_reply(self, call_id: int, kind: int, frame: int, payload_size: int, received_at: float) -> None:
         self._silent_since = received_at
         self._avoided_until = 0.0 if kind == FRESH else received_at + _AVOIDANCE_SECONDS
         shard, callback, sent_at = self._calls.pop(call_id)
         latency = min(received_at - sent_at, 4 * self._hedge_delay.seconds)
         self.mean_latency += _LATENCY_SMOOTHING * (latency - self.mean_latency)
         self._hedge_delay.observe_latency(latency)
-        callback(shard, kind, payload)
+        callback(shard, kind, frame, payload_size)
 
     def fail_calls(self) -> None:
         calls, self._calls = self._calls, {}
@@ -90,7 +94,7 @@ class ShardPeer:
         self._unsent_frames.clear()
         self._avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
         for shard, callback, _ in calls.values():
-            callback(shard, REFUSED, b"")
+            callback(shard, REFUSED, 0, 0)
 
     def close(self) -> None:
         if self._stream:

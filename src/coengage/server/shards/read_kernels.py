@@ -58,6 +58,12 @@ def send_reads(cursor: int, end: int) -> None:
         cursor = payload + view_struct(cursor + 8, FRAME).payload_size
 
 
+@compile_entry
+def free_frames(frames: int, count: int) -> None:
+    for index in range(count):
+        free(load_i64(frames + 8 * index))
+
+
 @compile_helper
 def _answer_read(stream: int, frame_address: int, now: float) -> bool:
     """Send the reply to a request frame. Return false if its message is malformed."""

@@ -1,5 +1,6 @@
 """The connections of one process to and from its peers, which kernels read and write."""
 
+import array
 import asyncio
 import ctypes
 import select
@@ -14,13 +15,14 @@ import structlog
 from coengage.core.intrinsics import get_address
 from coengage.core.rows import Buffer
 from coengage.retrieval.memory import fill_struct
-from coengage.retrieval.messages import MALFORMED
-from coengage.server.frames import FRAME_FORMAT, FRAME_HEADER_SIZE, MAX_PAYLOAD_BYTES
+from coengage.retrieval.messages import MALFORMED, RawReplies
+from coengage.server.frames import FRAME_FORMAT
 from coengage.server.shards.read_kernels import (
     EVENT_CAPACITY,
     NOTIFICATION,
     NOTIFICATION_CAPACITY,
     POLLER,
+    free_frames,
     poll_streams,
     send_reads,
 )
@@ -34,18 +36,20 @@ _pack_read_header = struct.Struct(f"<q{FRAME_FORMAT}").pack
 _logger = structlog.get_logger(__name__)
 
 
-class _FrameMemory(ctypes.Array[ctypes.c_ubyte]):
-    """A kernel's allocation, which is freed with its last view."""
+class ReceivedReplies(RawReplies):
+    """Frees `frames` when it is no longer referenced."""
 
-    _type_, _length_ = ctypes.c_ubyte, FRAME_HEADER_SIZE + MAX_PAYLOAD_BYTES
-    _free = _LIBC.free
+    def __init__(self) -> None:
+        super().__init__()
+        self.frames = array.array("q")
 
     def __del__(self) -> None:
-        self._free(self)
+        free_frames(*self.frames.buffer_info())
 
 
 class ReplyReceiver(Protocol):
-    def receive_reply(self, call_id: int, kind: int, payload: Buffer, received_at: float) -> None: ...
+    def receive_reply(self, call_id: int, kind: int, frame: int, payload_size: int, received_at: float) -> None:
+        """Take over the allocation at the address `frame`."""
 
     def fail_calls(self) -> None:
         """Handle the end of the stream."""
@@ -68,6 +72,7 @@ class PeerStreams:
         # Calls without work compile the kernels before the first request.
         poll_streams(self._poller_address)
         send_reads(0, 0)
+        free_frames(0, 0)
         asyncio.get_running_loop().add_reader(self._epoll.fileno(), self._handle_events)
 
     def add_stream(self, sock: socket.socket, receiver: ReplyReceiver | None = None, versions: int = 0) -> int:
@@ -107,8 +112,7 @@ class PeerStreams:
             if frame in (CLOSED, MALFORMED):
                 self._remove_stream(stream)
             elif receiver := self._streams[stream][2]:
-                memory = memoryview(_FrameMemory.from_address(frame)).cast("B")
-                receiver.receive_reply(call_id, kind, memory[FRAME_HEADER_SIZE : FRAME_HEADER_SIZE + size], received_at)
+                receiver.receive_reply(call_id, kind, frame, size, received_at)
         self.send_queued_reads()
 
     def _handle_events(self) -> None:
