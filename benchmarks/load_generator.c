@@ -240,12 +240,13 @@ static Endpoint *choose_endpoint(const Request *request, double now) {
         Endpoint *endpoint = &endpoints[(rotation + index) % endpoint_count];
         if (endpoint->is_down || !endpoint->available_count) continue;
         fallback = select_cheaper(fallback, endpoint, now);
-        if (endpoint == request->last_endpoint || endpoint->avoided_until > now || endpoint->outstanding_count > limit)
-            continue;
-        if (!is_routing || endpoint->degraded_until <= now) healthy[healthy_count++] = endpoint;
+        if (endpoint == request->last_endpoint || endpoint->avoided_until > now) continue;
+        if (!is_routing || (endpoint->degraded_until <= now && endpoint->outstanding_count <= limit))
+            healthy[healthy_count++] = endpoint;
         if (endpoint->first_slot <= slot && slot < endpoint->end_slot) owner = select_cheaper(owner, endpoint, now);
     }
-    return owner ? owner : healthy_count ? healthy[lrand48() % healthy_count] : fallback;
+    if (owner && owner->outstanding_count <= limit) return owner;
+    return healthy_count ? healthy[lrand48() % healthy_count] : fallback;
 }
 
 // Sends the first queued request. Returns false if no endpoint can take it.

@@ -13,6 +13,7 @@ import signal
 import time
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import click
@@ -31,6 +32,7 @@ FAULTY_SERVER = "server-0"
 LIBRARY_RATE = 2000
 SEARCH_STEP_COUNT = 4
 SEARCH_SECONDS = 4
+FILL_SECONDS = 30  # A request costs less while the live state is nearly empty, which would overstate the capacity.
 PLAIN_OPTIONS = ("--preconnect",)
 LIBRARY_OPTIONS = ("--preconnect", "--route", "--retry")
 
@@ -59,13 +61,13 @@ def open_connections(cluster):
 
 
 SCENARIOS = {
-    "version-switch": {"disturb": roll_back, "seconds": 30},
+    "paused-replica": {"disturb": pause_replica, "seconds": 30},
+    "version-switch": {"disturb": roll_back, "seconds": 40},
+    "killed-replica": {"disturb": kill_replica, "seconds": 40},
     "steady": {},
     "hot-user": {"hot_user_share": 0.5},
     "viral-item": {"viral_item_share": 0.5},
     "connection-burst": {"disturb": open_connections},
-    "paused-replica": {"disturb": pause_replica, "seconds": 60},
-    "killed-replica": {"disturb": kill_replica, "seconds": 60},
 }
 
 
@@ -156,14 +158,17 @@ def measure_overload(cluster, workload, max_rate):
 @click.option("--shards", default=4)
 @click.option("--max-rate", default=220_000, help="The upper limit of the capacity searches, in requests/s.")
 @click.option("--scenario", "names", type=click.Choice(SCENARIOS), default=list(SCENARIOS), multiple=True)
-def main(nodes, shards, max_rate, names):
+@click.option("--overload/--no-overload", default=True)
+@click.option("--directory", type=Path, help="Keeps the cluster for later runs.")
+def main(nodes, shards, max_rate, names, overload, directory):
     population = Population(nodes)
     workload = Workload(population, 0, 10, 0, first_ingest_endpoint=1, failover_ms=50, client_options=LIBRARY_OPTIONS)
-    with start_loaded_cluster(population, {}, shards=shards, replicas=2) as (cluster, _):
-        if "version-switch" in names:
+    with start_loaded_cluster(population, {}, directory=directory, shards=shards, replicas=2) as (cluster, _):
+        if "version-switch" in names and cluster.run_command("status")["version"] == 1:
             cluster.run_command("build")  # A rollback then switches versions while the workers use no CPU.
         _, latencies = zip(*fetch_sequentially(cluster.url, sample_user_ids(population, 3000, 0)), strict=True)
         print("unloaded", json.dumps({"p50_ms": round(np.median(latencies), 2)}))
+        measure_serving(cluster, replace(workload, rate=max_rate // 2, seconds=FILL_SECONDS, seed=100))
         cluster.signal_node(FAULTY_SERVER, signal.SIGSTOP)
         capacity = find_capacity(cluster, workload, max_rate)
         cluster.signal_node(FAULTY_SERVER, signal.SIGCONT)
@@ -174,8 +179,9 @@ def main(nodes, shards, max_rate, names):
             print_result(
                 name, measure(cluster, replace(workload, rate=capacity * 4 // 5, seed=seed, **SCENARIOS[name]))
             )
-        wait_for_recovery(cluster)
-        measure_overload(cluster, replace(workload, failover_ms=2000, client_options=PLAIN_OPTIONS), max_rate)
+        if overload:
+            wait_for_recovery(cluster)
+            measure_overload(cluster, replace(workload, failover_ms=2000, client_options=PLAIN_OPTIONS), max_rate)
 
 
 if __name__ == "__main__":

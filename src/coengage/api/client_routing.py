@@ -43,11 +43,13 @@ class ShardRouter:
         self._peak_count = max(self._total_count, self._peak_count - PEAK_DECAY)
         limit = LOAD_MARGIN + MAX_LOAD_RATIO * self._peak_count / endpoint_count
         candidates = [
-            (owner.degraded_until > now, count, random.random(), owner)
+            (owner.degraded_until > now, self._outstanding_counts[owner], random.random(), owner)
             for owner in (self._owners[compute_slot(user_id.encode())] if user_id else ())
-            if (count := self._outstanding_counts[owner]) <= limit and owner.avoided_until <= now
+            if owner.avoided_until <= now
         ]
         endpoint = min(candidates)[-1] if candidates else None
+        if self._outstanding_counts[endpoint] > limit:
+            endpoint = None  # Rather than an owner whose responses are degraded.
         self._outstanding_counts[endpoint] += 1
         return endpoint
 
