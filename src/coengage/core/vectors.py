@@ -195,3 +195,6 @@ sort_lanes = define_intrinsic(VECTOR(VECTOR), partial(_emit_network, (1, 3, 1, 7
 sort_bitonic_lanes = define_intrinsic(VECTOR(VECTOR), partial(_emit_network, (8, 4, 2, 1)))
 count_lanes = define_intrinsic(types.int64(types.int64), ir.IRBuilder.ctpop)
 find_first_lane = define_intrinsic(types.int64(types.int64), lambda builder, mask: builder.cttz(mask, cgutils.true_bit))
+find_last_lane = define_intrinsic(
+    types.int64(types.int64), lambda builder, mask: builder.sub(_INT64(63), builder.ctlz(mask, cgutils.true_bit))
+)

@@ -47,7 +47,7 @@ from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
 from coengage.retrieval.texts import are_texts_equal, get_text_size
 
 MAX_FACTOR = 16384.0  # Keeps a value below 2**30.
-_CAPACITY = 1 << 16  # Exceeds the entries of any request.
+ENTRY_CAPACITY = 1 << 16  # Exceeds the entries of any request.
 _FIRST_PROBE_MASK = 0x1FF  # A typical request touches only these few buckets of a hash table.
 _ARRAY_SIZES = {
     "keys": 4,
@@ -67,7 +67,7 @@ ACCUMULATOR = define_struct("item_count", "end", "text_count", "used_bucket_coun
 
 def create_accumulator(item_count: int, allocator: Allocator) -> int:
     # The stagger keeps equal positions of different arrays from aliasing in the store buffer.
-    *offsets, size = itertools.accumulate((size * _CAPACITY + 448 for size in _ARRAY_SIZES.values()), initial=0)
+    *offsets, size = itertools.accumulate((size * ENTRY_CAPACITY + 448 for size in _ARRAY_SIZES.values()), initial=0)
     address = allocator.pin(np.frombuffer(map_huge_pages(size), np.uint8))
     arrays = {name: address + offset for name, offset in zip(_ARRAY_SIZES, offsets, strict=True)}
     return allocator.create_struct(ACCUMULATOR, item_count=item_count, **arrays)
@@ -116,7 +116,7 @@ def _intern_text(address: int, hashed_text: int) -> int:
     accumulator = view_struct(address, ACCUMULATOR)
     probe = load_u32(hashed_text) & _FIRST_PROBE_MASK
     while True:
-        bucket = accumulator.text_buckets + 2 * (probe % _CAPACITY)
+        bucket = accumulator.text_buckets + 2 * (probe % ENTRY_CAPACITY)
         number = load_u16(bucket)
         if number == 0:
             break
@@ -189,7 +189,7 @@ def _find_repeats(address: int) -> None:
         rows, positions = number_lanes(block), load_vector(scores + 4 * block)
         mask = rows != positions
         store_vector(scores + 4 * block, invalidate_lanes(load_vector(values + 4 * block), mask))
-        store_lanes(repeats, rows * _CAPACITY + positions, mask)
+        store_lanes(repeats, rows * ENTRY_CAPACITY + positions, mask)
         repeats += 4 * count_lanes(mask)
     store_u32(repeats, -1)
 
@@ -202,7 +202,7 @@ def _find_position(address: int, keys: int, row: int, position: int) -> int:
         return position
     probe = (key * 0x9E3779B1 >> 20) & _FIRST_PROBE_MASK
     while True:
-        bucket = view_struct(address, ACCUMULATOR).collision_buckets + 2 * (probe % _CAPACITY)
+        bucket = view_struct(address, ACCUMULATOR).collision_buckets + 2 * (probe % ENTRY_CAPACITY)
         position = load_u16(bucket)
         if position == 0:
             _fill_bucket(address, bucket, row)

@@ -7,15 +7,15 @@ from numpy.typing import NDArray
 
 from coengage.core.intrinsics import (
     compile_helper,
-    compile_inline,
     load_u32,
     store_u32,
     to_int64,
-    view_array,
     view_struct,
 )
+from coengage.core.vectors import LANE_COUNT, invalidate_lanes, load_vector, number_lanes, store_vector
 from coengage.retrieval.accumulator import (
     ACCUMULATOR,
+    ENTRY_CAPACITY,
     get_hashed_text,
 )
 from coengage.retrieval.context import CONTEXT
@@ -28,7 +28,7 @@ from coengage.retrieval.live_lists import (
 from coengage.retrieval.live_state import LIVE_STATE, is_bit_set
 from coengage.retrieval.memory import map_private_memory
 from coengage.retrieval.record_store import find_record
-from coengage.retrieval.selection import RESULT, RESULT_SIZE, SCORE_SHIFT, SOURCE_BIT_COUNT, select_results
+from coengage.retrieval.selection import RESULT, RESULT_SIZE, SCORE_SHIFT, get_result_position, select_results
 from coengage.retrieval.texts import hash_text
 
 _ITEMS_PER_HEAD_ITEM = 100
@@ -36,7 +36,7 @@ _ITEMS_PER_HEAD_ITEM = 100
 
 def create_head_bitmap(popular: NDArray[np.uint8], item_count: int) -> NDArray[np.uint8]:
     indexes = decode_row(popular.data)[0][: item_count // _ITEMS_PER_HEAD_ITEM]
-    bitmap = np.frombuffer(map_private_memory(item_count // 8 + 1), np.uint8)
+    bitmap = np.frombuffer(map_private_memory((item_count + ENTRY_CAPACITY) // 8), np.uint8)  # Covers new items too.
     np.bitwise_or.at(bitmap, indexes >> 3, (1 << (indexes & 7)).astype(np.uint8))
     return bitmap
 
@@ -64,28 +64,32 @@ def _remove_hidden(context_address: int, results: int, count: int) -> bool:
     return False
 
 
-@compile_inline
-def _is_head(context_address: int, key: int) -> bool:
+@compile_helper
+def _demote_from(context_address: int, first_position: int) -> None:
+    """Set the score of the head item at `first_position`, and of all that rank after it, to zero."""
     context = view_struct(context_address, CONTEXT)
-    return key < context.item_count and is_bit_set(context.head_items, key)
+    accumulator, bitmap = view_struct(context.accumulator, ACCUMULATOR), context.head_items
+    keys, scores, words, end = accumulator.keys, accumulator.scores, accumulator.sort_keys, accumulator.end
+    tied_score, position = load_u32(scores + 4 * first_position) >> SCORE_SHIFT, 0
+    while position < end:
+        store_u32(words + 4 * position, load_u32(bitmap + 4 * (load_u32(keys + 4 * position) >> 5)))
+        position += 1
+    for block in range(0, end, LANE_COUNT):
+        values = load_vector(scores + 4 * block)
+        head_lanes = (load_vector(words + 4 * block) >> (load_vector(keys + 4 * block) & 31)) & 1 != 0
+        later_ties = (values >> SCORE_SHIFT <= tied_score) & (number_lanes(block) >= first_position)
+        mask = head_lanes & ((values >> SCORE_SHIFT <= tied_score - 1) | later_ties)
+        store_vector(scores + 4 * block, invalidate_lanes(values - 1, mask) + 1)
 
 
 @compile_helper
 def _demote_head(context_address: int, results: int, count: int, limit: int) -> bool:
-    """Set the scores of all head items after the best `limit` to zero."""
-    accumulator = view_struct(view_struct(context_address, CONTEXT).accumulator, ACCUMULATOR)
-    scores = view_array(accumulator.scores, np.int32)
+    """Demote all head items after the best `limit`, if one of them is among the results."""
+    context = view_struct(context_address, CONTEXT)
     for row in range(count):
-        result = view_struct(results + RESULT_SIZE * row, RESULT)
-        limit -= _is_head(context_address, to_int64(result.key))
+        limit -= is_bit_set(context.head_items, to_int64(view_struct(results + RESULT_SIZE * row, RESULT).key))
         if limit < 0:
-            # Among equal scores, only the positions from this result's on are demoted.
-            min_kept_score = (result.score_and_sources >> SOURCE_BIT_COUNT) - 1
-            for position in range(1, accumulator.end):
-                key = load_u32(accumulator.keys + 4 * position)
-                if scores[position] >= 0 and _is_head(context_address, key):
-                    min_kept_score += key == result.key
-                    scores[position] *= scores[position] >> SCORE_SHIFT >= min_kept_score
+            _demote_from(context_address, get_result_position(context.accumulator, row))
             return True
     return False
 

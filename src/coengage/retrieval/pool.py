@@ -23,7 +23,7 @@ from coengage.core.intrinsics import (
 )
 from coengage.core.lane_compression import store_packed
 from coengage.core.slots import SLOTS_PER_STRIPE
-from coengage.core.vectors import count_lanes, find_first_lane, load_halves
+from coengage.core.vectors import count_lanes, find_first_lane, find_last_lane, load_halves, load_vector
 from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
 from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
 from coengage.retrieval.texts import get_slot
@@ -108,30 +108,56 @@ def prefetch_queue(pool_address: int, cluster: int, user_hash: int) -> None:
     prefetch(pool.owners + 4 * index)
 
 
+@compile_inline
+def _inspect_block(pool_address: int, index: int, owner: int, now: int) -> tuple[int, int, int]:
+    """Return the lanes of the block at word `index` that are `owner`'s, that are superseded, and that are young."""
+    pool = view_struct(pool_address, POOL)
+    (keys, times_and_levels), tags = load_halves(pool.words + 8 * index), load_vector(pool.owners + 4 * index)
+    ages = (now - (times_and_levels >> 8)) & _TIME_MASK
+    young_lanes = ((ages <= PROTECTED_SECONDS) | (ages >= MAX_WINDOW + 1)) & ((keys != 0) | (times_and_levels != 0))
+    return ~(tags & -ENTRIES_PER_USER != owner), tags & (ENTRIES_PER_USER - 1) != 0, young_lanes
+
+
+@compile_inline
+def _supersede_entry(pool_address: int, index: int, key: int, rank: int) -> int:
+    """Count a later entry of the same user with `key`. Return this entry's `rank` for replacement, or a higher one."""
+    pool = view_struct(pool_address, POOL)
+    tag = load_u32(pool.owners + 4 * index)
+    is_last = tag % ENTRIES_PER_USER == ENTRIES_PER_USER - 1
+    store_u32(pool.owners + 4 * index, tag + (not is_last))
+    return 4 if load_u32(pool.words + 8 * index) == key else 3 if is_last else rank
+
+
 @compile_helper
 def _choose_position(pool_address: int, queue: int, owner: int, key: int, now: int) -> tuple[int, int]:
     """Mark the owner's entries as superseded. Return the position to overwrite and the length in use.
 
-    If every entry is protected, the position is that of the oldest, negated.
+    If every entry is protected and the queue can't grow, the position is that of the oldest, negated.
     """
     pool = view_struct(pool_address, POOL)
-    best_position, best_priority, length = 0, -1, BLOCK_LENGTH
-    for position in range(1, BLOCK_LENGTH + (load_acquire(pool.words + BLOCK_SIZE * queue) & _OVERFLOW_MASK)):
-        index = _get_word_index(pool_address, queue, position)
-        word, tag = load_acquire(pool.words + 8 * index), load_u32(pool.owners + 4 * index)
-        age = max(0, _get_age(word, now)) if word != 0 else _TIME_MASK
-        later_count = tag % ENTRIES_PER_USER
-        is_own = tag - later_count == owner
-        rank = (is_own | (later_count > 0) | (age > PROTECTED_SECONDS)) * (2 if position < BLOCK_LENGTH else 1)
-        if is_own:
-            store_u32(pool.owners + 4 * index, owner + min(later_count + 1, ENTRIES_PER_USER - 1))
-            rank = 4 if word & 0xFFFFFFFF == key else 3 if later_count == ENTRIES_PER_USER - 1 else rank
-        # Overflow positions are reused from the front, so that the queue shrinks again.
-        priority = rank * (_TIME_MASK + 1) + (age if rank != 1 else 0)
-        best_position = position if priority > best_priority else best_position
-        best_priority = max(best_priority, priority)
-        length = max(length, position + 1 if age <= PROTECTED_SECONDS else 0)
-    return (best_position if best_priority > _TIME_MASK else -best_position), length
+    end = BLOCK_LENGTH + (load_acquire(pool.words + BLOCK_SIZE * queue) & _OVERFLOW_MASK)
+    is_full, length = end == BLOCK_LENGTH * pool.block_count, BLOCK_LENGTH
+    best_position, best_priority = end, -1
+    for start in range(0, end, BLOCK_LENGTH):
+        index = _get_word_index(pool_address, queue, start)
+        own_lanes, superseded_lanes, young_lanes = _inspect_block(pool_address, index, owner, now)
+        used_lanes = (1 << min(BLOCK_LENGTH, end - start)) - 1 - (start == 0)
+        free_lanes = own_lanes | superseded_lanes | ~young_lanes
+        if young_lanes & used_lanes:
+            length = max(length, start + find_last_lane(young_lanes & used_lanes) + 1)
+        # After a block with a free entry, only the owner's entries can be better.
+        lanes = used_lanes & (own_lanes if best_priority > _TIME_MASK else ~0 if is_full else free_lanes)
+        while lanes != 0:
+            lane, lanes = find_first_lane(lanes), lanes & (lanes - 1)
+            word, rank = load_acquire(pool.words + 8 * (index + lane)), (free_lanes >> lane & 1) * (1 if start else 2)
+            if own_lanes >> lane & 1:
+                rank = _supersede_entry(pool_address, index + lane, key, rank)
+            # Overflow positions are reused from the front, so that the queue shrinks again.
+            age = 0 if rank == 1 else max(0, _get_age(word, now)) if word != 0 else _TIME_MASK
+            priority = rank * (_TIME_MASK + 1) + age
+            best_position = start + lane if priority > best_priority else best_position
+            best_priority = max(best_priority, priority)
+    return (-best_position if is_full and best_priority <= _TIME_MASK else best_position), length
 
 
 @compile_helper
@@ -141,8 +167,6 @@ def add_to_pool(pool_address: int, cluster: int, user_hash: int, key: int, choic
     queue_level = level if key >= FIRST_LIVE_KEY else (level * _KNOWN_LEVEL_FACTOR + 255) >> 8
     queue, word = _get_queue(pool_address, cluster, user_hash), key | (queue_level << 32) | (now << _TIME_SHIFT)
     position, length = _choose_position(pool_address, queue, _get_owner(user_hash), key, now)
-    if position < 0 and length < BLOCK_LENGTH * pool.block_count:
-        position = length
     index = _get_word_index(pool_address, queue, abs(position))
     header_address = pool.words + BLOCK_SIZE * queue
     header = load_acquire(header_address) & ~_OVERFLOW_MASK

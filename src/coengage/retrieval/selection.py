@@ -11,6 +11,7 @@ from coengage.core.intrinsics import (
     load_u8,
     load_u32,
     store_u32,
+    to_int64,
     view_array,
     view_struct,
 )
@@ -134,11 +135,23 @@ def _sort_descending(values: int, length: int) -> None:
         run_size *= 2
 
 
+@compile_inline
+def _decode_position(selected: int, sort_key: int) -> int:
+    return load_u32(selected + 4 * (~sort_key & ((1 << _ORDER_BITS) - 1)))
+
+
+@compile_inline
+def get_result_position(address: int, rank: int) -> int:
+    """Return the accumulator position of a result of the last `select_results` call."""
+    accumulator = view_struct(address, ACCUMULATOR)
+    return _decode_position(accumulator.selected, load_u32(accumulator.sort_keys + 4 * rank))
+
+
 @compile_helper
 def select_results(address: int, count: int, results: int) -> int:
     """Write up to `count` RESULT records without `text`, best first, and return their number."""
     accumulator = view_struct(address, ACCUMULATOR)
-    selected, sort_keys = view_array(accumulator.selected, np.int32), view_array(accumulator.sort_keys, np.int32)
+    selected, sort_keys = accumulator.selected, view_array(accumulator.sort_keys, np.int32)
     selected_count = _select_positions(address, count)
     for block in range(0, selected_count, LANE_COUNT):
         scores = limit_lanes((load_vector(accumulator.sort_keys + 4 * block) >> SCORE_SHIFT) + 1, _MAX_SCORE)
@@ -147,7 +160,7 @@ def select_results(address: int, count: int, results: int) -> int:
     keys, sources = accumulator.keys, accumulator.sources
     for rank in range(min(count, selected_count)):
         result, sort_key = view_struct(results + RESULT_SIZE * rank, RESULT), sort_keys[rank]
-        position = selected[~sort_key & ((1 << _ORDER_BITS) - 1)]
+        position = _decode_position(selected, to_int64(sort_key))
         result.key = load_u32(keys + 4 * position)
         result.score_and_sources = (sort_key >> _ORDER_BITS << SOURCE_BIT_COUNT) | load_u8(sources + position)
     return min(count, selected_count)
