@@ -24,6 +24,7 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_service import FileService
 from coengage.cluster.membership import Registration
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
@@ -140,7 +141,7 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
     task = asyncio.create_task(_run_worker(worker))
     try:
         # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.
-        while not (await asyncio.wait([task], timeout=_POLL_INTERVAL))[0]:
+        while not (await asyncio.wait([task], timeout=get_aligned_delay(_POLL_INTERVAL)))[0]:
             with contextlib.suppress(UnavailableError):
                 if await etcd.get(SCHEDULER_KEY) != scheduler:
                     return

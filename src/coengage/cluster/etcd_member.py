@@ -33,6 +33,7 @@ from coengage.cluster.etcd_process import StartMode, check_etcd_ports, get_etcd_
 from coengage.cluster.etcd_roster import EtcdRoster
 from coengage.cluster.etcd_wal import LogPosition, read_log_position
 from coengage.cluster.peer_session import create_peer_session
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import create_directory
@@ -45,7 +46,7 @@ _STATE_TIMEOUT = 1.0
 _CRASH_BACKOFF = 10.0  # Longer than the grace period, so that the peers start without a crashing member.
 _RETRY_INTERVAL = 1.0
 _CHECK_INTERVAL, _FORK_CHECK_INTERVAL = 2.5, 30.0
-_CHECKS_BEFORE_COMPARISON = 2  # After a restart of all nodes, the last members start within these.
+_CHECKS_BEFORE_COMPARISON = 3  # After a restart of all nodes, the last members start within these.
 _CHECKS_PER_COMPARISON = 120
 _MAX_FAILED_CHECKS = 20
 # Below RESTART_GRACE_SECONDS, so that etcd has stopped before restarted peers continue without it.
@@ -239,7 +240,7 @@ class EtcdMember:
             is_comparison_due = check_count % _CHECKS_PER_COMPARISON == _CHECKS_BEFORE_COMPARISON
             await (self._verify_database if is_comparison_due else self._wait_until_current)(own_member)
             self.is_ready.set()
-            await asyncio.sleep(_CHECK_INTERVAL)
+            await asyncio.sleep(get_aligned_delay(_CHECK_INTERVAL))
 
     async def _wait_until_current(self, own_member: EtcdClient) -> None:
         failed_count = 0

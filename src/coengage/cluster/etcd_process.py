@@ -26,6 +26,7 @@ _FIXED_FLAGS = {
     "log-level": "error",
     "pre-vote": "true",
     "heartbeat-interval": 200,
+    "backend-batch-interval": "1s",  # Saves syncs of the database. Durability rests on the write-ahead log.
     "max-txn-ops": 4096,
     "max-request-bytes": 8 << 20,
     # These bound the database and the write-ahead log.

@@ -9,6 +9,7 @@ import structlog
 
 from coengage.cluster.etcd import Compare, EtcdClient, Put
 from coengage.cluster.etcd_witness import RevisionWitness
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.core.config import Config
 from coengage.core.config.cluster import Role
 from coengage.core.errors import UnavailableError
@@ -58,7 +59,7 @@ class Registration:
                     logger.warning("registration failed", cause=str(error))
                     await asyncio.sleep(_RETRY_INTERVAL)
                     continue
-                await asyncio.sleep(_RENEWAL_INTERVAL)
+                await asyncio.sleep(get_aligned_delay(_RENEWAL_INTERVAL))
         finally:
             if self._lease:
                 with contextlib.suppress(UnavailableError):

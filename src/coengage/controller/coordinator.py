@@ -8,6 +8,7 @@ import structlog
 
 from coengage.build.progress import BuildError
 from coengage.cluster.etcd import Compare, KeyValue, Put
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership, LeadershipLostError
@@ -68,7 +69,7 @@ class Coordinator:
                     await self._start_job()
                 except UnavailableError as error:
                     logger.warning("cannot schedule builds", cause=str(error))
-                await wait_for_event(self._build_ended, MAX_ACTIVE_POLL_INTERVAL)
+                await wait_for_event(self._build_ended, get_aligned_delay(MAX_ACTIVE_POLL_INTERVAL))
                 self._build_ended.clear()
 
     async def _read_keys(self) -> None:

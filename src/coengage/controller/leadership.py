@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from coengage.cluster.etcd import Compare, Delete, EtcdClient, Put, Range
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.controller.store import LEADER_KEY, encode_record
 from coengage.core.errors import UnavailableError
 
@@ -33,7 +34,7 @@ class Leadership:
     async def renew_lease(self) -> NoReturn:
         """Renew the lease until it is lost. An etcd outage alone doesn't end the term, or its build."""
         while True:
-            await asyncio.sleep(RENEWAL_INTERVAL)
+            await asyncio.sleep(get_aligned_delay(RENEWAL_INTERVAL))
             with contextlib.suppress(UnavailableError):
                 if not await self.etcd.renew_lease(self.lease):
                     raise LeadershipLostError(f"lease={self.lease} expired")

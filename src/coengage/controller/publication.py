@@ -13,6 +13,7 @@ from coengage.build.progress import BuildError
 from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import Compare, Delete, Put
 from coengage.cluster.membership import list_nodes
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.controller.ages import estimate_cut_times, read_clock
 from coengage.controller.leadership import Leadership
 from coengage.controller.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
@@ -53,7 +54,9 @@ class PublicationLoop:
             except UnavailableError as error:
                 logger.warning("cannot update the publication", cause=str(error))
             active_interval = SWITCH_POLL_INTERVAL if self.publication.switching else MIN_POLL_INTERVAL
-            await wait_for_event(self._proposal_changed, active_interval if is_active else IDLE_POLL_INTERVAL)
+            await wait_for_event(
+                self._proposal_changed, active_interval if is_active else get_aligned_delay(IDLE_POLL_INTERVAL)
+            )
 
     async def publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
         """Return once a new version of `graph` is current. Cancellation withdraws the proposal.

@@ -42,6 +42,11 @@ class _ApplicationServer(uvicorn.Server):
         """Leave signals to the node, which drains its connections first."""
         yield
 
+    async def main_loop(self) -> None:
+        """Refresh the Date header. uvicorn's own loop wakes ten times as often."""
+        while not await self.on_tick(0):
+            await asyncio.sleep(1)
+
 
 async def _serve_application(context: NodeContext, socket_path: str) -> None:
     options = uvicorn.Config(

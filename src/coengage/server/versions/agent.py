@@ -13,6 +13,7 @@ import structlog
 from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient, Put
 from coengage.cluster.file_client import FileClient
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.controller.ages import estimate_cut_times, read_clock
 from coengage.controller.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
 from coengage.controller.records import GraphSummary, Holding, Publication, ServerReport, Snapshot
@@ -162,7 +163,7 @@ class VersionAgent:
         current = self._held.get(publication.current.version) if publication.current else None
         if publication.candidate or (current and current.holding.phase == "mapped") or not self._is_connected:
             return get_active_poll_interval(len(self._snapshot.reports), read_clock() - self._changed_at)
-        return IDLE_POLL_INTERVAL
+        return get_aligned_delay(IDLE_POLL_INTERVAL)
 
     def _apply_snapshot(self, snapshot: Snapshot) -> None:
         self._lease.finish_read(snapshot)

@@ -8,6 +8,7 @@ from typing import NoReturn
 import structlog
 
 from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.controller.polling import IDLE_POLL_INTERVAL
 from coengage.controller.store import list_partial_manifests, read_manifest
 from coengage.core.errors import CoengageError
@@ -29,7 +30,7 @@ class Prefetcher:
 
     async def run(self) -> NoReturn:
         while True:
-            await asyncio.sleep(IDLE_POLL_INTERVAL)
+            await asyncio.sleep(get_aligned_delay(IDLE_POLL_INTERVAL))
             try:
                 await self.fetch_new_files()
             except (CoengageError, OSError, ValueError, zlib.error) as error:  # Such as a partly written manifest.
