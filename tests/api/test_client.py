@@ -161,6 +161,18 @@ async def test_spent_retry_budget_fails_only_shed_reads(servers, monkeypatch, fa
         assert (await client.send_events([EVENT])).accepted == 1
 
 
+async def test_reads_do_not_queue_while_the_retry_budget_is_spent(servers, monkeypatch):
+    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.api.client_retry_budget.RETRIES_PER_READ", 0)
+    monkeypatch.setattr("coengage.api.client_retry_budget.DECAY_SECONDS", 1e9)
+    async with AsyncClient(servers[0].url, timeout=1000) as client:
+        servers[0].faults = ["overload"] * 1000
+        await asyncio.gather(*map(client.recommend, range(100)), return_exceptions=True)
+        servers[0].faults.clear()
+        results = await asyncio.gather(*map(client.recommend, range(150)), return_exceptions=True)
+    assert [isinstance(result, UnavailableError) for result in results] == [False] * 100 + [True] * 50
+
+
 def test_retry_budget_allows_a_burst_and_then_a_tenth_of_the_reads():
     budget, read_rate, sustained_count = RetryBudget(), 1000, 0
     for index in range(200 * read_rate):

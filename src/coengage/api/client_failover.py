@@ -96,14 +96,15 @@ class EndpointPool:
         self, request: Request, timeout: float, hedge_delay: float = math.inf, first: Endpoint | None = None
     ) -> Result:
         """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
-        now = time.monotonic()
-        deadline = now + timeout
-        if is_read := is_retrieval(request):
-            self._retry_budget.record_read(now)
-        async with self._semaphores[asyncio.get_running_loop(), is_read]:  # Refused reads must not block writes.
-            if time.monotonic() < deadline and (
-                result := await self._run_attempts(request, deadline, hedge_delay, first)
-            ):
+        deadline, is_read = time.monotonic() + timeout, is_retrieval(request)
+        semaphore = self._semaphores[asyncio.get_running_loop(), is_read]  # Refused reads must not block writes.
+        if is_read and self._retry_budget.is_nearly_spent and semaphore.locked():
+            raise OverloadError("the servers are overloaded, and this client is at its limit of outstanding reads")
+        async with semaphore:
+            now = time.monotonic()
+            if is_read:
+                self._retry_budget.record_read(now)
+            if now < deadline and (result := await self._run_attempts(request, deadline, hedge_delay, first)):
                 return result
         raise UnavailableError(f"no response to {request.method} {request.target:.100} within {timeout=} s")
 

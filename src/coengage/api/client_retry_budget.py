@@ -5,11 +5,16 @@ import math
 RETRIES_PER_READ = 0.1
 DECAY_SECONDS = 20.0  # The unused balance covers a burst of RETRIES_PER_READ * DECAY_SECONDS seconds of reads.
 RESERVED_RETRY_COUNT = 100  # For a new or idle client.
+_NEARLY_SPENT_COUNT = 10
 
 
 class RetryBudget:
     def __init__(self) -> None:
         self._balance = self._updated_at = 0.0
+
+    @property
+    def is_nearly_spent(self) -> bool:
+        return self._balance < -RESERVED_RETRY_COUNT + _NEARLY_SPENT_COUNT
 
     def record_read(self, now: float) -> None:
         self._balance = self._balance * math.exp((self._updated_at - now) / DECAY_SECONDS) + RETRIES_PER_READ
