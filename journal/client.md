@@ -26,7 +26,7 @@ the largest items, which puts the roofline near 11,000 without pipelining.
 ## Hedging
 
 A read is hedged when its server has sent nothing, to any request, for 15 ms. A busy server keeps answering, so overload
-causes few hedges and no token budget is needed. Directives are never hedged, because a paused server could apply an
+causes few hedges, and they need no budget. Directives are never hedged, because a paused server could apply an
 abandoned `hide` after a later `unhide`. A hedged `/healthz` probe chooses their server instead.
 
 ## A kill was worse than a pause
@@ -72,3 +72,34 @@ at 2, 2.5 and 3 (chosen) times the median sent 5.8, 5.4 and 4.2% extra requests,
 We could not reproduce the [p99 of seconds](serving-results.md) that a busy machine once gave. After all four servers were
 paused for 0.3 s, a client at 2,000 or 4,000 requests/s was back under 40 ms within a second. The kill and pause
 measurements are now part of `python -m benchmarks.serving_tail`, beside the generator's load.
+
+## A retry budget
+
+A shed read was retried on every endpoint, and then with backoff for 10 s. Past capacity, that multiplied the excess, and
+callers waited seconds instead of using their own fallback.
+
+| Option | Verdict |
+| --- | --- |
+| A budget for all retries | Not built. An outage of a few seconds would spend it, and fail calls that wait today |
+| At most two attempts per call | Not built. It doubles the load in an overload, and fails calls in a short burst of shedding |
+| A budget for the retries of shed reads only | Chosen. Each read adds 0.1 to a balance that decays over 20 s; a retry costs 1, down to -100 |
+
+The budget alone changed little in the first experiment: the median stayed at 8 to 14 s. Four servers on one core were
+slow to answer and to accept connections, so calls waited for the client's own limit of outstanding requests until they
+timed out. Now a call doesn't wait there while the budget is spent. We did not measure that change by itself.
+
+`journal/experiments/client_overload.py`: two servers share one core of a busy machine, and the C generator offers
+25,000 requests/s. The client adds 500/s. Runs alternate, with 10,000 calls each. The core's speed varied, so the first
+column gives each run's overload.
+
+| Generator's requests shed | Budget | Calls answered | Their p50, p99 | p99 of the failed calls |
+| --- | --- | --- | --- | --- |
+| 9% | No | 100% | 72, 269 ms | |
+| 31% | No | 99.9% | 155, 2,024 ms | 10 s |
+| 32% | No | 99.8% | 646, 4,391 ms | 10 s |
+| 14% | Yes | 94% | 70, 294 ms | 432 ms |
+| 24% | Yes | 80% | 83, 244 ms | 278 ms |
+| 32% | Yes | 74% | 87, 316 ms | 322 ms |
+
+Without a budget, this client gets its answers at the expense of the generator, which doesn't retry. With the budget and
+without the generator, no call failed during a version switch, a pause of 8 s or a kill (p99 29, 29 and 26 ms).

@@ -39,4 +39,4 @@ class RankingConfig(Section):
     trending_weight: float = Field(default=0.1, ge=0)
     """Fusion weight of the trending list. At 0 it only fills short responses."""
     head_limit: float = Field(default=1.0, ge=0, le=1)
-    """Share of a response that the top 1% of items may take. Further ones rank below all other candidates."""
+    """Share of a response that the top 1% of items (at most 8,192) may take. Further ones rank last."""
