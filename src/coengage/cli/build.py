@@ -22,15 +22,14 @@ def describe_activity(status: dict[str, Any]) -> str:
 
 def run_build(client: Client) -> dict[str, Any]:
     """Build, with a line for each stage and a progress bar on stderr."""
-    last_activity = ""
+    printed_activities: set[str] = set()  # Concurrent stages alternate in the status.
 
     def show_progress(status: dict[str, Any]) -> None:
-        nonlocal last_activity
         if activity := describe_activity(status):
             progress.update(task, description=activity, completed=status["build"]["progress"])
-            if activity != last_activity:
+            if activity not in printed_activities:
                 progress.console.out(f"{progress.tasks[0].elapsed:6.1f} s  {activity}", highlight=False)
-                last_activity = activity
+                printed_activities.add(activity)
 
     with create_progress() as progress:
         task = progress.add_task("starting", total=1)
