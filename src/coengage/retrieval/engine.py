@@ -20,7 +20,7 @@ from coengage.retrieval.context import WEIGHT_FIELDS
 from coengage.retrieval.filters import create_head_bitmap
 from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
-from coengage.retrieval.memory import fill_struct, map_huge_pages, map_private_memory
+from coengage.retrieval.memory import fill_struct, map_private_memory
 from coengage.retrieval.messages import (
     MESSAGE,
     MESSAGE_HEADER_SIZE,
@@ -55,7 +55,6 @@ from coengage.retrieval.requests import (
 from coengage.retrieval.response_json import WRITER, attach_remote_ids, encode_fragments, write_responses
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
 from coengage.retrieval.shard import Shard
-from coengage.retrieval.shard_reads import OUTPUT_CAPACITY
 from coengage.retrieval.texts import COPY_SIZE
 from coengage.retrieval.trending import TRENDING_LENGTH
 from coengage.retrieval.warmup import compile_kernels
@@ -103,8 +102,6 @@ class _Batch:
         self.results = np.frombuffer(map_private_memory(RESULT_SIZE * (MAX_BATCH_SIZE + 1) * MAX_COUNT), RESULT)
         self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
         self.results_address = self.results_end = self.results.ctypes.data
-        self.own_replies = np.frombuffer(map_huge_pages(OUTPUT_CAPACITY))
-        self.own_replies_address = self.own_replies_end = self.own_replies.ctypes.data
         self.buffers: list[object] = []
         self.cursors = array.array("q", [0] * 2 * shard_count)  # Into the replies, then into their queues.
         self.cursors_address = self.cursors.buffer_info()[0]
@@ -295,10 +292,9 @@ class Engine:
             for shard in messages:
                 cursors[shard] = spans[shard][0] if spans else get_address(replies[shard])
         if own_message:
-            cursors[self.shard.number] = batch.own_replies_end
-            batch.own_replies_end += self.shard.write_reply(own_message, batch.own_replies_end)
+            batch.buffers.append(reply := self.shard.answer(own_message))
+            cursors[self.shard.number] = get_address(reply)
 
     def _release(self, batch: _Batch) -> None:
         batch.buffers.clear()
-        batch.own_replies_end = batch.own_replies_address
         self._idle_batches.append(batch)

@@ -80,17 +80,13 @@ class Shard:
         for region in self.live_state.regions.values():
             touch_resident_pages(region)
 
-    def write_reply(self, message: Buffer, target: int) -> int:
-        """Answer `message` at the address `target`, and return the reply's size."""
-        size = answer_message(self.context_address, get_address(message), len(message), target)
+    def answer(self, message: Buffer) -> bytes:
+        size = answer_message(self.context_address, get_address(message), len(message), self.output_address)
         if size == MALFORMED:
             raise InvalidInputError(f"malformed message of size={len(message)} for shard {self.number}")
         if size == OVERRUN:
             raise UnavailableError(f"the live state of shard {self.number} was overwritten during a read")
-        return size
-
-    def answer(self, message: Buffer) -> bytes:
-        return self.output[: self.write_reply(message, self.output_address)]
+        return self.output[:size]
 
     def exchange(self, messages: dict[int, bytes]) -> Exchange[dict[int, Buffer]]:
         """Run one round. This shard's own message is answered directly."""
