@@ -5,7 +5,6 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field, replace
-from weakref import WeakValueDictionary
 
 from coengage.build.executor import Result, RowRequest
 from coengage.build.peer_monitor import PeerMonitor
@@ -16,7 +15,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
-from coengage.core.tasks import map_concurrently
+from coengage.core.tasks import get_path_lock, map_concurrently
 
 _HEDGE_DELAY = 1.0
 _MIN_BYTES_PER_SECOND = 30e6  # A slower upload is hedged to another worker.
@@ -39,7 +38,6 @@ class FileExchange:
     cached_names: set[str] = field(default_factory=set)
     peers: PeerMonitor = field(default_factory=PeerMonitor)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
-    _download_locks: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
 
     async def upload_copies(
         self, file: FileReference, chunks: Sequence[Buffer], peers: Sequence[str], count: int
@@ -71,7 +69,8 @@ class FileExchange:
 
     async def download_file(self, file: FileReference) -> None:
         """Download `file` once for all concurrent callers."""
-        lock, path = self._download_locks.setdefault(file.name, asyncio.Lock()), self.disk.get_path(file.name)
+        path = self.disk.get_path(file.name)
+        lock = get_path_lock(path)
         has_waited = lock.locked()
         async with lock:
             if not (has_waited and path.exists()):
