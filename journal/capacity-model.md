@@ -27,7 +27,7 @@ Each quantity is a sum of terms with non-negative coefficients. `python -m bench
 | Partitioned stages | (CPU per thread + bytes per worker / bandwidth) x (0.70 + 0.46 x threads / partitions) |
 | Training | 0.115 s x the square root of the cluster count, less the stages that it overlaps |
 | Publication | 1.4 s, 5.1 s per GB of the shard, 8.4 times the IDs' bare download time, and the replay |
-| Worker memory | 750 MB, and 183 B per event of the running tasks |
+| Worker memory | 750 MB, and 183 B per event of the running tasks; [added later](#worker-memory-revised-after-seeing-the-50m-node-results): 70 B per reference to a fetched I-I row |
 
 Reading the log adds its bytes over the storage nodes' bandwidth. The per-batch term was the main omission in serving: on
 64 servers with batches of 10 ms, 100,000 requests/s take 25 cores and 400,000 take 36.
@@ -58,14 +58,14 @@ nodes, 16 servers in 16 shards, no other load.
 | The same of 64 workers | 3.0 GB | 4.3 to 4.6 GB; the median worker 3.6 to 3.9 | **-29 to -34%** |
 | Server memory during a switch | 4.1 GB | RSS 5.9 and 6.1 GB, one server in each of two clusters | **-31 and -33%** |
 
-- The model has no skew in memory: the largest of more workers is larger.
+- We blamed the 64 workers' memory on skew, since the largest of more workers is larger. That was wrong: see below.
 - RSS overstates a server's memory. In a local check the main process had the shard's image mapped twice, and RSS counted
   1.5 times its size. Two versions' files plus the main process's private memory are 4.3 to 4.5 GB, which the prediction
   misses by 5 to 9%. That is a sum, not a measurement, and the run had 340 bytes per node where the fit has 270.
 - Errors partly cancel. Publication was predicted at 32 s. It took 25 s without the servers' prefetching, which was off by
   mistake in the fitted runs too, and 17 to 19 s with it. Traffic was right on 16 workers, and 10 to 13% too low on 64.
 
-The coefficients were not changed afterwards.
+These coefficients were not changed afterwards. One term was added, for worker memory.
 
 For the full load ([full-load.md](full-load.md)), also before its run: **47.3 cores** in server and storage processes,
 **7.4 GB** per server during a switch, and 247 s from a cut until its version is served. The model knows nothing of a
@@ -79,6 +79,44 @@ coengage plan --users 32.5e6 --items 17.5e6 --events-per-day 40e9 --history 45m 
 
 That run measured 40.7 cores (error +16%), a peak of 7.0 GB of used memory on the fullest server machine (+6%), and 222 and
 284 s for its two uninterrupted builds (+11 and -13%).
+
+## Worker memory, revised after seeing the 50M-node results
+
+**This is not a blind prediction.** We knew the miss, and used the 50M-node runs' memory samples to find its stage. The new
+coefficient is fitted only to local runs of 2M to 4M nodes. We fitted one form of the term, once, and ran no new 50M-node build.
+
+On 16 workers, the peak came in `aggregate`. On 64, the median worker grew from 2,354 to 3,419 MiB in `item-edges`. Up to 26
+workers, the I-I operand is broadcast and mapped from disk, which is not private memory. Beyond that, each task fetches its
+rows, and holds two blocks of up to 1.4M references. A local cluster shows the same (`experiments/worker_memory.py`; workers
+of 2 threads, all on 3 cores; the build stops after `item-edges`):
+
+| Nodes | Workers | Largest peak before `item-edges`, MiB | In `item-edges` | The stage's GB | Its CPU-s |
+| --- | --- | --- | --- | --- | --- |
+| 3M | 8, with a broadcast | 669, 671 | 634, 630 | 1.4, and 1.0 broadcast | 60 (second run) |
+| 2M | 32 | 400 | 488 | 3.9 | 84 |
+| 3M | 32 | 574, 592, 569 | 673, 677, 655 | 5.8 | 89, 96 (last two runs) |
+| 4M | 32 | 680 | 801 | 7.8 | 112 |
+| 3M | 32, with six blocks per task | 577 | 578 | 7.3 | 153 |
+
+**Bounding it works, but was rejected** (`experiments/six-segment-blocks.patch`). A single traced task at 10M nodes
+(`experiments/join_memory.py`) needs 168 MB in `sample`, and 108 MB in `item-edges` with a mapped operand. Fetching in 1, 2,
+4 and 6 blocks needs 220, 225, 141 and 112 MB, and moves 136, 148, 155 and 157 MB, because a block fetches a row only once.
+Each block also costs a request to every peer. On the cluster, six blocks cost 25% more bytes and about 65% more CPU in that
+stage, which the oversubscribed cores probably overstate. Two more runs of it starved etcd until the controller lost its
+lease, so their peaks are unusable. Large clusters already scale badly in this stage, and 4.3 GiB is about half of what
+`build.task_memory` allows four tasks.
+
+So the model has a term for it: 70 B for each reference in the running tasks' two blocks, times the share of remote rows,
+unless the build would broadcast. That is the excess over the earlier stages' peak, not a row's size. Its errors on the five
+fitted runs are -29 to +11%.
+
+| Largest worker at 50M nodes | Estimate | Measured | Error |
+| --- | --- | --- | --- |
+| 16 workers | 3.0 GB, as before | 3.5 to 3.8 GB | -14 to -21% |
+| 64 workers | 3.8 GB | 4.3 to 4.6 GB | -11 to -17% |
+
+Both are still low. A worker's heap also grows with the number of tasks that it has run, which the model omits: at 3M
+nodes, `aggregate` peaks at 670 MiB in four waves of tasks, and at about 505 MiB in one.
 
 ## The reference load (an extrapolation)
 

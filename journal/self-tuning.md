@@ -44,6 +44,13 @@ all improving parameters at once. [tuning-speed.md](tuning-speed.md) has the sea
   is skipped if the sample's median item degree is below 16, so a large sparse log gets the defaults. A sample that
   keeps whole neighborhoods would fix that; it was not built.
 
+## The gap on tiktok
+
+Recall@20 is 9.95 to 10.10 over five build seeds, against 10.60 for the best ALS of a grid on the test split. With 6,130 test
+events, either figure has a standard error of 0.4. We moved seven parameters, one at a time and on the test split, to 16 other
+values. The best was 10.21 (`popular_weight` 0.15); restart probabilities of 0.1 and 0.25 gave 10.03 and 10.05. So a better
+search is unlikely to close the gap, and nothing was changed.
+
 ## Bots
 
 Dividing by the user's degree dilutes a crawler, but not a few accounts that click on 25 items thousands of times.

@@ -74,8 +74,10 @@ the intermediate files would make lineage cheap, but disk is the tighter limit. 
 double loss rarer, but would send all of a failed worker's reads to one peer.
 
 The executor knows every undeleted file's holders. While a file has no responsive holder, no task starts. After a quarter
-of the build's time so far (3 to 60 s), the build restarts from a new cut, at most twice. A loss during publication still
-fails the build, which is then retried. A published version without worker copies loads from the shard's other servers,
+of the build's time so far (3 to 60 s), the build restarts from a new cut, at most twice. A loss during publication used to
+fail the request, with a retry 2 s later. It now restarts the build too, once the publisher has rejected the version and a
+serving file has no responsive holder. The controller can't decide earlier, because servers may have prefetched the file.
+With two of three workers paused, that takes about 30 s: a read timeout of 10 s, and 20 s of failed loads. A published version without worker copies loads from the shard's other servers,
 and starts a build if there are none.
 
 ## Disk
@@ -94,6 +96,12 @@ Consecutive builds of 1M nodes on 4 workers, with the free space computed from a
 | 85% of that peak | 2,578 | Two of two published, without the previous version's export files |
 | 65% | 1,976 | Two of two published; the current version's export files went too |
 | 30%, then 65% | | Failed with `disk is full`; the retry published 34 s after the change |
+
+That eviction deleted both copies of a file when all workers were equally full, so exports failed although half of the space
+would have sufficed. It now goes in steps, until the worker is above the threshold: second copies, first copies that another
+responsive worker still holds, and last copies. The current version comes last, also after a rollback. Its last copies can
+still go, because the freshness deadline matters more than an export; `export` then says so, and works after the next
+build. The table predates this, and the steps are tested only with reported free space, not with full disks.
 
 A resumed worker completed its pending uploads into a build that had been deleted meanwhile. The file service now
 cancels and refuses uploads under a deleted prefix.

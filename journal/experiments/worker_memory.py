@@ -3,6 +3,7 @@
 Run from the repository root: python -m journal.experiments.worker_memory DIRECTORY NODE_COUNT WORKER_COUNT
 """
 
+import os
 import shutil
 import signal
 import statistics
@@ -41,6 +42,8 @@ def restart_build(cluster, client):
 
 def print_stage_peaks(cluster, client):
     workers = [psutil.Process(node["pid"]) for node in cluster.get_nodes("worker")]
+    for thread in (thread for worker in workers for thread in worker.threads()):
+        os.setpriority(os.PRIO_PROCESS, thread.id, 15)  # Many workers on few cores would starve etcd.
     peaks, cpu_times = defaultdict(Counter), defaultdict(list)
     while (build := client.get_status()["build"])["stage"] != "user-edges":
         cpu_times[build["stage"]].append(sum(sum(worker.cpu_times()[:2]) for worker in workers))

@@ -52,6 +52,13 @@ def test_impossible_plan_is_refused(options, message):
         run_plan(options)
 
 
+def test_only_a_worker_that_fetches_the_operand_needs_more_memory():
+    local, broadcast, fetching = (
+        run_plan(f"--cores 4 --memory-gib 16 --workers {count}")["worker_memory_bytes"] for count in (2, 16, 64)
+    )
+    assert local == broadcast < fetching
+
+
 def test_longer_history_needs_more_storage_disk():
     day, month = (run_plan(f"--history {history}")["roles"]["storage"]["disk_bytes"] for history in ("1d", "30d"))
     assert month > 20 * day

@@ -82,7 +82,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         layout.process_count,
         layout.task_memory,
         round(scenario.server_memory_bytes),
-        round(scenario.estimate("worker_memory_bytes")),
+        round(scenario.worker_memory_bytes),
         round(scenario.serving_cores, 2),
         round(scenario.build_seconds),
         round(scenario.estimate("build_cpu_seconds")),

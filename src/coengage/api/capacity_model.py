@@ -10,9 +10,10 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from coengage.build.dask_executor import should_broadcast
 from coengage.build.list_stages import HOT_SHARE, MAX_HOT_ITEMS
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
-from coengage.build.plan import get_partition_count
+from coengage.build.plan import BYTES_PER_REFERENCE, get_partition_count
 from coengage.build.remote_store import COPY_COUNT
 from coengage.core.config import Config
 from coengage.core.slots import SLOT_COUNT
@@ -99,6 +100,11 @@ class Scenario:
         return self.partition_count**2 * _SECONDS_PER_PARTITION_PAIR + reread_event_count * _DECODING_SECONDS_PER_EVENT
 
     @property
+    def remote_read_share(self) -> float:
+        """Every build file is copied to a second worker, and only those two read it locally."""
+        return max(1 - COPY_COUNT / self.layout.worker_count, 0)
+
+    @property
     def build_network_bytes(self) -> float:
         """The I-I operand is sent to every worker, until reading its rows is cheaper."""
         copy_count = min(max(self.layout.worker_count - COPY_COUNT, 0), _OPERAND_READS_PER_ROW)
@@ -155,6 +161,17 @@ class Scenario:
         return 2 * self.shard_bytes + live_bytes + _PROCESS_BYTES * (1 + self.layout.process_count)
 
     @property
+    def running_event_count(self) -> float:
+        """The events of the partitions that one worker processes at once."""
+        running_share = min(self.machine.core_count / self.partition_count, 1 / self.layout.worker_count)
+        return self.workload.history_event_count * running_share
+
+    @property
+    def worker_memory_bytes(self) -> float:
+        """The largest worker's peak, without mapped files."""
+        return self.estimate("base_worker_bytes") + self.estimate("fetched_operand_bytes")
+
+    @property
     def serving_cores(self) -> float:
         """The mean of all server and storage processes, including each version's replay."""
         replayed_event_rate = self.shard_event_rate * self.replayed_seconds / self.workload.refresh_seconds
@@ -205,9 +222,8 @@ def _get_storage_terms(scenario: Scenario) -> Terms:
 
 
 def _get_shuffle_terms(scenario: Scenario) -> Terms:
-    """Every file is copied to a second worker, and only those two read it locally."""
     work = scenario.estimate("task_cpu_seconds")
-    return {"work": work, "remote_work": work * max(1 - COPY_COUNT / scenario.layout.worker_count, 0)}
+    return {"work": work, "remote_work": work * scenario.remote_read_share}
 
 
 def _get_build_cpu_terms(scenario: Scenario) -> Terms:
@@ -233,9 +249,14 @@ def _get_publication_terms(scenario: Scenario) -> Terms:
     return {"switches": 1, "shard_bytes": scenario.shard_bytes, "download_seconds": download_seconds}
 
 
-def _get_worker_memory_terms(scenario: Scenario) -> Terms:
-    running_share = min(scenario.machine.core_count / scenario.partition_count, 1 / scenario.layout.worker_count)
-    return {"processes": 1, "running_events": scenario.workload.history_event_count * running_share}
+def _get_fetched_operand_terms(scenario: Scenario) -> Terms:
+    """A broadcast I-I operand is mapped from disk. Otherwise each task holds up to two blocks of its rows."""
+    layout = scenario.layout
+    fits_cache = scenario.estimate("operand_bytes") <= layout.task_memory * scenario.machine.core_count
+    is_broadcast = fits_cache and should_broadcast(layout.worker_count, _OPERAND_READS_PER_ROW)
+    reference_count = scenario.workload.history_event_count / scenario.partition_count  # At most one per event.
+    held_share = 0 if is_broadcast else min(2 * layout.task_memory / BYTES_PER_REFERENCE / reference_count, 1)
+    return {"held_references": scenario.running_event_count * held_share * scenario.remote_read_share}
 
 
 # A quantity's terms may use the estimates of earlier quantities.
@@ -255,5 +276,6 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
     "parallel_seconds": _get_parallel_terms,
     "training_seconds": lambda scenario: {"root_of_clusters": math.sqrt(scenario.cluster_count)},
     "publication_seconds": _get_publication_terms,
-    "worker_memory_bytes": _get_worker_memory_terms,
+    "base_worker_bytes": lambda scenario: {"processes": 1, "running_events": scenario.running_event_count},
+    "fetched_operand_bytes": _get_fetched_operand_terms,
 }

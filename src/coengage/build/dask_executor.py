@@ -88,7 +88,7 @@ class DaskExecutor:
         return [pickle.loads(run.outcomes[index].pickled_result) for index in range(task_count)]
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
-        if COPY_COUNT < len(self._home_workers) < reads_per_row / _MIN_BROADCAST_GAIN:
+        if should_broadcast(len(self._home_workers), reads_per_row):
             self.run_stage("broadcast", _cache_files, files, len(self._home_workers))
 
     async def _run_stage(self, run: _StageRun) -> None:
@@ -191,6 +191,10 @@ class DaskExecutor:
         if sum(failure.index == attempt.index for failure in run.failures) >= _MAX_TASK_FAILURES:
             error_type = FilesLostError if isinstance(error, UnreadableFileError) else BuildError
             raise error_type(stage, f"task {attempt.index}: {type(error).__name__}: {error}") from error
+
+
+def should_broadcast(worker_count: int, reads_per_row: float) -> bool:
+    return COPY_COUNT < worker_count < reads_per_row / _MIN_BROADCAST_GAIN
 
 
 def _cache_files(store: Store, files: Sequence[FileReference], index: int) -> None:

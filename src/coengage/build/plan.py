@@ -13,7 +13,7 @@ from coengage.graph.budgets import ListBudget, SamplingBudget
 
 # Peak memory of a task, measured: see journal/build-partitions.md.
 _BYTES_PER_EVENT = 320
-_BYTES_PER_REFERENCE = 1500
+BYTES_PER_REFERENCE = 1500
 
 
 def get_partition_count(event_count: int, config: BuildConfig) -> int:
@@ -53,7 +53,7 @@ class Plan:
 
     @property
     def block_size(self) -> int:
-        return self.config.task_memory // _BYTES_PER_REFERENCE
+        return self.config.task_memory // BYTES_PER_REFERENCE
 
     def get_node_count(self, node_type: int) -> int:
         return int(self.boundaries[node_type][-1])
