@@ -10,7 +10,7 @@ noticed it, up to 2 s later. A truncation could end a process with SIGBUS, and a
 | A read-only mode, or file leases | A mode doesn't stop root, and neither covers a page that is read again from a bad disk. Not built. |
 | A checksum for each row, verified at each read | It adds bytes and work to the hot path. Not built. |
 | A private copy in each process | Memory grows with the process count. Not built. |
-| One `memfd`, verified while it is filled, then sealed | Chosen. No process can write to it or truncate it. |
+| One `memfd`, verified while it is filled, then sealed | Chosen. No process can write to it. It is [truncated](publication-latency.md) only after its last use. |
 
 One run of a scratch script loaded 1 GiB in 16 cached files, each way in turn, three times, on 3 cores that also ran a
 cluster. Random reads are NumPy's `take` of 256 bytes at a time, in CPU time.
@@ -28,7 +28,7 @@ server still holds one copy. But it can't be evicted: a shard that doesn't fit i
   huge pages, so the plain image was slower.
 - Shared memory gets no huge pages by default. `MADV_COLLAPSE` (Linux 6.1) overrides that, if every process maps the image
   at a multiple of 2 MiB. Older kernels get the second row.
-- We collapse each range after writing one byte to it, and then copy.
+- We collapse each file's range after touching it, and then copy.
 - A server now restores a damaged file from its image, and keeps serving. So the two tests of a lost shard also restart
   the servers: their memory is a copy.
 
