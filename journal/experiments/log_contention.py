@@ -150,7 +150,7 @@ async def read_log(config, etcd, pool, gigabytes):
 async def find_etcd_leader(config):
     for index, address in enumerate(config.cluster.storage_nodes):
         async with EtcdClient(config, [address]) as member:
-            status = await member.call("maintenance/status", {})
+            status = await member.call("maintenance/status", {}, timeout=60)
             if status["leader"] == status["header"]["member_id"]:
                 return index
     return 0

@@ -88,9 +88,9 @@ async def test_obsolete_request_does_not_fail_the_others_of_its_commit(log, monk
         log.config, log.etcd, uploader, ClusterClock(log.config, log.files), EtcdPoller(log.config, log.etcd)
     )
     requests = map(relay.handle_request, (obsolete_request, current_request))
-    refusal, response = await asyncio.gather(*requests)
+    repetition, response = await asyncio.gather(*requests)
     await uploader.close()
-    assert refusal.offset is None
+    assert repetition.offset == max(row[4] for row in log.get_expected_rows())
     assert [row[4] for row in set(await log.read_all_rows()) - set(log.get_expected_rows())] == [response.offset]
 
 
@@ -123,10 +123,24 @@ async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):
         patch.setattr(RelayChannel, "send_request", delay_request)
         await wait_until_async(append_until_relayed, "a request to the relay")
     assert await log.read_all_rows() == log.get_expected_rows()
+    own_offset = max(row[4] for row in log.get_expected_rows())
     await log.delete_user("user")
     channel = RelayChannel(log.config, APPEND_PATH, AppendResponse)
     await wait_until_async(is_connected, "a connection")
     response, _ = await channel.send_request(delayed_requests[0])
     await channel.close()
-    assert response.offset is None
+    assert response.offset == own_offset
     assert await log.read_all_rows() == []
+
+
+async def test_request_of_a_disconnected_sender_is_not_committed(log, monkeypatch):
+    template = await wait_for_relay(log, monkeypatch)
+    requests = [msgspec.structs.replace(template, epoch=await start_epoch(log.etcd)) for _ in range(2)]
+    uploader = QuorumUploader(log.files)
+    relay = AppendRelay(log.config, log.etcd, uploader, log.clock, EtcdPoller(log.config, log.etcd))
+    abandoned, awaited = (asyncio.create_task(relay.handle_request(request)) for request in requests)
+    await asyncio.sleep(0)
+    abandoned.cancel()
+    offset = (await awaited).offset
+    await uploader.close()
+    assert [row[4] for row in await log.read_all_rows()].count(offset) == 1

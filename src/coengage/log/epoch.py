@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from coengage.cluster.etcd import Compare, Delete, EtcdClient, Operation, Put, Range, RangeResult
+from coengage.cluster.etcd import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range, RangeResult
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment
@@ -57,6 +57,9 @@ class Epoch:
     @property
     def relayed_commit_operation(self) -> Put:
         return Put(self.key, self.get_next_name(WRITTEN_DIRECTORY).encode())
+
+    def is_unchanged(self, item: KeyValue | None) -> bool:
+        return item is not None and item.mod_revision == self.revision
 
     def get_next_name(self, directory: str) -> str:
         return f"{directory}/{self.revision:012d}-{self.epoch_id}"

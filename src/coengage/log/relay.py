@@ -18,10 +18,10 @@ from coengage.core.config import Config
 from coengage.core.errors import CorruptFileError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
-from coengage.log.catalog import Catalog
+from coengage.log.catalog import EPOCHS_PREFIX, Catalog
 from coengage.log.commit_pacing import AlignmentPolicy
 from coengage.log.committer import Committer, encode_segment
-from coengage.log.epoch import CommitRejectedError, list_epochs
+from coengage.log.epoch import CommitRejectedError
 from coengage.log.fence import FencedWrite, LateWriteError
 from coengage.log.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.quorum import QuorumUploader
@@ -29,6 +29,7 @@ from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeConte
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment, decode_blocks
 
 _GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
+_STALL_SECONDS = 0.5  # After such a wait, some senders have probably failed over from a relay that had committed.
 _MAX_INLINE_BYTES = 4 << 20  # About 15 ms of work. A thread would wait for the GIL longer than that.
 _POLL_HISTORY_LENGTH = 8
 _POLL_TIMEOUT = 5.0
@@ -44,6 +45,7 @@ class AppendRelay:
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
         self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
+        self._awaited_ids: set[int] = set()  # Of the requests whose senders are still connected.
         self._alignment = AlignmentPolicy(self._interval)
         # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.
         asyncio.get_running_loop().run_in_executor(None, pa.array, [0])
@@ -58,7 +60,11 @@ class AppendRelay:
             self._next_commit.add_done_callback(lambda task: task.cancelled() or task.exception())
         self._requests.append(request)
         self._waits.append((now - request.waited_seconds, now))
-        offsets = await asyncio.shield(self._next_commit)
+        self._awaited_ids.add(id(request))
+        try:
+            offsets = await asyncio.shield(self._next_commit)
+        finally:
+            self._awaited_ids.discard(id(request))
         offset, seconds = offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), self._alignment.aligned_seconds
         return AppendResponse(offset, lateness, seconds > 0, seconds)
 
@@ -76,11 +82,21 @@ class AppendRelay:
             # A server that stops waiting commits by itself, which changes its epoch. Its request is then obsolete.
             requests.sort(key=lambda request: request.epoch.revision)
             requests = list({request.epoch.epoch_id: request for request in requests}.values())
+            return await self._save_current_requests(requests, time.monotonic() - waits[0][1] > _STALL_SECONDS)
+
+    async def _save_current_requests(self, requests: Sequence[AppendRequest], needs_check: bool) -> dict[str, int]:
+        """Leave out the senders that have left or committed elsewhere, because each would fail the transaction."""
+        offsets: dict[str, int] = {}
+        while True:
+            if needs_check:
+                items = {item.key: item for item in (await self._etcd.range(EPOCHS_PREFIX, prefix=True)).items}
+                offsets = {item.value.decode(): item.mod_revision for item in items.values()}
+                requests = [request for request in requests if request.epoch.is_unchanged(items.get(request.epoch.key))]
+            if not (requests := [request for request in requests if id(request) in self._awaited_ids]):
+                return offsets
             with contextlib.suppress(CommitRejectedError):
-                return await self._save_requests(requests)
-            epochs = await list_epochs(self._etcd)
-            requests = [request for request in requests if request.epoch in epochs]
-            return await self._save_requests(requests) if requests else {}
+                return offsets | await self._save_requests(requests)
+            needs_check = True
 
     async def _save_requests(self, requests: Sequence[AppendRequest]) -> dict[str, int]:
         is_small = sum(request.segment.size for request in requests) <= _MAX_INLINE_BYTES

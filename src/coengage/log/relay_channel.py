@@ -21,10 +21,12 @@ from coengage.log.segment import Segment
 APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
 # All servers use the first node's relay, which minimizes commits and polls, until it moves this many bytes per second.
 # Each then uses the node that its name selects, until that has been below half of its share for the delay.
-SPREAD_BYTE_RATE, _REGROUP_DELAY = 40e6, 10.0
+SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
 # A relay sends empty messages while it works, so that an etcd election doesn't make all servers bypass it.
 HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
-_REQUEST_TIMEOUT = 3.0  # For all attempts.
+# A second silent relay is more likely busy with the first one's servers. Leaving it too would overload the others.
+_SECOND_SILENCE_TIMEOUT = 1.5
+_REQUEST_TIMEOUT = 4.0  # For all attempts. It outlasts an election with a split vote.
 _MIN_BYTES_PER_SECOND = 10e6
 _CONNECT_TIMEOUT = 1.0
 _RETRY_INTERVAL = 2.0
@@ -46,7 +48,7 @@ class AppendRequest(msgspec.Struct, array_like=True):
 
 
 class AppendResponse(msgspec.Struct, array_like=True):
-    offset: int | None  # None if the request's epoch has changed.
+    offset: int | None  # None if another commit has changed the request's epoch.
     lateness: float  # Seconds by which the next request should be earlier, to arrive with those of other servers.
     is_aligned: bool  # For servers of release 0.2.0.
     aligned_seconds: float = 0.0  # See AlignmentPolicy.
@@ -69,22 +71,24 @@ class _Connection:
         self._session, self._url = session, url
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         self.avoided_until = 0.0
+        self.has_timed_out = False  # Whether that was the last failure.
         self.connect_task = asyncio.create_task(self._replace_socket(None))
 
-    async def send_message(self, message: bytes, deadline: float) -> bytes | None:
+    async def send_message(self, message: bytes, deadline: float, silence_timeout: float) -> bytes | None:
         """Return the response, or None on failure."""
         assert self.socket is not None
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
-                async with asyncio.timeout(_SILENCE_TIMEOUT + len(message) / _MIN_BYTES_PER_SECOND):
+                async with asyncio.timeout(silence_timeout + len(message) / _MIN_BYTES_PER_SECOND):
                     await self.socket.send_bytes(message)
                     response = await self.socket.receive_bytes()
                 while not response:
-                    response = await self.socket.receive_bytes(timeout=_SILENCE_TIMEOUT)
+                    response = await self.socket.receive_bytes(timeout=silence_timeout)
         except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError) as error:
             logger.info("log relay failed", url=self._url, error=repr(error))
             self.connect_task = asyncio.create_task(self._replace_socket(self.socket))
             self.socket, self.avoided_until = None, time.monotonic() + _AVOIDANCE_SECONDS
+            self.has_timed_out = isinstance(error, TimeoutError)
             return None
         return response
 
@@ -128,7 +132,9 @@ class RelayChannel(Generic[Response]):
         for connection in sorted(connections, key=lambda candidate: max(candidate.avoided_until, now)):
             if connection.socket is None or (send_time := time.monotonic()) >= deadline - _SILENCE_TIMEOUT:
                 continue
-            if data := await connection.send_message(message, deadline):
+            has_timeout = any(other.has_timed_out and other.avoided_until > now for other in connections)
+            silence_timeout = _SECOND_SILENCE_TIMEOUT if has_timeout else _SILENCE_TIMEOUT
+            if data := await connection.send_message(message, deadline, silence_timeout):
                 response, byte_rate = self._decoder.decode(data)
                 if byte_rate > SPREAD_BYTE_RATE / (2 * len(connections) if self.is_spread else 1):
                     self._spread_until = now + _REGROUP_DELAY

@@ -66,7 +66,8 @@ class Salvage:
         self._reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, self._clock)
         self._saved_commit_ids: set[int] = set()
-        self._compared_names: set[str] = set()
+        self._compared_names: set[str] = set()  # Of the cluster's segments.
+        self._finished_reads: set[tuple[str, Window]] = set()  # Of the history's segments.
         self._read_time_ms = self._read_revision = 0  # Of the last read of the cluster's catalog.
         self.row_count = 0
 
@@ -135,6 +136,8 @@ class Salvage:
 
         read_error = None
         for segment in window.select_segments(self._history.catalog.event_segments):
+            if (segment.name, window) in self._finished_reads:
+                continue
             try:
                 rows = await self._reader.read_rows([segment])
             except UnavailableError as error:
@@ -143,6 +146,7 @@ class Salvage:
             for events in await asyncio.to_thread(select_missing, rows):
                 await self._save_rows(events, "backfill", self._end_time_ms + 1)
                 self._saved_commit_ids.update(pc.unique(_compute_commit_ids(events)).to_pylist())
+            self._finished_reads.add((segment.name, window))
         if read_error:
             raise read_error
 

@@ -13,7 +13,7 @@ from coengage.cluster.etcd_forks import Fork, ForkRegistry, ForkReport, unite_fo
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_store import FileStore
 from coengage.core.config import Config
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import CoengageError
 from coengage.core.files import write_atomically
 from coengage.log.catalog import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX, read_catalog
 from coengage.log.epoch import get_name_revision
@@ -81,12 +81,12 @@ class SalvageQueue:
                 if publication := self._histories[path].publication:
                     await etcd.put(SALVAGED_PUBLICATIONS_PREFIX + path.stem, publication)
                 await salvage.append_missing_rows()
-            except UnavailableError as error:
+                path.unlink(missing_ok=True)
+            except (CoengageError, OSError) as error:
                 logger.warning("cannot finish the salvage", path=str(path), error=str(error))
                 await asyncio.sleep(_RETRY_INTERVAL)
             else:
                 logger.warning("salvaged the commits that the cluster lacked", row_count=salvage.row_count)
-                path.unlink(missing_ok=True)
         del self._histories[path]
 
 
