@@ -29,8 +29,8 @@ def test_the_queue_keeps_requests_and_their_item_lists_in_order(steps):
         assert item_lists == {row: request for row, request in enumerate(expected) if request.seed_items}
 
 
-def observe_rate(rate, batch_size, process_count=1):
-    interval = BatchInterval(0.01, process_count)
+def observe_rate(rate, batch_size, *shared_state):
+    interval = BatchInterval(0.01, *shared_state)
     for now in np.arange(0, 1, batch_size / rate):
         interval.observe_batch(now, batch_size, overlaps_previous=False)
     return interval
@@ -52,13 +52,23 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
 
 
 def test_one_of_several_processes_keeps_the_interval_through_bursts():
-    interval = observe_rate(5000, batch_size=2, process_count=2)
+    interval = observe_rate(5000, 2, np.zeros(4).data)
     for count, late_count in [(400, 200)] * 10 + [(400, 0), (400, 400), (0, 0)] * 20:
         interval.observe_interval(count, late_count, late_share=0.5, is_full=False)
     assert interval.seconds == 0.01
     for _ in range(10):
         interval.observe_interval(400, 0, late_share=0.5, is_full=False)
     assert interval.seconds == 0
+
+
+def test_a_process_that_gets_only_early_arrivals_keeps_the_interval_while_another_gets_late_ones():
+    sums = np.zeros(4).data
+    early, late = (observe_rate(5000, 2, sums, process_index) for process_index in range(2))
+    for late_count, expected_seconds in [(400, 0.01), (0, 0)]:
+        for _ in range(20):
+            late.observe_interval(400, late_count, late_share=0.5, is_full=False)
+            early.observe_interval(400, 0, late_share=0.5, is_full=False)
+        assert early.seconds == late.seconds == expected_seconds
 
 
 class BlockedResponder:
@@ -77,7 +87,7 @@ class BlockedResponder:
 
 async def test_under_overload_every_request_is_answered_or_shed_once():
     responder = BlockedResponder()
-    batcher = Batcher(DirectSockets(), responder, max_interval=0.01)
+    batcher = Batcher(DirectSockets(), responder, BatchInterval(0.01))
     for sequence in range(MAX_QUEUE_LENGTH):
         batcher.submit_request(ReplyAddress(1, 1, sequence), Request(), None)
     with pytest.raises(UnavailableError, match="overloaded"):

@@ -8,6 +8,7 @@ import numpy as np
 
 from coengage.core.intrinsics import get_address
 from coengage.server.batching.batcher import Batcher
+from coengage.server.batching.interval import BatchInterval
 from coengage.server.batching.responder import Responder
 from coengage.server.http.access import AccessPolicy
 from coengage.server.http.connection import ConnectionGroup, HttpConnection
@@ -42,7 +43,7 @@ async def test_each_request_gets_its_own_response_or_a_refusal_in_order(monkeypa
     monkeypatch.setattr("coengage.server.batching.batcher._BACKLOG_SECONDS", 0)
     snapshot = SimpleNamespace(recommend_packed=echo_user_ids, is_stale=lambda: False)
     retriever, clients = Mock(get_snapshot=lambda _: snapshot), ConnectionGroup(Mock(), 100, 10.0)
-    batcher = Batcher(clients.sockets, Responder(retriever, clients), 0.01)
+    batcher = Batcher(clients.sockets, Responder(retriever, clients), BatchInterval(0.01))
     router = Router(AccessPolicy({}), retriever, batcher, Mock(), Mock())
     server = await asyncio.get_running_loop().create_server(lambda: HttpConnection(clients, router), "127.0.0.1", 0)
     async with server:

@@ -20,6 +20,7 @@ from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
 from coengage.server.app.application import create_app
 from coengage.server.app.event_routes import handle_event_call
+from coengage.server.batching.interval import ARRIVAL_SUMS_BYTES
 from coengage.server.listener import open_listener
 from coengage.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.server.node_context import NodeContext
@@ -77,12 +78,14 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
     create_public_tls_context(config.security)  # Reports an invalid certificate before any process starts.
     state_file = stack.enter_context(closing(SharedFile("serving-state")))
     metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 1))))
+    arrivals_file = stack.enter_context(closing(SharedFile("arrivals", ARRIVAL_SUMS_BYTES * process_count)))
     return ProcessSettings(
         config,
         NodeState(SteadyClock.start(), state_file.path, metrics_file.path),
         str(_open_private_directory(node.data_directory / "run", stack) / "application.sock"),
         open_listener(node.host, node.http_port, process_count, stack),
         open_listener(node.host, node.port + SHARD_PORT_OFFSET, process_count, stack),
+        arrivals_file.path,
     )
 
 

@@ -10,6 +10,7 @@ import socket
 import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
 import uvloop
@@ -22,6 +23,7 @@ from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
 from coengage.retrieval.warmup import compile_kernels
 from coengage.server.batching.batcher import Batcher
+from coengage.server.batching.interval import BatchInterval
 from coengage.server.batching.responder import Responder
 from coengage.server.control_channel import ControlChannel
 from coengage.server.http.access import AccessPolicy
@@ -35,6 +37,7 @@ from coengage.server.retriever import Retriever
 from coengage.server.router import Router
 from coengage.server.shards.client import ShardClient
 from coengage.server.shards.service import ShardService
+from coengage.server.shared_memory import map_shared_file
 from coengage.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.server.versions.routes import ShardRoute
 
@@ -48,6 +51,7 @@ class ProcessSettings(NamedTuple):
     application_socket_path: str
     http_listener: ListenerHandles
     shard_listener: ListenerHandles
+    arrival_sums_path: Path
 
 
 def lower_background_priority() -> None:
@@ -99,12 +103,9 @@ class RequestProcess:
         )
         proxy = ApplicationProxy(settings.application_socket_path, self.channel)
         self._clients = ConnectionGroup(metrics, config.serving.max_connections, config.serving.client_timeout)
-        batcher = Batcher(
-            self._clients.sockets,
-            Responder(retriever, self._clients),
-            config.serving.max_batch_delay,
-            config.serving.processes,
-        )
+        arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
+        interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
+        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients), interval)
         self._router = Router(AccessPolicy(config.security.api_keys), retriever, batcher, proxy, metrics)
         self._tls_context = create_public_tls_context(config.security)
         self._peer_transport = PeerTransport(config)

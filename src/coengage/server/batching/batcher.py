@@ -21,13 +21,11 @@ _OVERLOAD_SECONDS = 1.0
 class Batcher:
     """Without load, it reads sockets when they become readable. Under load, it reads them twice per interval."""
 
-    def __init__(
-        self, sockets: DirectSockets, responder: Responder, max_interval: float, process_count: int = 1
-    ) -> None:
+    def __init__(self, sockets: DirectSockets, responder: Responder, interval: BatchInterval) -> None:
         self._sockets = sockets
         self._responder = responder
         self._loop = asyncio.get_running_loop()
-        self._interval = BatchInterval(max_interval, process_count)
+        self._interval = interval
         self._queue = RequestQueue()
         self._running_count = 0
         self._read_at = self._interval_start = self._overloaded_until = 0.0

@@ -6,8 +6,9 @@ _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
 # A client that reuses its most recently released connection sends to a server's processes in turns. So each of
-# several processes judges the arrivals of some intervals together. See journal/process-scaling.md.
+# several processes judges the arrivals at all of them, over some intervals. See journal/process-scaling.md.
 _DECAY = 0.8
+ARRIVAL_SUMS_BYTES = 16  # Per process.
 
 
 class BatchInterval:
@@ -17,9 +18,13 @@ class BatchInterval:
     the next request reach a high rate too, and waiting only slows them down.
     """
 
-    def __init__(self, max_interval: float, process_count: int = 1) -> None:
-        self._decay = _DECAY if process_count > 1 else 0.0
-        self._target = self._late_sum = self._expected_late_sum = 0.0
+    def __init__(
+        self, max_interval: float, arrival_sums: "memoryview[float] | None" = None, process_index: int = 0
+    ) -> None:
+        """`arrival_sums` is shared, and has each process's observed and expected number of late arrivals."""
+        self._sums, self._column = arrival_sums or [0.0, 0.0], 2 * process_index
+        self._decay = _DECAY if len(self._sums) > 2 else 0.0
+        self._set_target(0.0)
         self._max_interval = max_interval
         self._period_start = 0.0
         self._request_count = 0
@@ -37,16 +42,23 @@ class BatchInterval:
 
         `is_full` means that a longer interval could not have given a more efficient batch.
         """
-        late_sum = self._late_sum = self._decay * self._late_sum + late_count
-        expected_sum = self._expected_late_sum = self._decay * self._expected_late_sum + count * late_share
-        if (count == 0 and expected_sum < 1) or late_sum < expected_sum / 4 - 0.1:
+        sums, column = self._sums, self._column
+        sums[column] = self._decay * sums[column] + late_count
+        sums[column + 1] = self._decay * sums[column + 1] + count * late_share
+        late_sum, expected_sum = sum(sums[::2]), sum(sums[1::2])
+        if (count == 0 and sums[column + 1] < 1) or late_sum < expected_sum / 4 - 0.1:
             factor = 0.5
         elif is_full or late_sum < expected_sum * 2 / 3 - 1:
             factor = 0.8
         else:
             factor = 1.25
         target = min(self._target * factor, 2 * self._max_interval)  # The margin absorbs random decreases.
-        self._target = target if target >= _MIN_INTERVAL else 0.0
+        self._set_target(target if target >= _MIN_INTERVAL else 0.0)
+
+    def _set_target(self, target: float) -> None:
+        self._target = target
+        if not target:
+            self._sums[self._column] = self._sums[self._column + 1] = 0.0
 
     def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
         """Periodically try an interval, if requests overlap and are frequent enough to gain from it."""
@@ -56,5 +68,5 @@ class BatchInterval:
             return
         target = max(_MIN_EXPECTED_BATCH_SIZE * elapsed / self._request_count, 2 * _MIN_INTERVAL)
         if not self._target and self._has_concurrency and target <= self._max_interval:
-            self._target, self._late_sum, self._expected_late_sum = target, 0.0, 0.0
+            self._set_target(target)
         self._period_start, self._request_count, self._has_concurrency = now, 0, False
