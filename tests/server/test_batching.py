@@ -51,6 +51,17 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     assert interval.seconds == 0
 
 
+@pytest.mark.parametrize(("count", "expected"), [(20, [False, False, False, True]), (400, [True] * 4)])
+def test_only_stable_intervals_of_small_batches_go_unobserved(count, expected):
+    interval = observe_rate(5000, batch_size=2)
+    assert interval.start_interval()
+    for _ in range(10):
+        interval.observe_interval(count, count // 2, late_share=0.5, is_full=False)
+    assert [interval.start_interval() for _ in expected] == expected
+    interval.observe_interval(count, 0, late_share=0.5, is_full=False)
+    assert interval.start_interval()
+
+
 def test_one_of_several_processes_keeps_the_interval_through_bursts():
     interval = observe_rate(5000, 2, np.zeros(4).data)
     for count, late_count in [(400, 200)] * 10 + [(400, 0), (400, 400), (0, 0)] * 20:

@@ -60,6 +60,7 @@ from coengage.retrieval.trending import TRENDING_LENGTH
 from coengage.retrieval.warmup import compile_kernels
 
 TRENDING_REFRESH_MS = 250
+_MAX_IDLE_BATCHES = 8
 _TRENDING_SIZE = TRENDING_LENGTH * (ENTRY_SIZE + MAX_ID_BYTES + COPY_SIZE)
 
 
@@ -297,4 +298,5 @@ class Engine:
 
     def _release(self, batch: _Batch) -> None:
         batch.buffers.clear()
-        self._idle_batches.append(batch)
+        if len(self._idle_batches) < _MAX_IDLE_BATCHES:
+            self._idle_batches.append(batch)

@@ -18,7 +18,7 @@ _MIN_READ_BYTES = 4 << 10
 
 
 class FrameProtocol(asyncio.BufferedProtocol):
-    """Receives payloads without copying them. A payload stays valid for as long as it is referenced."""
+    """The control channel's framing; shards/stream_kernels.py has that of shard reads. Payloads are not copied."""
 
     transport: asyncio.Transport
 

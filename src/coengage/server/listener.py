@@ -6,6 +6,7 @@ SO_REUSEPORT assigns by hash, which is uneven for the few, long-lived connection
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -17,7 +18,8 @@ from coengage.core.tasks import start_task
 from coengage.server.shared_memory import SharedFile, map_shared_file
 
 _BACKLOG = 65535
-_ACCEPTS_PER_ITERATION = 8  # Limits a burst of connections to about a sixth of a busy process's time.
+# These limit a burst of connections to about a sixth of a busy process's time, however long its loop iterations are.
+_MIN_ACCEPT_COUNT, _MAX_ACCEPT_COUNT, _ACCEPTS_PER_SECOND = 8, 32, 500
 _logger = structlog.get_logger(__name__)
 
 
@@ -54,12 +56,6 @@ def _wrap_descriptor(descriptor: int) -> socket.socket:
     return sock
 
 
-def _repeat_while_ready(read_socket: Callable[[], None]) -> None:
-    with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
-        for _ in range(_ACCEPTS_PER_ITERATION):
-            read_socket()
-
-
 class Acceptor:
     """Calls `serve` with each connection that is assigned to this process."""
 
@@ -68,6 +64,7 @@ class Acceptor:
     ) -> None:
         self._process_index = process_index
         self._serve = serve
+        self._read_times: dict[Callable[[], None], float] = {}
         self._loop = asyncio.get_running_loop()
         self._listener = _wrap_descriptor(handles.listener)
         self._inbox = _wrap_descriptor(handles.inboxes[process_index][0])
@@ -76,12 +73,20 @@ class Acceptor:
 
     def start(self) -> None:
         self._rotation[self._process_index] = True
-        self._loop.add_reader(self._listener, _repeat_while_ready, self._accept_connection)
-        self._loop.add_reader(self._inbox, _repeat_while_ready, self._receive_connection)
+        self._loop.add_reader(self._listener, self._repeat_while_ready, self._accept_connection)
+        self._loop.add_reader(self._inbox, self._repeat_while_ready, self._receive_connection)
 
     def stop(self) -> None:
         self._rotation[self._process_index] = False
         self._loop.remove_reader(self._listener)
+
+    def _repeat_while_ready(self, read_socket: Callable[[], None]) -> None:
+        now = time.monotonic()
+        count = int(_ACCEPTS_PER_SECOND * (now - self._read_times.pop(read_socket, now)))
+        with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
+            for _ in range(min(max(count, _MIN_ACCEPT_COUNT), _MAX_ACCEPT_COUNT)):
+                read_socket()
+            self._read_times[read_socket] = now  # Only while connections are waiting.
 
     def _accept_connection(self) -> None:
         try:

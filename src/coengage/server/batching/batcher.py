@@ -19,7 +19,7 @@ _OVERLOAD_SECONDS = 1.0
 
 
 class Batcher:
-    """Without load, it reads sockets when they become readable. Under load, it reads them twice per interval."""
+    """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
 
     def __init__(self, sockets: DirectSockets, responder: Responder, interval: BatchInterval) -> None:
         self._sockets = sockets
@@ -106,7 +106,10 @@ class Batcher:
             # so that no message waits while its receiver ranks a batch.
             delay = seconds / 4 + -(time.time() + seconds / 4) % seconds
             self._interval_start = self._read_at
-            self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
+            if self._interval.start_interval():
+                self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
+            else:
+                self._loop.call_later(delay, self._run_cycle)
 
     async def _answer_batch(self, batch: Batch) -> None:
         try:

@@ -9,6 +9,9 @@ _MIN_EXPECTED_BATCH_SIZE = 6
 # several processes judges the arrivals at all of them, over some intervals. See journal/process-scaling.md.
 _DECAY = 0.8
 ARRIVAL_SUMS_BYTES = 16  # Per process.
+# Observing an interval takes a second wakeup, which is a large part of a small batch's cost.
+_UNOBSERVED_INTERVAL_COUNT = 3
+_MAX_UNOBSERVED_BATCH_SIZE = 160
 
 
 class BatchInterval:
@@ -27,7 +30,7 @@ class BatchInterval:
         self._set_target(0.0)
         self._max_interval = max_interval
         self._period_start = 0.0
-        self._request_count = 0
+        self._request_count = self._unobserved_count = 0
         self._has_concurrency = False
 
     @property
@@ -54,6 +57,13 @@ class BatchInterval:
             factor = 1.25
         target = min(self._target * factor, 2 * self._max_interval)  # The margin absorbs random decreases.
         self._set_target(target if target >= _MIN_INTERVAL else 0.0)
+        is_stable = target == 2 * self._max_interval and count <= _MAX_UNOBSERVED_BATCH_SIZE
+        self._unobserved_count = _UNOBSERVED_INTERVAL_COUNT * is_stable
+
+    def start_interval(self) -> bool:
+        """Return whether `observe_interval` must be called at its end."""
+        self._unobserved_count -= 1
+        return self._unobserved_count < 0
 
     def _set_target(self, target: float) -> None:
         self._target = target
