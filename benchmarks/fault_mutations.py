@@ -14,8 +14,10 @@ import uvloop
 from benchmarks.faults import create_isolated_deployment
 from benchmarks.host_faults import partition_from_storage, start_with_clock_ahead
 from tests.faults.checker import check_history
+from tests.faults.cluster_faults import fork_log, restart_from_old_majority, start_server_alone
 from tests.faults.history import read_history
 from tests.faults.scenario import Step, run_scenario
+from tests.faults.workload import BusyWorkload, Workload
 
 
 class Mutation(NamedTuple):
@@ -26,9 +28,11 @@ class Mutation(NamedTuple):
     config_name: str = "flag"
     fault: Callable = partition_from_storage
     node_groups: tuple = (("server-0",), ("server-1",))  # Each group gets `fault` in turn.
+    create_workload: type = Workload
 
 
 CONTROLLERS = (("controller-0", "controller-1"),)
+STORAGE_NODE = (("storage-0",),)
 MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
@@ -49,15 +53,15 @@ MUTATIONS = {
     ),
     "mixed_versions": Mutation(
         "single_version",
-        "server/shards/service.py",
-        "_versions.get(version)",
-        "_versions.get(max(self._versions, default=0))",
+        "server/shards/read_kernels.py",
+        "served.version == frame.version",
+        "served.version >= frame.version",
     ),
     "unlimited_lease": Mutation(
         "monotonic_versions", "server/versions/state.py", "read_clock() < self.lease_deadline", "self.version > 0"
     ),
     "unreported_lag": Mutation(
-        "pool", "server/versions/loaded_version.py", "self.get_pool_lag() > self._max_lag", "False"
+        "pool", "server/versions/loaded_version.py", "self.get_pool_lag() > self.max_lag", "False"
     ),
     "local_clock": Mutation(
         "pool",
@@ -72,6 +76,37 @@ MUTATIONS = {
     "ignored_directives": Mutation(
         "deleted_users", "server/versions/live_feed.py", "if chunk.directives.num_rows:", "if False:"
     ),
+    "early_acknowledgement": Mutation(
+        "monotonic_versions",
+        "server/versions/agent.py",
+        "await wait_for_event(self._read_requested, delay)",
+        "self._lease.acknowledged_version = publication.candidate.version; self._publish_state(); "
+        "await asyncio.sleep(uuid.uuid4().int % 2)",
+        create_workload=BusyWorkload,
+    ),
+    "no_salvage": Mutation(
+        "saved_events",
+        "log/salvage_queue.py",
+        "await salvage.append_missing_rows()",
+        "pass",
+        fault=fork_log,
+        node_groups=STORAGE_NODE,
+    ),
+    "no_saved_revision": Mutation(
+        "offsets",
+        "cluster/etcd_witness.py",
+        'if role == "server":',
+        "if False:",
+        fault=restart_from_old_majority,
+        node_groups=STORAGE_NODE,
+    ),
+    "early_readiness": Mutation(
+        "readiness",
+        "server/app/monitoring_routes.py",
+        "if not self._has_been_ready:",
+        "if False:",
+        fault=start_server_alone,
+    ),
 }
 
 
@@ -82,7 +117,7 @@ def count_violations(directory, mutation):
         Step([(mutation.fault, node) for node in deployment.nodes if node.name in names], 22)
         for names in mutation.node_groups
     ]
-    uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", seed=0))
+    uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", 0, mutation.create_workload))
     verdicts = check_history(read_history(directory / "history.jsonl.gz"))
     return {name: len(verdict.violations) for name, verdict in verdicts.items() if verdict.violations}
 

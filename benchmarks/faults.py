@@ -24,12 +24,15 @@ from benchmarks.host_faults import (
     start_with_clock_behind,
 )
 from coengage.core.config import parse_config
-from tests.faults.checker import check_history, get_statuses
+from coengage.server.pacing import BUSY_RESPONSE_RATE
+from tests.faults.checker import READ_KINDS, check_history, find_fork_periods, get_statuses
+from tests.faults.cluster_faults import fork_log, restart_from_old_majority, start_server_alone
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
 from tests.faults.history import read_history, select_successes
 from tests.faults.process_faults import (
     PROCESS_FAULTS,
+    delete_open_files,
     erase_disk,
     kill_node,
     overwrite_open_files,
@@ -37,12 +40,12 @@ from tests.faults.process_faults import (
     truncate_open_files,
 )
 from tests.faults.scenario import Step, run_scenario
-from tests.faults.workload import record_workload
+from tests.faults.workload import BusyWorkload, Workload, record_workload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
 ROLES = ("storage", "server", "controller", "worker")
 FAULTS = PROCESS_FAULTS + HOST_FAULTS
-FILE_FAULTS = (overwrite_open_files, truncate_open_files)
+FILE_FAULTS = (overwrite_open_files, truncate_open_files, delete_open_files)
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
 
 
@@ -68,7 +71,7 @@ def generate_steps(deployment, generator):
         ]
         for fault in (kill_node, pause_node, partition_node, fill_disk):
             groups.append([(fault, node) for node in generator.sample(deployment.get_nodes("storage"), 2)])
-        groups += [[(fault, choose_node(role))] for fault in FILE_FAULTS for role in ("server", "worker")]
+        groups += [[(fault, choose_node(role))] for fault in FILE_FAULTS for role in ("storage", "server", "worker")]
         groups += [[(fault, node) for node in deployment.get_nodes("server")] for fault in FILE_FAULTS]
         for fault in (kill_node, pause_node, erase_disk):
             groups.append([(fault, node) for node in generator.sample(deployment.get_nodes("worker"), 2)])
@@ -76,6 +79,8 @@ def generate_steps(deployment, generator):
             groups.append([(fault, node) for node in deployment.get_nodes("controller")])
         groups.append([(kill_node, node) for node in deployment.nodes])
         groups.append([(erase_disk, node) for node in deployment.nodes if node.role != "storage"])
+        groups += [[(fault, choose_node("storage"))] for fault in (restart_from_old_majority, fork_log)]
+        groups.append([(start_server_alone, choose_node("server"))])
         for faults in generator.sample(groups, len(groups)):
             yield Step(faults, generator.choice(DURATIONS), during_switch=generator.random() < 0.4)
 
@@ -112,6 +117,15 @@ def summarize_failover(history):
     return {"requests": len(latencies), "failed": latencies.count(math.inf), "p99_seconds": p99_seconds}
 
 
+def compute_busy_share(history):
+    """Return the share of the seconds in which a server answered reads that had more than BUSY_RESPONSE_RATE."""
+    response_counts = Counter()
+    for read in select_successes(history, *READ_KINDS):
+        if read.endpoint:
+            response_counts[read.endpoint, int(read.end)] += read.response_count
+    return round(sum(count > BUSY_RESPONSE_RATE for count in response_counts.values()) / len(response_counts), 2)
+
+
 def report_verdicts(history, verdicts, **figures):
     """Print a JSON summary, and fail with each check's first violation."""
     violations = {name: verdict.violations for name, verdict in verdicts.items() if verdict.violations}
@@ -134,13 +148,15 @@ def report_history(history_path):
         check_history(history),
         faults=len(faults),
         faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
+        busy_share=compute_busy_share(history),
+        unchecked_fork_seconds=round(sum(end - start for start, end in find_fork_periods(history))),
         ingest_gap_seconds=compute_ingest_gaps(history),
         server_failover=summarize_failover(history),
     )
 
 
-async def record_remote_cluster(urls, api_key, history_path, config, seed):
-    async with record_workload(urls.split(","), api_key, history_path, config, seed):
+async def run_until_eof(workload):
+    async with workload:
         click.echo("Inject faults now. Close stdin once the cluster is healthy again.", err=True)
         await asyncio.to_thread(sys.stdin.read)
 
@@ -154,25 +170,30 @@ async def record_remote_cluster(urls, api_key, history_path, config, seed):
     "--fault-pattern", default="", help="A regular expression that selects the faults, such as 'clock.*server'."
 )
 @click.option("--config", "config_name", type=click.Choice(list(CONFIGS)), default="flag", show_default=True)
+@click.option("--busy", "is_busy", is_flag=True, help="Add 2,400 requests/s per server.")
 @click.option("--seed", default=0)
 @click.option(
     "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
 )
 @click.option("--api-key", envvar="COENGAGE_API_KEY", help="The admin key for --urls.")
-def main(output_directory, fault_count, fault_pattern, config_name, seed, urls, api_key):
+def main(output_directory, fault_count, fault_pattern, config_name, is_busy, seed, urls, api_key):
     """Record clients while a local cluster fails, and check their history. This needs root (see host_faults.py)."""
     output_directory.mkdir(parents=True, exist_ok=True)
     click.echo(f"The history and node logs are in {output_directory}", err=True)
     history_path = output_directory / "history.jsonl.gz"
+    create_workload = BusyWorkload if is_busy else Workload
     if urls:
-        uvloop.run(record_remote_cluster(urls, api_key, history_path, parse_config(CONFIGS[config_name]), seed))
+        config = parse_config(CONFIGS[config_name])
+        uvloop.run(
+            run_until_eof(record_workload(urls.split(","), api_key, history_path, config, seed, create_workload))
+        )
     else:
         deployment = create_isolated_deployment(output_directory, config_name)
         steps = generate_steps(deployment, random.Random(seed))
         steps = itertools.islice(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
         )
-        uvloop.run(run_scenario(deployment, steps, history_path, seed))
+        uvloop.run(run_scenario(deployment, steps, history_path, seed, create_workload))
         click.echo(json.dumps({"restarts": Counter(deployment.restarted_names)}))
     report_history(history_path)
 

@@ -19,6 +19,9 @@ GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
 _FRESHNESS_DEADLINE = 4 * 3600
 _MAX_WRITE_DELAY = 60  # A failed directive is assumed to take effect within this time, or never.
+_LEASE_SECONDS = 5
+_UNREADY_DELAYS = {"partition_node": _LEASE_SECONDS, "partition_from_storage": _LEASE_SECONDS, "start_server_alone": 0}
+_MIN_LIBRARY_FAILURE_SECONDS = 9.9  # Its default timeout, less the error of the event loop's cached time.
 _CHECKSUM_MODULUS = 1 << 64
 _MAX_SEARCH_SIZE = 1 << 21  # A version fails if this many partial sums of its ambiguous writes don't explain it.
 
@@ -308,18 +311,64 @@ def check_refusals(history):
             yield operation, operation.status == 503 and not operation.error.startswith("no Retry-After")
 
 
+def _find_unready_periods(history):
+    """Yield (server name, start, end) for each server that has no lease, or that started without another shard."""
+    for fault in select_successes(history, "fault"):
+        for fault_name, node_name in map(str.split, fault.key.split(", ")):
+            if fault_name in _UNREADY_DELAYS:
+                start_time = fault.result["injected_at"]
+                yield node_name, start_time + _UNREADY_DELAYS[fault_name], start_time + fault.result["duration"]
+
+
+def check_readiness(history):
+    """/readyz fails before the first version, and in the periods of `_find_unready_periods`."""
+    probes = group_by_key(history, "readiness")
+    statuses = select_successes(history, "status")
+    empty_statuses = itertools.takewhile(lambda status: not status.result["version"], statuses)
+    empty_time = max((status.start for status in empty_statuses), default=0)
+    for name, start_time, end_time in [*((name, 0, empty_time) for name in probes), *_find_unready_periods(history)]:
+        for probe in probes.get(name, []):
+            if probe.status and start_time < probe.start and probe.end < end_time:
+                yield probe, probe.status == 503
+
+
+def check_library_retries(history):
+    """Only an overload lets the library give up before its timeout."""
+    for call in history:
+        if call.client == "library" and call.kind != "load":
+            is_early = call.result is None and call.end - call.start < _MIN_LIBRARY_FAILURE_SECONDS
+            yield call, not is_early or "overloaded" in call.error
+
+
 CHECKS = (
     *(check_saved_events, check_offsets, check_publication),
     *(check_single_version, check_version_tags, check_full_responses, check_monotonic_versions),
     *(check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
+    *(check_readiness, check_library_retries),
 )
+
+
+def find_fork_periods(history):
+    """Return the periods from each `fork_log` until a version has read the salvaged writes. They are not checked."""
+    offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
+    served_offsets = RunningMaximum(get_statuses(history), "log_offset")
+    forks = [fault for fault in select_successes(history, "fault") if fault.key.startswith("fork_log")]
+    periods = [(fork.start, served_offsets.find_time_above(offsets.get_value(fork.end))) for fork in forks]
+    assert all(end_time < math.inf for _, end_time in periods), f"no version follows a fork: {periods=}"
+    return periods
 
 
 def check_history(history, checks=CHECKS):
     """Return a Verdict for each check, by name."""
-    verdicts = {}
+    verdicts, fork_periods = {}, find_fork_periods(history)
     for check in checks:
-        outcomes = list(check(history))
+        outcomes = [
+            (operation, is_valid)
+            for operation, is_valid in check(history)
+            if not any(
+                start_time < operation.end and operation.start < end_time for start_time, end_time in fork_periods
+            )
+        ]
         violations = [operation for operation, is_valid in outcomes if not is_valid]
         verdicts[check.__name__.removeprefix("check_")] = Verdict(len(outcomes), violations)
     return verdicts

@@ -17,7 +17,8 @@ _RESTART_DELAY = 1
 
 
 class Node:
-    def __init__(self, config_path, log_directory):
+    def __init__(self, deployment, config_path, log_directory):
+        self.deployment = deployment
         self.name, self.role = config_path.stem, config_path.stem.partition("-")[0]
         self.config = load_config(config_path)
         self.host, self.data_directory = self.config.node.host, self.config.node.data_directory
@@ -52,7 +53,7 @@ class Deployment:
         arguments = [f"--{name}={value}" for name, value in options.items()]
         subprocess.run([*_COMMAND, "init", *arguments], check=True, capture_output=True)
         paths = sorted(config_directory.glob("hosts/*/*.toml"), key=lambda path: path.name)
-        self.nodes = [Node(path, directory) for path in paths]
+        self.nodes = [Node(self, path, directory) for path in paths]
         self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]
         self.api_key = self.get_nodes("server")[0].config.security.api_keys["admin"][0]
         self.restarted_names = []

@@ -18,6 +18,7 @@ class Operation(msgspec.Struct, omit_defaults=True):
     status: int = 0  # 0 if there was no response.
     result: dict[str, Any] | None = None  # None if the attempt failed. A failed write may still take effect.
     error: str = ""
+    response_count: int = 1  # Above 1 for equal responses to pipelined requests.
 
 
 def read_history(path):

@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 _MIN_SNAPSHOT_AGE = 5
+_SCRUB_SECONDS = 10  # Two maintenance passes, each of which verifies all of a small log.
 
 
 @contextlib.asynccontextmanager
@@ -63,17 +64,30 @@ async def erase_disk(node, generator):
         yield
 
 
+def _get_snapshot_directory(node):
+    return node.data_directory.with_suffix(".snapshot")
+
+
+async def save_snapshot(node, generator):
+    async with pause_node(node, generator):
+        await _remove_contents(_get_snapshot_directory(node))
+        await _copy_directory(node.data_directory, _get_snapshot_directory(node))
+
+
+@contextlib.asynccontextmanager
+async def restore_snapshot(node, generator):
+    async with erase_disk(node, generator):
+        await _copy_directory(_get_snapshot_directory(node), node.data_directory)
+        yield
+
+
 @contextlib.asynccontextmanager
 async def restore_old_disk(node, generator):
     """Restore a snapshot from a few seconds ago, or from the node's previous fault of this type."""
-    snapshot_directory = node.data_directory.with_suffix(".snapshot")
-    if not snapshot_directory.exists() or generator.random() < 0.5:
-        async with pause_node(node, generator):
-            await _remove_contents(snapshot_directory)
-            await _copy_directory(node.data_directory, snapshot_directory)
+    if not _get_snapshot_directory(node).exists() or generator.random() < 0.5:
+        await save_snapshot(node, generator)
         await asyncio.sleep(_MIN_SNAPSHOT_AGE)
-    async with erase_disk(node, generator):
-        await _copy_directory(snapshot_directory, node.data_directory)
+    async with restore_snapshot(node, generator):
         yield
 
 
@@ -89,6 +103,10 @@ def _overwrite_one_percent(file, size, generator):
 
 def _truncate_file(file, size, generator):
     file.truncate(generator.randrange(size))
+
+
+def _delete_file(file, _size, _generator):
+    Path(file.name).unlink()
 
 
 def _damage_files(directory, damage_file, generator):
@@ -112,15 +130,23 @@ async def corrupt_disk(node, generator):
 
 
 @contextlib.asynccontextmanager
-async def overwrite_open_files(node, generator):
-    await asyncio.to_thread(_damage_files, node.data_directory, _overwrite_one_percent, generator)
+async def _damage_open_files(node, damage_file, generator):
+    await asyncio.to_thread(_damage_files, node.data_directory, damage_file, generator)
     yield
+    if node.role == "storage":  # The status doesn't show a corrupt copy, and the next fault may destroy another.
+        await asyncio.sleep(_SCRUB_SECONDS)
 
 
-@contextlib.asynccontextmanager
-async def truncate_open_files(node, generator):
-    await asyncio.to_thread(_damage_files, node.data_directory, _truncate_file, generator)
-    yield
+def overwrite_open_files(node, generator):
+    return _damage_open_files(node, _overwrite_one_percent, generator)
+
+
+def truncate_open_files(node, generator):
+    return _damage_open_files(node, _truncate_file, generator)
+
+
+def delete_open_files(node, generator):
+    return _damage_open_files(node, _delete_file, generator)
 
 
 PROCESS_FAULTS = (

@@ -1,7 +1,10 @@
 """Clients that append every attempt to a history."""
 
+import asyncio
 import contextlib
+import re
 import time
+from collections import Counter
 
 import aiohttp
 import msgspec
@@ -11,6 +14,7 @@ from tests.faults.history import Operation
 
 REQUEST_TIMEOUT = 2.0
 _FLUSH_INTERVAL = 5.0
+_CONTENT_LENGTH = re.compile(rb"content-length: *(\d+)")
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
 
@@ -25,6 +29,21 @@ def _record_malformed_body(operation):
         yield
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         operation.status, operation.error = 200, f"malformed body: {error}"
+
+
+def _record_response(operation, status, has_retry_after, body, summarize):
+    operation.status = status
+    if status < 400:
+        with _record_malformed_body(operation):
+            operation.result = summarize(msgspec.json.decode(body))
+    else:
+        operation.error = ("" if has_retry_after else "no Retry-After: ") + body.decode()
+
+
+async def _read_response(reader):
+    head = (await reader.readuntil(b"\r\n\r\n")).lower()
+    body = await reader.readexactly(int(_CONTENT_LENGTH.search(head)[1]))
+    return int(head[9:12]), b"retry-after:" in head, body
 
 
 class Recorder:
@@ -43,13 +62,26 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError) as error:
             operation.error = type(error).__name__
         else:
-            operation.status = response.status
-            if response.ok:
-                with _record_malformed_body(operation):
-                    operation.result = summarize(msgspec.json.decode(body))
-            else:
-                operation.error = ("" if "Retry-After" in response.headers else "no Retry-After: ") + body.decode()
+            _record_response(operation, response.status, "Retry-After" in response.headers, body, summarize)
         return self.append_operation(operation)
+
+    async def send_pipelined_requests(self, kind, paths_by_key, repeat_count, endpoint, summarize):
+        """Send `repeat_count` rounds of requests on one connection. Equal responses share an operation."""
+        host, port = endpoint.removeprefix("http://").split(":")
+        suffix = f" HTTP/1.1\r\nHost: {host}\r\nAuthorization: {self._session.headers['Authorization']}\r\n\r\n"
+        requests = "".join(f"GET {path}{suffix}" for path in paths_by_key.values()).encode()
+        start_time, response_counts = read_time(), Counter()
+        with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            async with asyncio.timeout(REQUEST_TIMEOUT):
+                reader, writer = await asyncio.open_connection(host, port)
+                with contextlib.closing(writer):
+                    writer.write(requests * repeat_count)
+                    for key in list(paths_by_key) * repeat_count:
+                        response_counts[key, await _read_response(reader)] += 1
+        for (key, response), count in response_counts.items():
+            operation = Operation(kind, key, "plain", start_time, endpoint=endpoint, response_count=count)
+            _record_response(operation, *response, summarize)
+            self.append_operation(operation)
 
     async def call_library(self, kind, key, call, summarize=dict, scheduled_time=None):
         """Await the coroutine `call`. Its latency counts from `scheduled_time`."""

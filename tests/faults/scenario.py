@@ -12,7 +12,7 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.controller.store import SnapshotReader
 from tests.faults.history import Operation
 from tests.faults.recorder import REQUEST_TIMEOUT, read_time
-from tests.faults.workload import BUILD_TIMEOUT, create_session, record_workload
+from tests.faults.workload import BUILD_TIMEOUT, Workload, create_session, record_workload
 
 RECOVERY_TIMEOUT = 180
 
@@ -62,10 +62,10 @@ async def wait_for_recovery(deployment):
                         break
 
 
-async def run_scenario(deployment, steps, history_path, seed):
+async def run_scenario(deployment, steps, history_path, seed, create_workload=Workload):
     """Record the workload, and each step as a "fault" operation that lasts until the cluster has recovered."""
-    generator = random.Random(seed)
-    workload = record_workload(deployment.endpoints, deployment.api_key, history_path, deployment.nodes[0].config, seed)
+    generator, config = random.Random(seed), deployment.nodes[0].config
+    workload = record_workload(deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload)
     async with asyncio.timeout(BUILD_TIMEOUT) as start_timeout, deployment.run_nodes(), workload as recorder:
         start_timeout.reschedule(None)
         await wait_for_recovery(deployment)
@@ -78,6 +78,7 @@ async def run_scenario(deployment, steps, history_path, seed):
                 async with contextlib.AsyncExitStack() as stack:
                     for fault, node in step.faults:
                         await stack.enter_async_context(fault(node, generator))
+                    result["injected_at"] = read_time()
                     await asyncio.sleep(step.duration)
                 await wait_for_recovery(deployment)
             finally:

@@ -2,12 +2,13 @@
 
 import copy
 
+import msgspec
 import pytest
 import uvloop
 
 from tests.faults import checker, dataset
 from tests.faults.deployment import Deployment
-from tests.faults.history import read_history, select_successes
+from tests.faults.history import Operation, read_history, select_successes
 from tests.faults.process_faults import corrupt_disk, erase_disk, kill_node, pause_node, restore_old_disk
 from tests.faults.scenario import Step, run_scenario
 from tests.support.ports import reserve_ports
@@ -84,3 +85,13 @@ def test_checker_detects_a_constant_field(history, check, kind, wrong_fields):
     for read in select_successes(broken_history, kind):
         read.result |= wrong_fields
     assert not all(is_valid for _, is_valid in check(broken_history))
+
+
+def test_checker_detects_early_readiness(history):
+    probe = msgspec.structs.replace(next(checker.check_readiness(history))[0], status=200)
+    assert (probe, False) in checker.check_readiness([*history, probe])
+
+
+def test_checker_detects_a_library_call_that_is_not_retried(history):
+    call = Operation("u2i2i", 0, "library", history[-1].end, history[-1].end + 1, status=503, error="unavailable")
+    assert (call, False) in checker.check_library_retries([*history, call])

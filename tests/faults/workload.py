@@ -57,7 +57,8 @@ class Workload:
         await self._write_base_events(0)
         await self._write_directive("hide", dataset.HIDEABLE_ITEM_COUNT - 1)  # It must outlast the log's retention.
         async with asyncio.TaskGroup() as readers:
-            loops = [readers.create_task(self._repeat_request(readers, self._read_status, 4))]
+            probes = (self._read_status, self._read_readiness)
+            loops = [readers.create_task(self._repeat_request(readers, read, 4)) for read in probes]
             await self._build_version()
             await self._write_library_batch(0)  # The first call imports PyArrow, which blocks the event loop.
             rates = {self._read_library: 50, self._read_graph: 60, self._read_recent_batch: 20}
@@ -163,6 +164,14 @@ class Workload:
 
         await self._send_request("status", 0, "/v1/status", summarize=summarize_status)
 
+    async def _read_readiness(self, _scheduled_time):
+        await asyncio.gather(
+            *(
+                self._recorder.send_request("readiness", f"server-{index}", endpoint, "/readyz")
+                for index, endpoint in enumerate(self._endpoints)
+            )
+        )
+
     async def _read_items(self, kind, key, path, expected_item=None, **parameters):
         summarize = functools.partial(summarize_response, expected_item=expected_item)
         return await self._send_request(kind, key, path, summarize=summarize, params=parameters)
@@ -214,6 +223,23 @@ class Workload:
             for batch in self._abandoned_batches:
                 while not await self._read_batch(batch, "abandoned_batch"):
                     await self._build_version()  # The version may have been refused as stale.
+
+
+class BusyWorkload(Workload):
+    """Adds 2,400 requests/s per server. Above 1,000, a server defers a switch and frees old versions gradually."""
+
+    @contextlib.asynccontextmanager
+    async def run_clients(self):
+        async with super().run_clients(), asyncio.TaskGroup() as tasks:
+            loop = tasks.create_task(self._repeat_request(tasks, self._read_pipelined, 20))
+            yield
+            loop.cancel()
+
+    async def _read_pipelined(self, _scheduled_time):
+        groups = self._random.sample(range(dataset.GROUP_COUNT), 2)
+        paths = {group: f"{_RECOMMENDATIONS}?user_id=user-{group}-0&sources=u2i2i" for group in groups}
+        send_requests = functools.partial(self._recorder.send_pipelined_requests, "u2i2i", paths, 60)
+        await asyncio.gather(*(send_requests(endpoint, summarize_response) for endpoint in self._endpoints))
 
 
 def create_session(api_key):

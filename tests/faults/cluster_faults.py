@@ -1,0 +1,76 @@
+"""Faults that restart several nodes in a particular order. Each is a context manager of one of those nodes."""
+
+import asyncio
+import contextlib
+
+import aiohttp
+
+from tests.faults.process_faults import erase_disk, kill_node, restore_snapshot, save_snapshot
+from tests.faults.scenario import RECOVERY_TIMEOUT, wait_for_recovery
+from tests.faults.workload import create_session
+
+_LAG_SECONDS = 6
+_ABSENCE_SECONDS = 55  # The other storage nodes start, wait 30 s for the absent one, and then accept writes.
+_START_SECONDS = 10
+
+
+@contextlib.asynccontextmanager
+async def _restart_from_old_majority(node, generator, stop_server):
+    """Restart all nodes, `node` with an old disk. The only storage node that has the last writes starts late."""
+    deployment = node.deployment
+    lagging_node, absent_node = generator.sample([peer for peer in deployment.get_nodes("storage") if peer != node], 2)
+    await save_snapshot(node, generator)
+    async with contextlib.AsyncExitStack() as late_restart:
+        async with contextlib.AsyncExitStack() as restarts:
+            await restarts.enter_async_context(kill_node(lagging_node, generator))
+            await asyncio.sleep(_LAG_SECONDS)
+            for peer in deployment.nodes:
+                peer.kill_process()
+            await late_restart.enter_async_context(kill_node(absent_node, generator))
+            await restarts.enter_async_context(restore_snapshot(node, generator))
+            for role, fault in (("server", stop_server), ("controller", kill_node), ("worker", kill_node)):
+                for peer in deployment.get_nodes(role):
+                    await restarts.enter_async_context(fault(peer, generator))
+        await asyncio.sleep(_ABSENCE_SECONDS)
+        yield
+
+
+def restart_from_old_majority(node, generator):
+    """The servers have recorded a higher revision, so the old majority must not form a quorum."""
+    return _restart_from_old_majority(node, generator, kill_node)
+
+
+async def _request_build(deployment):
+    async with asyncio.timeout(RECOVERY_TIMEOUT), create_session(deployment.api_key) as session:
+        while True:
+            with contextlib.suppress(aiohttp.ClientError):
+                async with session.post(f"{deployment.endpoints[0]}/v1/builds", raise_for_status=True):
+                    return
+            await asyncio.sleep(0.25)
+
+
+@contextlib.asynccontextmanager
+async def fork_log(node, generator):
+    """The servers lose their disks too, so the quorum forms. The absent node must salvage the last writes."""
+    async with _restart_from_old_majority(node, generator, erase_disk):
+        if generator.random() < 0.5:  # Both sides of the fork then publish versions.
+            await _request_build(node.deployment)
+        yield
+    await wait_for_recovery(node.deployment)
+    async with asyncio.timeout(RECOVERY_TIMEOUT):
+        for peer in node.deployment.get_nodes("storage"):
+            while any(peer.data_directory.glob("salvage/*.history")):
+                await asyncio.sleep(0.1)
+    await asyncio.sleep(2)  # Servers tail the salvaged directives.
+    await _request_build(node.deployment)  # The workload may be waiting for a build request, which is not salvaged.
+
+
+@contextlib.asynccontextmanager
+async def start_server_alone(node, generator):
+    async with contextlib.AsyncExitStack() as restarts:
+        async with kill_node(node, generator):
+            for peer in node.deployment.get_nodes("server"):
+                if peer != node:
+                    await restarts.enter_async_context(kill_node(peer, generator))
+        await asyncio.sleep(_START_SECONDS)
+        yield
