@@ -16,3 +16,8 @@ imported without being declared.
 
 These four are bounded below their next minor release. To raise a bound, run the tests and `python -m benchmarks.faults`.
 The cost is that an application which needs only the client also gets the bounds.
+
+With every direct dependency at its lowest allowed version (`uv pip compile --resolution lowest-direct`, Python 3.11), the 139
+tests of `tests/build` and `tests/cluster` pass. The other tests were not run that way.
+
+etcd 3.6 is still untested: the conda-forge index that we could reach ends at 3.4.16.
