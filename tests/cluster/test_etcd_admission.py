@@ -6,8 +6,10 @@ from coengage.cluster.etcd_admission import (
     REPORT_GRACE_SECONDS,
     RESTART_GRACE_SECONDS,
     MemberState,
+    describe_fork,
     get_wait_reason,
     is_cluster_empty,
+    is_diverged,
 )
 from coengage.cluster.etcd_wal import LogPosition
 from coengage.core.config.cluster import ClusterConfig
@@ -57,3 +59,17 @@ def test_only_a_full_restart_waits_long_for_an_absent_node():
     assert get_wait_reason(cluster, "host:1", states | {"host:3": create_state(0)}, REPORT_GRACE_SECONDS) is None
     states["host:2"] = msgspec.structs.replace(states["host:2"], is_running=True)
     assert get_wait_reason(cluster, "host:1", states, REPORT_GRACE_SECONDS) is None
+
+
+def test_log_beyond_a_fork_votes_only_if_raft_can_reconcile_it():
+    cluster = ClusterConfig(storage_nodes=["host:1", "host:2", "host:3"])
+    fork = describe_fork(cluster, {"host:1": create_state(5), "host:3": create_state(4)})
+    assert (fork.position, fork.absent_indexes) == ((2, 5), (1,))
+    assert not is_diverged(LogPosition(2, 7), 5, fork)
+    assert is_diverged(LogPosition(2, 7), 6, fork) and is_diverged(LogPosition(3, 6), 5, fork)
+    for is_reconcilable in (False, True):
+        states = {
+            "host:1": msgspec.structs.replace(create_state(9), position=LogPosition(3, 9), forks={fork}),
+            "host:2": msgspec.structs.replace(create_state(7), is_reconcilable=is_reconcilable),
+        }
+        assert (get_wait_reason(cluster, "host:1", states, RESTART_GRACE_SECONDS) is None) == is_reconcilable

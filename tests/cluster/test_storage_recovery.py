@@ -6,8 +6,10 @@ import shutil
 
 import pytest
 
+from coengage.cli.node_files import override_config
 from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.etcd_wal import read_log_position
+from coengage.cluster.etcd_witness import RevisionWitness
 from coengage.core.errors import UnavailableError
 from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
 from tests.support.waiting import wait_until_async
@@ -84,13 +86,19 @@ async def prepare_old_majority(cluster, client):
     restore_old_disk(cluster.get_data_directory(0))
 
 
-async def test_old_disk_forms_no_quorum_with_a_lagging_node(cluster, client):
+@pytest.mark.parametrize("has_server_restarted", [False, True])
+async def test_old_disk_forms_no_quorum_with_a_lagging_node(cluster, client, tmp_path, has_server_restarted):
     await prepare_old_majority(cluster, client)
+    server_config = override_config(cluster.config, node={"data_directory": tmp_path})
+    await RevisionWitness(server_config, client, "server").update_record()
     cluster.start_node(0)
     cluster.start_node(2)
-    with pytest.raises(UnavailableError):
-        await client.get("/key", timeout=12)
-    assert "a disk is old" in cluster.nodes[0].log_path.read_text()
+    initial_count = cluster.nodes[0].log_path.read_text().count("a disk is old")
+    async with EtcdClient(server_config) as restarted_client:
+        RevisionWitness(server_config, restarted_client, "server")
+        with pytest.raises(UnavailableError):
+            await (restarted_client if has_server_restarted else client).get("/key", timeout=12)
+    assert cluster.nodes[0].log_path.read_text().count("a disk is old") > initial_count
     cluster.start_node(1)
     assert await read_values(cluster, range(3)) == [b"new value"] * 3
 
