@@ -29,7 +29,7 @@ elect a leader with a higher term, and later overwrite B's log. etcd can't tell 
 
 **Limit.** If B is absent and every process that saw the write has restarted, the disks of A and C are identical to
 those of a history in which the write never happened and B is gone for good. That history must recover without an
-operator, so no protocol can refuse the first and accept the second. We recover. The bound in 3 also has slack: entries
+operator, so no protocol can refuse the first and accept the second. We recover, and now [salvage](#salvage) later. The bound in 3 also has slack: entries
 that add no revision (lease grants, failed transactions) since the last mark, at most 2.5 s earlier, can hide as many
 lost revisions. With only the 5 s wait, a test on a loaded machine lost its write because B was slow to start, and real
 machines boot further apart. If no member is running and a node is absent, the others now wait 30 s.
@@ -37,6 +37,68 @@ machines boot further apart. If no member is running and a node is absent, the o
 **Bootstrap.** An emptied node has the same configuration file as a new one, and `init` can't reach the data
 directories. A cluster is therefore created only if all storage nodes answer, all are empty, and
 `cluster.bootstrap_until` has not passed.
+
+## Salvage
+
+The limit above lost acknowledged writes although only one node of three had lost anything. The argument shows only that
+A and C can't refuse. It doesn't require B to forget, and it overlooks the disks of the other roles.
+
+| Option | Result |
+| --- | --- |
+| **Servers keep their highest revision on disk** | Built: one synced file every 2.5 s. It prevents the fork if a server starts within the 30 s. Only prevention keeps guarantee 3. |
+| B's history wins when it returns | Loses what A and C have acknowledged since. |
+| Salvage the files that no catalog names | A file doesn't say whether it was committed, or in which order with a deletion. |
+| A and C remove B's member | It would fence B exactly, but A and B could then not recover from the loss of C. |
+| **B reads its own etcd, and appends what the cluster lacks** | Built. |
+
+1. **Detection.** Both sides can use the same Raft terms, so B must know before its etcd meets the others. A quorum that
+   forms with an absent node first stores a *fork* on its members: the end of its best log, and who was absent. Every
+   majority includes one of them. A running B kills its etcd after 25 s without a majority, and is admitted again.
+2. **Reading B's catalog.** If B's log ends beyond a fork, B starts etcd on a copy with `--force-new-cluster`. That flag
+   drops the entries above the recorded commit index, which etcd doesn't sync, so the last acknowledged write would be
+   missing. It also still contacts the old peers. B therefore rewrites the copy's write-ahead log, with all entries
+   committed and another cluster ID. It saves the catalog to a file, and rejoins as a learner.
+3. **Files.** Garbage collection would delete B's segments within 5 s. Each storage node now filters the deletions. C also
+   keeps its recent files until B is done, because a segment and its descriptor can be on different majorities.
+4. **Order.** Everything on B precedes everything since the fork, but gets higher offsets. A copied deletion would thus
+   remove its user's newer events. Appending those again is not atomic with it. Instead, the deletion's unused `timestamp`
+   holds the time T of B's last commit, and it removes only events acknowledged up to T. B's surviving events get T + 1 ms.
+   That also orders a repeated salvage, and those of two nodes whose logs differ in length.
+5. **No real fork.** B's log usually passes a fork only by entries that were never committed. Commits are identified by
+   offset and time, so such a salvage repeats nothing. And B must still be able to form a quorum with A if C is lost, so
+   it is excluded only if it has committed beyond the fork or has a later term.
+
+Salvaged events can't keep their offsets, which the other side has reused. The cluster may also name a segment that only
+B had, and has merged since. The salvage then appends its rows and removes the descriptor.
+
+`python -m benchmarks.old_disk SCENARIO` runs a whole cluster with the default timeouts. The absent node has etcd snapshots,
+two log files, four more versions, 100 events and two deletions. One run each:
+
+| Scenario | Events in the last version, of 295 | A version of at least 5 is served again |
+| --- | --- | --- |
+| `witness`: the servers restart in time | 295 | None was served until B returned. |
+| `killed`: they restart after the fork | 295 | 8.1 s after B's return |
+| `paused`: B and all other roles are paused across the fork | 295 | 6.0 s after B's return |
+
+Not covered: a B that keeps running, is cut off together with every witness, and returns within 25 s. That needs the
+5 s wait, so another storage node must have kept running without the writes. Step 4 also trusts the clocks. With
+one storage node absent, a second one's clock that is ahead already sets the acknowledgement times. A cutoff by offset
+would need the fork's exact revision, which neither side records, and would not order two salvaging nodes.
+
+## Damage to a running node
+
+tests/log/test_damage.py damages all segments on two of three running nodes, reads them as a build, a tailer and a backup,
+waits for the repair, and then deletes the third node's copies. No reader ever used damaged data.
+
+| Damage | Before | Change |
+| --- | --- | --- |
+| Truncated, extended or deleted file | Repaired by the next passes | |
+| Flipped bit | Repaired only by the scan, which takes up to a day, even after a reader had found it | The reader asks the node to replace it. |
+| Unreadable file (a symbolic link to itself stands for a bad sector) | The node's whole listing failed, so nothing on it was repaired | It counts as missing. |
+| Deleted `files` directory | Every write failed in the check for free space, until a restart | The directory is created again. |
+| Deleted data directory | Nothing stopped etcd from writing to its unlinked log | The member rejoins within seconds. |
+
+Each new controller also began its scan with the oldest segment. The order is now random.
 
 ## Random faults
 
@@ -53,7 +115,8 @@ old disk, an empty disk, a corrupt log or a corrupt database, and restarted them
 - We first relied on etcd's `--experimental-initial-corrupt-check`. In a test that compacts and then alters one value in
   the database file, 3.4.16 started and served the altered value. The private port and our own comparison of all keys at
   one revision fixed that. The comparison also runs 5 s after any start and then every 5 minutes. It needs an agreeing
-  majority, and after a start without a quorum the member answers before it is compared.
+  majority, and after a start without a quorum the member answers before it is compared. On etcd 3.4 it is skipped once
+  the keys exceed the 4 MiB of a response.
 - etcd stores peer URLs in its data, so `up` could not have resumed a directory on another `--port`. Under `up`, members
   connect through Unix sockets with fixed names.
 
