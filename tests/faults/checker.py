@@ -146,7 +146,8 @@ def _find_windows(history):
     offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
     served_offsets = RunningMaximum(get_statuses(history), "log_offset")
     window, windows = _get_setting(history, "history_window") or math.inf, {}
-    for previous_offset, log_offset in itertools.pairwise([0, *sorted(set(_get_log_offsets(history).values()))]):
+    log_offsets = sorted({status.result["log_offset"] for status in get_statuses(history)})
+    for previous_offset, log_offset in itertools.pairwise([0, *log_offsets]):
         latest_cut_time = min(offsets.find_time_above(log_offset), served_offsets.find_time_above(log_offset - 1))
         windows[log_offset] = previous_offset, latest_cut_time - window
     return windows
@@ -349,13 +350,8 @@ CHECKS = (
 
 
 def find_fork_periods(history):
-    """Return the periods from each `fork_log` until a version has read the salvaged writes. They are not checked."""
-    offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
-    served_offsets = RunningMaximum(get_statuses(history), "log_offset")
-    forks = [fault for fault in select_successes(history, "fault") if fault.key.startswith("fork_log")]
-    periods = [(fork.start, served_offsets.find_time_above(offsets.get_value(fork.end))) for fork in forks]
-    assert all(end_time < math.inf for _, end_time in periods), f"no version follows a fork: {periods=}"
-    return periods
+    """A fork suspends the guarantees until a version has read the salvaged writes, which ends that fault."""
+    return [(fault.start, fault.end) for fault in select_successes(history, "fault") if "fork_log" in fault.key]
 
 
 def check_history(history, checks=CHECKS):

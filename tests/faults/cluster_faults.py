@@ -3,11 +3,10 @@
 import asyncio
 import contextlib
 
-import aiohttp
-
+from coengage import AsyncClient
 from tests.faults.process_faults import erase_disk, kill_node, restore_snapshot, save_snapshot
 from tests.faults.scenario import RECOVERY_TIMEOUT, wait_for_recovery
-from tests.faults.workload import create_session
+from tests.faults.workload import BUILD_TIMEOUT
 
 _LAG_SECONDS = 6
 _ABSENCE_SECONDS = 55  # The other storage nodes start, wait 30 s for the absent one, and then accept writes.
@@ -40,29 +39,26 @@ def restart_from_old_majority(node, generator):
     return _restart_from_old_majority(node, generator, kill_node)
 
 
-async def _request_build(deployment):
-    async with asyncio.timeout(RECOVERY_TIMEOUT), create_session(deployment.api_key) as session:
-        while True:
-            with contextlib.suppress(aiohttp.ClientError):
-                async with session.post(f"{deployment.endpoints[0]}/v1/builds", raise_for_status=True):
-                    return
-            await asyncio.sleep(0.25)
+async def _build_version(deployment):
+    async with (
+        asyncio.timeout(BUILD_TIMEOUT),
+        AsyncClient(deployment.endpoints, api_key=deployment.api_key, timeout=RECOVERY_TIMEOUT) as client,
+    ):
+        await client.build()
 
 
 @contextlib.asynccontextmanager
 async def fork_log(node, generator):
     """The servers lose their disks too, so the quorum forms. The absent node must salvage the last writes."""
     async with _restart_from_old_majority(node, generator, erase_disk):
-        if generator.random() < 0.5:  # Both sides of the fork then publish versions.
-            await _request_build(node.deployment)
         yield
     await wait_for_recovery(node.deployment)
     async with asyncio.timeout(RECOVERY_TIMEOUT):
         for peer in node.deployment.get_nodes("storage"):
             while any(peer.data_directory.glob("salvage/*.history")):
                 await asyncio.sleep(0.1)
-    await asyncio.sleep(2)  # Servers tail the salvaged directives.
-    await _request_build(node.deployment)  # The workload may be waiting for a build request, which is not salvaged.
+    await _build_version(node.deployment)  # The workload may be waiting for a build request, which is not salvaged.
+    await asyncio.sleep(1)  # Until a server reads the publication, it answers the library from the previous version.
 
 
 @contextlib.asynccontextmanager

@@ -19,6 +19,7 @@ from tests.faults.recorder import Recorder, read_time
 BUILD_TIMEOUT = 600  # The first build compiles kernels.
 _RETRY_DELAY = 0.1
 _HEDGE_DELAY = 0.4
+_MAX_RECORDER_LAG = 0.1
 _MIN_DELETION_DELAY = 0.3  # A deletion is ordered only after writes that a server has read this much earlier.
 _RECOMMENDATIONS = "/v1/recommendations"
 
@@ -235,7 +236,9 @@ class BusyWorkload(Workload):
             yield
             loop.cancel()
 
-    async def _read_pipelined(self, _scheduled_time):
+    async def _read_pipelined(self, scheduled_time):
+        if read_time() > scheduled_time + _MAX_RECORDER_LAG:  # Catching up would delay the other requests further.
+            return
         groups = self._random.sample(range(dataset.GROUP_COUNT), 2)
         paths = {group: f"{_RECOMMENDATIONS}?user_id=user-{group}-0&sources=u2i2i" for group in groups}
         send_requests = functools.partial(self._recorder.send_pipelined_requests, "u2i2i", paths, 60)
