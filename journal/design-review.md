@@ -113,7 +113,7 @@ So do 82 tests of etcd, the log, files, vectors, the HTTP parser and the Dask sc
 key if it is empty. A write in either branch makes a transaction not read-only. Dask's scheduler sets the workers'
 heartbeat interval with the function that we call. numba's `magic_tuple` reflects `NUMBA_CPU_FEATURES`.
 
-**Left**, all found by reading unless stated:
+**Left**, all found by reading unless stated. The first and the last two have since been addressed.
 
 - `/log/pin` holds revisions instead of names, without a format version. It matters only while its build runs, and a
   full stop ends that.
@@ -125,6 +125,58 @@ heartbeat interval with the function that we call. numba's `magic_tuple` reflect
   Changing it back doesn't restore the export.
 - We use private parts of aiohttp's connector and of Dask's scheduler, and set no upper bound on either's version.
 - The lock per downloaded file exists in both `FileExchange` and `VersionFiles`.
+
+## Third review: the unread parts, and the changes since 0.2.0
+
+A third model read tuning, the capacity model, the build stages and executors, the Dask clock patch, `graph/`, `model/`, and
+the planning, pool, ranking, selection and JSON kernels. It then read the changes to `src/` since f33c0c1.
+
+It did not read `build/peer_monitor.py`, or the kernels that write the live state and look up IDs (`live_*`, `record_store`,
+`tables`, `texts` and `validation` in `retrieval/`), except for their changes. Nor did it read most tests and benchmarks.
+Its own fixes have had no second reader.
+
+| Fault | How it was confirmed | Fix |
+| --- | --- | --- |
+| A few events long after an old log decayed all the others | 20 such events cut DeskDrop's recall@20 from 30.4 to 5.9 | [decay-origin.md](decay-origin.md) |
+| Tuning sized its cluster table by home clusters, so a probe cluster could lie beyond it | `Recommender.fit` crashed with SIGSEGV on 1 of 100 logs with 30 items | The table covers all codes |
+| Dask's `last_seen` is Unix time. After the clock was set back, a paused worker was the only responsive one | Dask's source, then a test | Heartbeats are compared by distance |
+| An overloaded server accepted about 125 connections/s | Behind 3,500 others, `/healthz` took 28 s | The limit grows with the duration of a loop iteration. We did not repeat the measurement |
+| Past capacity, the client's retries and its queue raised latency to seconds | Measured | A budget ([client.md](client.md)) |
+| make forwards SIGTERM, and that second signal interrupted the demo's shutdown | Reading. We did not reproduce the reported RuntimeWarning, and saw none after the fix | Later SIGTERMs are ignored, and the client's finalizer creates no coroutine |
+| A starting server was ready before the other shards were | The second review | It waits for them once |
+| 3.2B to 4.3B items were refused only at the end of a build | Reading | They are refused after indexing |
+| `plan` assumed a history window that the defaults don't set | Reading | It prints those settings |
+| The manual said that responses don't depend on the partition count | Cluster capacity and bot thresholds apply per partition | The manual |
+| New: each idle request batch kept 4 MiB, without a limit on their number | Reading | At most 8 are kept |
+| New: a salvage with an unreadable segment reread all others every 2 s, and some errors ended the node | Reading | It remembers its progress, and retries |
+
+`/readyz` could also fail whenever any shard has no server. We rejected that: all servers would fail together, and a load
+balancer would then cut off ingest and the status page too. The download lock is now `get_path_lock` in `core/tasks.py`.
+
+**Assumptions that held.** In Dask's source, only `BatchedSend` passes an absolute deadline to Tornado, and Tornado's own
+deadlines all come from `IOLoop.time`, so the clock patch mixes no clocks. Dask's issue 4528, which asks for monotonic time,
+is open. Releasing a future doesn't stop its task (issue 3681), which is why the scheduler counts abandoned attempts.
+numba's reference says that globals are frozen and that nothing is bounds-checked. The cache key covers every module that
+a kernel's file imports. The second point is how the tuning fault became a crash: trials skip the validation that servers run.
+
+**As a user.** `make demo` in a fresh clone took 2 minutes on two cores. After `pip install .`, we ran the README's commands
+and 30 mistaken or unusual ones on a log of our own, and imported and built 9.6M events from CSV and JSON Lines.
+
+- 224 variants of five CSV, TSV and JSON files, with other encodings, separators, dates and damage, were each read correctly
+  or refused with their cause. An ID written as `12.0` stays as written.
+- 15 degenerate logs (one user, one item, a complete graph, equal, future and negative times) gave complete responses.
+- Tuning took 158 of that large build's 232 s, on one worker with two cores. The manual now says so. It is not faster.
+- Over HTTP, a timestamp in seconds is accepted as milliseconds in 1970. The manual now warns of it.
+
+**Upgrade**, one run from f33c0c1 to a1b0667, node by node as the manual prescribes, with two builds while releases were mixed.
+None of 6,115 reads and 995 writes failed, and the final event count was exact. A saved `Recommender` gave the same answer.
+At a1b0667, the tests of retrieval and core pass with `NUMBA_CPU_NAME=generic` and with AVX2 only.
+
+**Left**, all found by reading:
+
+- Deleting a user clears the trending sample of that user's slot, so a bulk deletion empties the trending list until it refills.
+- The comparison of etcd's databases reads each in one response, which etcd 3.4 refuses above 4 MiB. It is then skipped.
+- A salvage rewrites etcd's write-ahead log and searches its database file, so it depends on formats that etcd doesn't promise.
 
 ## Left by the first review
 
