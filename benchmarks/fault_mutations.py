@@ -32,6 +32,7 @@ class Mutation(NamedTuple):
 
 
 CONTROLLERS = (("controller-0", "controller-1"),)
+EACH_SERVER = tuple((f"server-{index}",) for index in range(4))
 STORAGE_NODE = (("storage-0",),)
 MUTATIONS = {
     "lost_event": Mutation(
@@ -40,8 +41,13 @@ MUTATIONS = {
         "tables.append(rows)",
         "tables.append(rows[len(rows) == 9 and deadline % 1 < 0.02 :])",
     ),
-    "short_window": Mutation(
-        "saved_events", "log/cut.py", "history_window * 1000", "history_window * 900", "retention"
+    "short_window": Mutation(  # The window limits no cut of the first 40 s.
+        "saved_events",
+        "log/cut.py",
+        "history_window * 1000",
+        "history_window * 900",
+        "retention",
+        node_groups=EACH_SERVER,
     ),
     "window_after_outage": Mutation(
         "saved_events",
@@ -60,9 +66,7 @@ MUTATIONS = {
     "unlimited_lease": Mutation(
         "monotonic_versions", "server/versions/state.py", "read_clock() < self.lease_deadline", "self.version > 0"
     ),
-    "unreported_lag": Mutation(
-        "pool", "server/versions/loaded_version.py", "self.get_pool_lag() > self.max_lag", "False"
-    ),
+    "unreported_lag": Mutation("pool", "server/versions/loaded_version.py", "config.pool_max_lag", "math.inf"),
     "local_clock": Mutation(
         "pool",
         "log/commit_times.py",
