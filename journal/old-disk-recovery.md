@@ -80,8 +80,9 @@ two log files, four more versions, 100 events and two deletions. One run each:
 | `killed`: they restart after the fork | 295 | 8.1 s after B's return |
 | `paused`: B and all other roles are paused across the fork | 295 | 6.0 s after B's return |
 
-Not covered: a B that keeps running, is cut off together with every witness, and returns within 25 s. That needs the
-5 s wait, so another storage node must have kept running without the writes. Step 4 also trusts the clocks. With
+The wait of 5 s would let a fork form before a running B has stopped, so it now applies only if B's port refuses
+connections. A B whose monotonic clock was frozen with it is not covered.
+Step 4 also trusts the clocks. With
 one storage node absent, a second one's clock that is ahead already sets the acknowledgement times. A cutoff by offset
 would need the fork's exact revision, which neither side records, and would not order two salvaging nodes.
 

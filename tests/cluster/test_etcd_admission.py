@@ -51,7 +51,7 @@ def test_cluster_is_empty_only_if_every_node_says_so():
     assert is_cluster_empty(cluster, two_empty | {"host:3": create_state(0)})
 
 
-def test_only_a_full_restart_waits_long_for_an_absent_node():
+def test_only_a_full_restart_or_a_silent_node_causes_the_long_wait():
     cluster = ClusterConfig(storage_nodes=["host:1", "host:2", "host:3"])
     states = {"host:1": create_state(6), "host:2": create_state(5)}
     assert "still be starting" in get_wait_reason(cluster, "host:1", states, REPORT_GRACE_SECONDS)
@@ -59,6 +59,7 @@ def test_only_a_full_restart_waits_long_for_an_absent_node():
     assert get_wait_reason(cluster, "host:1", states | {"host:3": create_state(0)}, REPORT_GRACE_SECONDS) is None
     states["host:2"] = msgspec.structs.replace(states["host:2"], is_running=True)
     assert get_wait_reason(cluster, "host:1", states, REPORT_GRACE_SECONDS) is None
+    assert "still be running" in get_wait_reason(cluster, "host:1", states, REPORT_GRACE_SECONDS, has_silent_node=True)
 
 
 def test_log_beyond_a_fork_votes_only_if_raft_can_reconcile_it():

@@ -78,9 +78,16 @@ def _select_usable_logs(cluster: ClusterConfig, states: Mapping[str, MemberState
 
 
 def get_wait_reason(
-    cluster: ClusterConfig, address: str, states: Mapping[str, MemberState], waited_seconds: float
+    cluster: ClusterConfig,
+    address: str,
+    states: Mapping[str, MemberState],
+    waited_seconds: float,
+    has_silent_node: bool = False,
 ) -> str | None:
-    """Return why the member at `address` must not start, or None. `states` has the nodes that answered."""
+    """Return why the member at `address` must not start, or None. `states` has the nodes that answered.
+
+    A silent node neither answers nor refuses the connection, so its etcd may be running.
+    """
     logs = _select_usable_logs(cluster, states)
     if address not in logs:
         return "its disk is empty, corrupt or diverged, and the other storage nodes have no quorum"
@@ -95,6 +102,8 @@ def get_wait_reason(
     is_full_restart = not any(state.is_running or state.has_run for state in states.values())
     if is_full_restart and len(states) < len(cluster.storage_nodes) and waited_seconds < RESTART_GRACE_SECONDS:
         return "an absent storage node may still be starting, and have newer data"
+    if has_silent_node and waited_seconds < RESTART_GRACE_SECONDS:
+        return "an absent storage node may still be running, and have newer data"
     if logs[address].position == max(state.position for state in logs.values()):
         return None
     voter_count = sum(state.is_running and not state.is_joining for state in logs.values())

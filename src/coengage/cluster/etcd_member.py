@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import datetime
+import errno
 import itertools
 import shutil
 import signal
@@ -82,7 +83,7 @@ class EtcdMember:
         self._roster = EtcdRoster(config, etcd)
         self._disk = EtcdDisk(get_etcd_directory(config))
         self._reported_revisions: dict[str, int] = {}  # By cluster ID.
-        self._is_running = False
+        self._is_running = self._has_silent_node = False
         self._crashed_at: float | None = None
         self._saved_position: LogPosition | None = None  # The end of the log that `histories` has.
         self._is_reconcilable = False
@@ -185,7 +186,9 @@ class EtcdMember:
     async def _form_quorum(
         self, states: dict[str, MemberState], waited_seconds: float, is_disk_usable: bool
     ) -> StartMode:
-        if reason := get_wait_reason(self._config.cluster, self._config.node.address, states, waited_seconds):
+        if reason := get_wait_reason(
+            self._config.cluster, self._config.node.address, states, waited_seconds, self._has_silent_node
+        ):
             raise UnavailableError(reason)
         if (fork := describe_fork(self._config.cluster, states)) and fork not in self.fork_registry.forks:
             # The etcd process of a node that doesn't answer may still be part of a quorum.
@@ -279,11 +282,14 @@ class EtcdMember:
 
     async def _collect_states(self, session: aiohttp.ClientSession) -> dict[str, MemberState]:
         states = {self._config.node.address: await self._read_state()}
+        self._has_silent_node = False
 
         async def request_state(address: str) -> None:
-            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+            try:
                 async with session.get(f"http://{address}{STATE_PATH}") as response:
                     states[address] = msgspec.json.decode(await response.read(), type=MemberState)
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                self._has_silent_node |= getattr(error, "errno", None) != errno.ECONNREFUSED
 
         await asyncio.gather(*map(request_state, set(self._config.cluster.storage_nodes) - set(states)))
         return states
