@@ -47,6 +47,7 @@ ROLES = ("storage", "server", "controller", "worker")
 FAULTS = PROCESS_FAULTS + HOST_FAULTS
 FILE_FAULTS = (overwrite_open_files, truncate_open_files, delete_open_files)
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
+STORAGE_DURATIONS = (*DURATIONS, 27, 40)  # Without a majority, a node stops etcd after 25 s.
 
 
 def create_isolated_deployment(directory, config_name):
@@ -82,7 +83,8 @@ def generate_steps(deployment, generator):
         groups += [[(fault, choose_node("storage"))] for fault in (restart_from_old_majority, fork_log)]
         groups.append([(start_server_alone, choose_node("server"))])
         for faults in generator.sample(groups, len(groups)):
-            yield Step(faults, generator.choice(DURATIONS), during_switch=generator.random() < 0.4)
+            durations = STORAGE_DURATIONS if all(node.role == "storage" for _, node in faults) else DURATIONS
+            yield Step(faults, generator.choice(durations), during_switch=generator.random() < 0.4)
 
 
 def compute_ingest_gaps(history):
