@@ -5,6 +5,31 @@
 The target is 30 minutes of 250,000 requests/s and 463,000 events/s on a 50M-node graph, during builds and power cuts,
 on at most 192 server cores: p99 at most 50 ms in every minute, 99.99% correct, at most 1% degraded.
 
+## The third run
+
+It tests the changes in [publication-latency.md](publication-latency.md), and lasted **10 minutes, not 30**, for cost. So the pool reached only
+21.4M users, and a replay covered 6 to 7 minutes of events instead of 15. The second run's first publication, at second 401, is the fair comparison.
+
+The code is f21b5f0, with the second run's servers and settings, 3 storage nodes of 6 cores, 20 workers of 3 (two also ran the controllers) and 28
+clients of 2. Power cuts, each restarted after 20 s, hit a server at second 28, a storage node at 73, the leading controller with its
+worker at 115, and a worker at 203. They killed the processes, but kept unsynced writes.
+
+All 150.0M requests were answered, none after a 503, and 1.4% were hedged. 0.046% were degraded, nearly all at the storage node's cut. All 277.8M
+events were acknowledged, the slowest after 3.2 s. p99 was 63 ms, and by minute 58, 48, 49.8, 49.8, 54, 75, 128, 54, 53 and 49.8. **The target is
+missed in 6 of 10 minutes.**
+
+| p99 per second, ms | Second run, first publication | Third run |
+| --- | --- | --- |
+| Downloading | 50 to 80 | 42 to 117 |
+| Building the image and replaying | 69 to 153, for 43 s | 65 to 144, for 41 s; the median second fell from 93 to 73 |
+| The switch | 394, 394, 101 | 153, 144 (the rollback: 153, 124) |
+| Seconds 7 to 19 after it | 149 to 285 | 47 to 71, until the rollback began |
+| A rollback 15 s after a switch, which frees the previous version at once | | 114 to 293, for 5 s |
+
+Steady seconds are at 43 to 58 ms with request processes at 0.39 of a core. The same load per server in 4 shards gives 28 to 38 ms, so
+the remaining bottleneck is the slowest of 15 reads over this network, and any background work crosses the limit. Hosts stole 8 of the
+192 cores. Not tried at this size: fewer shards, and loading on one replica at a time.
+
 ## The second run
 
 The first run, below, missed every target but the rates. The changes between them, each with its own gain, are in
@@ -69,9 +94,8 @@ were refused, so the queues were probably in the network or on the clients, whos
 - In steady minutes, p99 is 46 to 56 ms. One round on this network and the batch wait leave no slack.
 - While servers download, verify and replay a version, their main processes take up to 0.9 of a core, and the minute's p99
   is 90 to 101 ms.
-- **For 24 s after each switch, p99 is 144 to 340 ms**, against 54 to 58 ms just before it. We found this in the records after
-  the run, and have not profiled it. Servers free about 2.5 GB of the old version from 5 s after the switch, which is a
-  suspect, but the rise begins before that.
+- **For 24 s after each switch, p99 is 144 to 340 ms**, against 54 to 58 ms just before it. The causes are in
+  [publication-latency.md](publication-latency.md).
 
 ## The first run
 
