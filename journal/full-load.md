@@ -30,6 +30,9 @@ Steady seconds are at 43 to 58 ms with request processes at 0.39 of a core. The 
 the remaining bottleneck is the slowest of 15 reads over this network, and any background work crosses the limit. Hosts stole 8 of the
 192 cores. Not tried at this size: fewer shards, and loading on one replica at a time.
 
+The import ran before any controller, so unmerged segments nearly filled the storage disks. The first merge then timed out, and merges failed
+for lack of space for over 3 minutes before they recovered by themselves. Probably the abandoned outputs held the margin until they were collected.
+
 ## The second run
 
 The first run, below, missed every target but the rates. The changes between them, each with its own gain, are in
