@@ -47,3 +47,19 @@ its clients were waiting for responses. That had not happened at cb60d1c, whose 
 processes, batches never grew enough to pass it. There, a decay of 0.8 without a threshold cost 34.3 µs, one of 0.9 cost
 32.6 and 35.5, and the full interval 35.7. The final fix always sums with a decay of 0.8, but only in a server with several
 processes. Closed-loop clients still don't wait there: `wrk` with 16, 128 and 512 connections saw a median of 0.4, 0.7 and 2.9 ms.
+
+## Judging the arrivals together
+
+That fix was incomplete: at 50,000 requests/s, each of 5 processes still ran 63 to 127 batches a second instead of 40. One
+process can get the early arrivals of many intervals in a row. The processes now keep their sums in shared memory, and
+each judges the total. All six runs then had 40 batches a second. On the busy machine that saved nothing measurable (medians of
+52 µs both ways), and the median latency rose from 18 to 24 ms. We kept it because, with several shards, every extra batch also sends messages.
+
+On an idle Zen 3, 10M nodes, 17,000 requests/s per process, alternating, in µs of the request processes:
+
+| Commit | 1 process | 8 processes | Efficiency | By medians |
+| --- | --- | --- | --- | --: |
+| 0.2.0 | 32.6, 32.2, 31.9 | 41.0, 35.1, 38.6 | 80, 92, 83% | 83% |
+| 324171b | 31.7, 31.9, 28.2 | 34.7, 36.0, 36.4 | 91, 89, 77% | **88%** |
+
+Counting the whole cluster, 8 processes have 115, 111 and 94% of the single one's responses per CPU-second.

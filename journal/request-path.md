@@ -52,5 +52,8 @@ Eight servers that could answer 100,000 requests/s answered 25,000 when offered 
 rare full garbage collections and earlier shedding (one commit, not measured apart), they answered 71,000 of 200,000. It
 is now 4 per iteration: with one, new connections waited for seconds under load.
 
+Later it was 8. Under overload an iteration takes about 60 ms, so a health probe once waited 28 s behind 3,500 connections. While
+connections are waiting, the count now follows the elapsed time, at 500 a second and up to 32. That scenario was not measured again.
+
 Full collections scan every connection's objects, so they are 100 times rarer than by default. A failed request's
 traceback can then retain an unloaded version's memory; a weak reference detects that and triggers one collection.

@@ -3,6 +3,44 @@
 Open-loop Poisson arrivals from clients that don't route, Zipf users, 200 candidates, 1.85 events per request, and all the
 cluster's processes counted. A run lasts 6 s after 5 s of warm-up. Runs on one machine alternate, each on a restarted cluster.
 
+## Release 0.3.0 against 0.2.0
+
+10M nodes on three idle Zen 3 machines with 32 vCPUs, by `experiments/serving_steps.py`. Both commits served copies of one
+build by 0.2.0 (f33c0c1), under the same generator. No request failed. [shard-read-kernels.md](shard-read-kernels.md) has the changes.
+
+| Machine, commit | Shards x processes | Requests/s | 0.2.0 | New | New p99, ms |
+| --- | --- | --: | --- | --- | --- |
+| A, 324171b | 8 x 1 | 100,000 | 17,764, 19,231, 18,544 | 20,221, 19,223, 19,426 | 37, 37, 37 |
+| | 8 x 1, routed | 100,000 | | 20,250, 20,895, 19,652 | 36, 35, 36 |
+| | 8 x 1 | 5,000 | | 4,970, 4,733, 4,490 | 30, 30, 30 |
+| | 16 x 1 | 130,000 | | 14,955, 14,925, 15,697 | 39, 39, 39 |
+| | The peer | | | 1,251, 1,225, 1,241 | |
+| B, 58e6742 | 16 x 1 | 130,000 | 12,525, 13,415, 14,031 | 16,336, 15,975, 15,985 | 37, 37, 37 |
+| | 16 x 1, routed | 130,000 | 14,091, 13,695, 12,748 | 17,183, 17,255, 17,517 | 37, 37, 37 |
+| | 8 x 1 | 100,000 | 17,234, 18,338, 17,968 | Lost by the driver script | |
+| | 8 x 1, routed | 100,000 | 17,460, 19,114, 18,241 | Lost | |
+| | 8 x 1 | 5,000 | 3,677, 3,997, 4,261 | Lost | |
+| C, 324171b | 1 x 8 | 160,000 | 24,744, 23,458, 22,364 | 25,191, 24,775, 23,114 | 35, 34, 34 |
+| | 1 x 8 | 136,000 | 21,314, 23,753, 22,586 | 25,335, 24,281, 22,450 | 33, 34, 34 |
+| | 1 x 1 | 17,000 | 20,323, 20,895, 21,424 | 22,063, 21,913, 23,952 | 33, 33, 32 |
+| | 1 x 1 | 5,000 | 11,931, 11,611, 11,431 | 11,450, 11,457, 14,700 | 30, 29, 29 |
+| | The peer | | | 1,174, 1,067, 1,095 | |
+
+- **16 shards** have 74.0, 77.6 and 80.8% of the 8-shard figure: 77% by medians, with one run below the target of 75%.
+  They gained 19%, and 26% with routed clients.
+- **8 shards** have 16.2, 15.7 and 15.7 times the peer. Their median gained 5%, which is less than 0.2.0's range. The earlier
+  ratio of up to 18.9 came from a slower peer.
+- **One shard** has 21.5, 23.2 and 21.1 times the peer. Its median gained 6%, also less than that range. Against this peer,
+  0.2.0 would have had 20.4 to 22.0, and against the fastest peer of any idle machine (1,262) the new code would have 18.3 to 20.0. So the
+  margin over 20 is no larger than the peer's variation between machines.
+- Sampled responses equalled the plain reference with 1, 8 and 16 shards (15, 15 and 30 samples).
+
+**UUIDs** (`--uuid-ids`), 3M nodes, 1 x 2 at 26,000 requests/s, alternating on 10 cores of a busy machine: 20,999, 20,384,
+22,190, 26,958 and 19,474, against 21,443, 23,620, 25,059, 23,395 and 27,688 for integers. The ratio of the medians is 0.89,
+and the pairs range from 0.70 to 1.15. Each graph was tuned by itself.
+
+# Release 0.2.0
+
 ## 10M nodes on idle 32-vCPU machines
 
 | Commit | Shards x processes | Requests/s | Responses per CPU-second | p99, ms | Peer | Ratio |
