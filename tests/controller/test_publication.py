@@ -88,6 +88,21 @@ async def test_busy_server_keeps_its_lease_until_the_switch_time_or_a_confirmati
     assert await publication == 2
 
 
+async def test_busy_server_keeps_no_third_image_when_a_load_precedes_an_unload(cluster, monkeypatch):
+    (server,) = await start_servers(cluster, "a", shard_count=1)
+    monkeypatch.setattr(version_agent, "UNLOAD_DELAY", 5)
+    server.pacer.is_busy = lambda: True
+    await cluster.publish_graph("second", shard_count=1)
+    server.host.replay_allowed.clear()
+    publication = asyncio.create_task(cluster.publish_graph("third", shard_count=1))
+
+    def has_image(build_id):
+        return any(f"coengage-{build_id}" in os.path.realpath(entry) for entry in os.scandir("/proc/self/fd"))
+
+    await wait_for(lambda: has_image("third") and not has_image("first"), "the first image to close")
+    await cancel_task(publication)
+
+
 async def test_files_of_two_versions_are_kept(cluster):
     (server,) = await start_servers(cluster, "a", shard_count=1)
     for build_id in ("second", "third"):

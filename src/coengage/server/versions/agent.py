@@ -256,6 +256,9 @@ class VersionAgent:
                 )
                 is_malformed = isinstance(error, MalformedGraphError)
                 self._set_holding(held, Holding(held.holding.shard, error=cause[:1000], malformed=is_malformed))
+            finally:
+                if len(self._held) > 2:  # The next load began before this version was unloaded.
+                    await self._pacer.finish_releases()
             await asyncio.sleep(retry_delay)
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
 
