@@ -101,6 +101,12 @@ waits for the repair, and then deletes the third node's copies. No reader ever u
 
 Each new controller also began its scan with the oldest segment. The order is now random.
 
+That test missed etcd's own files. The fault checker damaged them on one running node at a time, and ended the cluster for
+good: etcd reads its log and snapshots only at its start, so two members had long been unable to restart when the third
+failed. Each node now checks that the database exists, that the newest snapshot passes its checksum, and that the log is
+intact up to the applied index. It decodes each record once, and afterwards only hashes the bytes, within 0.2% of a core.
+A damaged member stops only if the others form a majority and it holds a short lock, because it still has the data in memory.
+
 ## Random faults
 
 One client wrote continuously while a script killed between one and all storage nodes, gave up to a minority of them an

@@ -1,6 +1,7 @@
 """Storage node processes that return with old, empty or corrupt disks."""
 
 import asyncio
+import os
 import random
 import shutil
 
@@ -12,7 +13,7 @@ from coengage.cluster.etcd_wal import read_log_position
 from coengage.cluster.etcd_witness import RevisionWitness
 from coengage.core.errors import UnavailableError
 from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import wait_until, wait_until_async
 
 
 def connect_to_member(cluster, index):
@@ -148,4 +149,29 @@ async def test_five_nodes_survive_a_full_restart_with_two_lost(tmp_path):
         assert await read_values(cluster, range(5)) == [b"new value"] * 5
         cluster.kill_node(3)
         cluster.kill_node(4)
+        assert await read_values(cluster, range(3)) == [b"new value"] * 3
+
+
+def damage_files(directory, pattern, is_deletion):
+    for path in directory.glob(f"etcd/member/{pattern}"):
+        with path.open("r+b") as file:
+            byte = os.pread(file.fileno(), 1, 100)[0]
+            path.unlink() if is_deletion else os.pwrite(file.fileno(), bytes([byte ^ 1]), 100)
+
+
+async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_path):
+    def count_log_entries(text):
+        return sum(node.log_path.read_text().count(text) for node in cluster.nodes)
+
+    with StorageCluster(tmp_path) as cluster:
+        async with EtcdClient(cluster.config) as client:
+            for _ in range(70):  # Makes etcd write a snapshot.
+                await asyncio.gather(*(client.delete("/absent", timeout=30) for _ in range(16)))
+            await client.put("/key", b"new value", timeout=30)
+        faults = [("snap/*.snap", False), ("wal/*.wal", False), ("wal/*.wal", True), ("snap/db", True)]
+        for index, fault in enumerate(faults):
+            damage_files(cluster.get_data_directory(index % 3), *fault)
+            wait_until(lambda index=index: count_log_entries("votes again") > index, f"the repair of {fault}", 90)
+            cluster.wait_until_ready()
+        assert count_log_entries("files are damaged") == len(faults)
         assert await read_values(cluster, range(3)) == [b"new value"] * 3

@@ -40,9 +40,6 @@ class EtcdDisk:
         self.mark = mark
         write_atomically(self._mark_path, [msgspec.json.encode(mark)])
 
-    def has_log_directory(self) -> bool:
-        return (self.directory / "member/wal").is_dir()
-
     def read_commit_index(self) -> int:
         """Return the index of the last entry that etcd would refuse to overwrite."""
         applied_indexes = []

@@ -32,6 +32,7 @@ from coengage.cluster.etcd_disk import EtcdDisk, HighWaterMark
 from coengage.cluster.etcd_forks import Fork, ForkRegistry, unite_forks
 from coengage.cluster.etcd_process import StartMode, check_etcd_ports, get_etcd_directory, run_etcd
 from coengage.cluster.etcd_roster import EtcdRoster
+from coengage.cluster.etcd_verification import DiskVerifier
 from coengage.cluster.etcd_wal import LogPosition, read_log_position
 from coengage.cluster.peer_session import create_peer_session
 from coengage.cluster.poll_timing import get_aligned_delay
@@ -118,6 +119,7 @@ class EtcdMember:
 
     async def _run_process(self, mode: StartMode, supervise: Callable[[EtcdClient], Awaitable[None]]) -> None:
         """Run etcd until `supervise` returns."""
+        self._verifier = DiskVerifier(self._disk.directory)
         async with (
             run_etcd(self._config, self._executable, mode) as process,
             EtcdClient(self._config, [self._config.node.address], ETCD_CHECK_PORT_OFFSET) as own_member,
@@ -260,8 +262,8 @@ class EtcdMember:
     async def _check_member(self, own_member: EtcdClient) -> None:
         """Promote the member if it is a learner, and advance the high-water mark."""
         status = await own_member.call("maintenance/status", {}, timeout=2)
-        if not self._disk.has_log_directory():  # etcd would keep acknowledging writes to its unlinked file.
-            raise CorruptFileError("etcd's write-ahead log was deleted")
+        if time.monotonic() >= self._verifier.due_time:
+            await self._verify_files(int(status.get("raftAppliedIndex", 0)))
         if status.get("isLearner"):
             await self._roster.promote_learner(status["header"]["member_id"])
             logger.info("etcd has caught up and votes again")
@@ -279,6 +281,14 @@ class EtcdMember:
             with contextlib.suppress(OSError):  # An older mark stays valid.
                 await asyncio.to_thread(self._disk.write_mark, mark)
         self.is_ready.set()
+
+    async def _verify_files(self, applied_index: int) -> None:
+        try:
+            await asyncio.to_thread(self._verifier.verify_files, applied_index)
+        except CorruptFileError as error:
+            if await self._roster.reserve_departure():
+                raise
+            logger.error("etcd keeps running, because the quorum needs it", cause=str(error))
 
     async def _collect_states(self, session: aiohttp.ClientSession) -> dict[str, MemberState]:
         states = {self._config.node.address: await self._read_state()}

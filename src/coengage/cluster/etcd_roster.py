@@ -1,12 +1,14 @@
 """Requests that a storage node sends to the other etcd members, to check and replace its own member."""
 
+import asyncio
 import collections
+import contextlib
 import time
 
 import msgspec
 
 from coengage.cluster.addresses import ETCD_CHECK_PORT_OFFSET
-from coengage.cluster.etcd import EtcdClient, Range
+from coengage.cluster.etcd import Compare, EtcdClient, Put, Range
 from coengage.cluster.etcd_messages import Message
 from coengage.cluster.etcd_process import get_peer_url
 from coengage.core.config import Config
@@ -14,6 +16,7 @@ from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import compute_checksum
 
 _BARRIER_KEY = "/cluster/barrier"
+_DEPARTURE_KEY, _DEPARTURE_TTL_SECONDS = "/cluster/departure", 6
 _TIMEOUT = 2.0
 _LEARNER_TIMEOUT = 60.0  # etcd allows one learner. One that takes longer than this is removed.
 
@@ -31,6 +34,23 @@ class EtcdRoster:
         except UnavailableError:
             return False
         return True
+
+    async def reserve_departure(self) -> bool:
+        """Return whether the own member can stop: the others are a majority, and none of them is about to stop."""
+
+        async def is_voting(address: str) -> bool:
+            async with EtcdClient(self._config, [address]) as member:
+                with contextlib.suppress(UnavailableError):
+                    return (await member.range(_BARRIER_KEY, timeout=_TIMEOUT)).revision > 0
+            return False
+
+        cluster, is_free = self._config.cluster, Compare(_DEPARTURE_KEY, "version", "==", 0)
+        with contextlib.suppress(UnavailableError):
+            lease = await self._etcd.grant_lease(_DEPARTURE_TTL_SECONDS)
+            if (await self._etcd.txn([is_free], [Put(_DEPARTURE_KEY, b"", lease)])).succeeded:
+                peers = set(cluster.storage_nodes) - {self._config.node.address}
+                return sum(await asyncio.gather(*map(is_voting, peers))) >= cluster.majority
+        return False
 
     async def remove_own_member(self) -> None:
         members = await self._list_members()

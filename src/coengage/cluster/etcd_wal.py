@@ -7,12 +7,15 @@ import contextlib
 import mmap
 import struct
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import google_crc32c
 
 _LENGTH_WORD = struct.Struct("<Q")
+_MAX_RECORD_BYTES = 16 << 20
+_SNAPSHOT_FILE_CHECKSUM, _SNAPSHOT_FILE_DATA = 1, 2
 _RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
 _METADATA_RECORD, _METADATA_CLUSTER_ID = 1, 2
 _STATE_RECORD, _STATE_TERM, _STATE_COMMIT_INDEX = 3, 1, 3
@@ -26,6 +29,41 @@ class LogPosition(NamedTuple):
 
     term: int = 0
     entry_index: int = 0
+
+
+@dataclass
+class LogCursor:
+    """The end of the records that were read from one log file."""
+
+    offset: int = 0
+    checksum: int = 0
+    position: LogPosition = field(default_factory=LogPosition)
+    snapshot: LogPosition = field(default_factory=LogPosition)
+
+    def read_intact_records(self, file: BinaryIO) -> Iterator[tuple[bytes, int, bytes]]:
+        """Yield the frame, type and data of each record from `offset` up to the first that is torn or corrupt."""
+        file.seek(self.offset)
+        with contextlib.suppress(LookupError, TypeError, struct.error):
+            while word := _LENGTH_WORD.unpack(header := file.read(_LENGTH_WORD.size))[0]:
+                size, padding = _split_length_word(word)
+                body = file.read(min(size + padding, _MAX_RECORD_BYTES))
+                record = _decode_fields(body[:size])
+                record_type, data = record[_RECORD_TYPE], record.get(_RECORD_DATA, b"")
+                checksum = record[_RECORD_CHECKSUM] if record_type == _CHECKSUM_RECORD else self.checksum
+                if len(body) < size + padding or google_crc32c.extend(checksum, data) != record[_RECORD_CHECKSUM]:
+                    return
+                position = _decode_position(record_type, data)
+                self.offset, self.checksum = file.tell(), record[_RECORD_CHECKSUM]
+                self.position = max(self.position, position)
+                self.snapshot = position if record_type == _SNAPSHOT_RECORD else self.snapshot
+                yield header + body, record_type, data
+
+
+def is_snapshot_intact(content: bytes) -> bool:
+    with contextlib.suppress(LookupError, TypeError):
+        fields = _decode_fields(content)
+        return google_crc32c.value(fields[_SNAPSHOT_FILE_DATA]) == fields[_SNAPSHOT_FILE_CHECKSUM]
+    return False
 
 
 def read_log_position(etcd_directory: Path) -> LogPosition:
@@ -77,16 +115,16 @@ def _isolate_records(records: Iterator[tuple[int, bytes]]) -> Iterator[tuple[int
 
 
 def _read_intact_records(paths: list[Path]) -> Iterator[tuple[int, bytes]]:
-    """Yield the type and data of each record before the first that is torn or corrupt."""
-    checksum = 0
-    with contextlib.suppress(LookupError, TypeError):
-        for path in paths:
-            for record in map(_decode_fields, reversed(list(_read_frames_backward(path)))):
-                if record[_RECORD_TYPE] != _CHECKSUM_RECORD:
-                    if google_crc32c.extend(checksum, record[_RECORD_DATA]) != record[_RECORD_CHECKSUM]:
-                        return
-                    yield record[_RECORD_TYPE], record[_RECORD_DATA]
-                checksum = record[_RECORD_CHECKSUM]
+    for path in paths:
+        with path.open("rb") as file:
+            for _, record_type, data in LogCursor().read_intact_records(file):
+                if record_type != _CHECKSUM_RECORD:
+                    yield record_type, data
+
+
+def _split_length_word(word: int) -> tuple[int, int]:
+    """Return the sizes of a frame's record and padding."""
+    return word % (1 << 56), word >> 56 & 7
 
 
 def _decode_position(record_type: int, data: bytes) -> LogPosition:
@@ -104,8 +142,8 @@ def _read_frames_backward(path: Path) -> Iterator[bytes]:
     ):
         frames, start = [], _LENGTH_WORD.size
         while start <= len(content) and (word := _LENGTH_WORD.unpack_from(content, start - _LENGTH_WORD.size)[0]):
-            end, padding = start + word % (1 << 56), word >> 56 & 7
-            if end > len(content):
+            size, padding = _split_length_word(word)
+            if (end := start + size) > len(content):
                 break
             frames.append(slice(start, end))
             start = end + padding + _LENGTH_WORD.size
