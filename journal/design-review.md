@@ -129,7 +129,7 @@ heartbeat interval with the function that we call. numba's `magic_tuple` reflect
 ## Third review: the unread parts, and the changes since 0.2.0
 
 A third model read tuning, the capacity model, the build stages and executors, the Dask clock patch, `graph/`, `model/`, and
-the planning, pool, ranking, selection and JSON kernels. It then read the changes to `src/` since f33c0c1.
+the planning, pool, ranking, selection and JSON kernels. It then read the changes to `src/` from f33c0c1 to 378d0df.
 
 It did not read `build/peer_monitor.py`, or the kernels that write the live state and look up IDs (`live_*`, `record_store`,
 `tables`, `texts` and `validation` in `retrieval/`), except for their changes. Nor did it read most tests and benchmarks.
@@ -160,7 +160,7 @@ numba's reference says that globals are frozen and that nothing is bounds-checke
 a kernel's file imports. The second point is how the tuning fault became a crash: trials skip the validation that servers run.
 
 **As a user.** `make demo` in a fresh clone took 2 minutes on two cores. After `pip install .`, we ran the README's commands
-and 30 mistaken or unusual ones on a log of our own, and imported and built 9.6M events from CSV and JSON Lines.
+and about 30 mistaken or unusual ones on a log of our own, and imported and built 9.6M events from CSV and JSON Lines.
 
 - 224 variants of five CSV, TSV and JSON files, with other encodings, separators, dates and damage, were each read correctly
   or refused with their cause. An ID written as `12.0` stays as written.
@@ -177,6 +177,7 @@ At a1b0667, the tests of retrieval and core pass with `NUMBA_CPU_NAME=generic` a
 - Deleting a user clears the trending sample of that user's slot, so a bulk deletion empties the trending list until it refills.
 - The comparison of etcd's databases reads each in one response, which etcd 3.4 refuses above 4 MiB. It is then skipped.
 - A salvage rewrites etcd's write-ahead log and searches its database file, so it depends on formats that etcd doesn't promise.
+  After a corrupt record, the copy continues with the next log file, and etcd would probably refuse that gap.
 
 ## Left by the first review
 
