@@ -113,3 +113,33 @@ An import stored 10% of its rows twice. The client hedged after 3 s of silence, 
 It now probes `/healthz` while a large backfill batch waits, and hedges only after 2.4 s without an answer.
 `python -m benchmarks.ingest_pauses` pauses each of five nodes for 10 s. In one run, the slowest batch took 2.6 s, and
 none of 72M rows was repeated.
+
+## Third pass: many servers with few batches
+
+`python -m benchmarks.ingest_cost --seconds 30` gives CPU-ms per second of storage, etcd and the servers, without requests.
+Three alternating runs on 3 cores, 277e77d against 1ed4acf:
+
+| Servers | Events/s | Total before | Total after | etcd before | etcd after | Acknowledgement p99 before, after, ms |
+| --: | --: | --- | --- | --- | --- | --- |
+| 16 | 2,000 | 447, 372, 358 | 293, 286, 309 | 145 to 157 | 84 to 94 | 27 to 58, 53 to 78 |
+| 16 | 60,000 | 1,130, 1,188, 1,021 | 613, 632, 585 | 245 to 285 | 90 to 97 | 71 to 77, 249 to 256 |
+| 1 | 37,000 | 349, 282, 296 | 230, 266, 328 | 89 to 103 | 65 to 84 | 238 to 243, 229 to 234 |
+
+With one server, the total is within the noise: one run on each side has 60 more in storage, probably a merge.
+
+- **The relay decides on alignment.** With two batches a second, a server rarely saw its own wait help. It then committed
+  directly, and so never heard from the relay again. Each server now uses the relay at least once a second, and the relay
+  checks whether a batch of *any* server arrived during a wait. A commit also waits until no request has come for 12 ms,
+  instead of 20 ms in all. Alone, in single runs on 16 servers: 24.5 to 5.0 commits/s and 1,369 to 901 at 60,000 events/s,
+  and 9.3 to 5.1 commits/s and 1,741 to 1,619 at 240,000. The price is the latency in the table.
+- **Spreading ends.** One burst above 24 MB/s spread the servers over three relays until ingest nearly stopped. The limit
+  is now 32 MB/s, and they return after 10 s. With both changes, storage and etcd fell from 3.2-13.4 to 2.0-2.2 µs per
+  response in the serving benchmark at 16 shards. This one was not measured alone.
+- **Simultaneous polls.** 16 reads a second cost etcd 48 to 52 at random moments, and 4 to 16 at the same moment. They share
+  a round among the members, and a wake-up. Idle polls and lease renewals now sleep until a multiple of their interval.
+- **etcd syncs its database every second**, not every 100 ms. With 5 writes a second, 95 and 72 became 80 and 57.
+- uvicorn's idle loop wakes once a second, not ten times. We did not measure that alone.
+
+What remains is flat. At 200,000 events/s on 8 servers, a main process spends 34% in the live state's kernel, 28% in the
+interpreter and 8% in the operating system. At 20,000 on 16, half is the interpreter, with no function of ours above 5%.
+Fewer commits or polls would need a longer acknowledgement time or pool lag.

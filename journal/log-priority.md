@@ -55,6 +55,29 @@ that path for 7.5 s. In those 7 elections, the lag then exceeded 1 s for 0.6 to 
 Acknowledgements recover more slowly. The slowest took 1.9 to 3.9 s in 10 leader cuts at 6 ms, and 7.1 s in one more,
 whose cause we did not find. At 30 ms, with a cut every 12 s, it took 4.2 to 6.4 s.
 
+## The seconds after an election
+
+A trace of the slow operations at 30 ms showed that the election takes 1 to 2 s, and the stalled transaction at most 2.3 s.
+The rest came afterwards. A relay's transaction fails if any sender has committed elsewhere, as have those whose first relay
+died before its answer. The relay then uploaded again, and after a second failure closed all connections. Those servers
+moved to the next relay, and failed its transaction in turn. In one run on an overloaded machine, that never ended.
+
+- After a stall, a relay reads the epochs first, and answers a request that is already committed with its offset.
+- It drops the requests of senders that have left, and repeats until the others are committed.
+- After one relay has timed out, the next gets 1.5 s of silence instead of 0.45 s. All attempts get 4 s instead of 3 s.
+
+The slowest acknowledgement per cut of the leader, at 463,000 events/s on 3 cores. The runs did not alternate.
+
+| | Round trip | Seconds |
+| --- | --- | --- |
+| 0.2.0 | 30 ms | 4.9, 6.6, 6.0, 5.1; in a later run 4.5, 4.2, 2.8, 3.7 |
+| The last two changes, with 2 s of silence | 30 ms | 5.2, 4.3, 4.4, 6.5; 3.5, 4.7, 6.0, 4.7 |
+| All | 30 ms | 4.5, 3.2, 3.8, 3.6, 4.8, **6.4**, 3.5, 3.5 |
+| All | 6 ms | 2.2 to 3.4 in 10 cuts |
+
+The two runs of 0.2.0 differ by more than the changes gain, so the gain is not established. The 6.4 s began with a split
+vote, which made the election take 2.8 s. A split vote would also fit the earlier 7.1 s, which did not recur.
+
 ## Loading a version
 
 I expected sorting and decoding to explain the 150,000 events/s at which servers replayed. They don't: `python -m

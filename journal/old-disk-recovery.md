@@ -80,6 +80,12 @@ two log files, four more versions, 100 events and two deletions. One run each:
 | `killed`: they restart after the fork | 295 | 8.1 s after B's return |
 | `paused`: B and all other roles are paused across the fork | 295 | 6.0 s after B's return |
 
+On 0.2.0, `killed` ended with 199 events and served version 2.
+
+A second run of `killed`, on busy cores, ended without a quorum. A and B had stored a fork of their own, without C. When C
+read it from B before B had rejoined, each excluded itself. A node's forks are now ignored, and later dropped, if it has missed
+one that an undisputed node knows.
+
 The wait of 5 s would let a fork form before a running B has stopped, so it now applies only if B's port refuses
 connections. A B whose monotonic clock was frozen with it is not covered.
 Step 4 also trusts the clocks. With

@@ -7,6 +7,7 @@ from coengage.cluster.etcd_admission import (
     RESTART_GRACE_SECONDS,
     MemberState,
     describe_fork,
+    find_passed_forks,
     get_wait_reason,
     is_cluster_empty,
     is_diverged,
@@ -74,3 +75,16 @@ def test_log_beyond_a_fork_votes_only_if_raft_can_reconcile_it():
             "host:2": msgspec.structs.replace(create_state(7), is_reconcilable=is_reconcilable),
         }
         assert (get_wait_reason(cluster, "host:1", states, RESTART_GRACE_SECONDS) is None) == is_reconcilable
+
+
+def test_fork_of_the_abandoned_side_excludes_nobody():
+    cluster = ClusterConfig(storage_nodes=["host:1", "host:2", "host:3"])
+    lost_fork = describe_fork(cluster, {"host:1": create_state(5), "host:2": create_state(5)})
+    fork = describe_fork(cluster, {"host:1": create_state(5), "host:3": create_state(5)})
+    states = {
+        address: msgspec.structs.replace(create_state(9), forks={known_fork})
+        for address, known_fork in zip(cluster.storage_nodes, (fork, lost_fork, fork), strict=True)
+    }
+    assert [find_passed_forks(cluster, address, states) for address in states] == [[], [fork], []]
+    states["host:1"] = create_state(0)  # Nothing shows which side is later.
+    assert [find_passed_forks(cluster, address, states) for address in states] == [[], [fork], [lost_fork]]

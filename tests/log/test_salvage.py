@@ -144,6 +144,8 @@ async def test_returning_node_restores_what_a_quorum_of_old_disks_lacks(tmp_path
             await workload.send_writes(log)
         save_disk(cluster, 0)
         cluster.kill_node(2)
+        cluster.kill_node(0)  # Its restart records a fork that only the lost side knows.
+        cluster.start_node(0)
         cluster.wait_until_ready()
         async with open_log(cluster.config) as log:
             await log.etcd.put(PUBLICATION_KEY, b"publication")

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from coengage.cluster.etcd_forks import Fork
+from coengage.cluster.etcd_forks import Fork, ForkReport, unite_forks
 from coengage.cluster.etcd_wal import LogPosition
 from coengage.core.config.cluster import ClusterConfig
 
@@ -47,10 +47,14 @@ def is_cluster_empty(cluster: ClusterConfig, states: Mapping[str, MemberState]) 
     )
 
 
+def collect_forks(cluster: ClusterConfig, states: Mapping[str, MemberState]) -> set[Fork]:
+    return unite_forks({cluster.storage_nodes.index(peer): ForkReport(state.forks) for peer, state in states.items()})
+
+
 def find_passed_forks(cluster: ClusterConfig, address: str, states: Mapping[str, MemberState]) -> list[Fork]:
     """Return the forks that the node at `address` has missed, and beyond which its log continues."""
     state, index = states[address], cluster.storage_nodes.index(address)
-    unknown_forks = {fork for peer_state in states.values() for fork in peer_state.forks} - state.forks
+    unknown_forks = collect_forks(cluster, states) - state.forks
     return [fork for fork in unknown_forks if index in fork.absent_indexes and state.position > fork.position]
 
 

@@ -5,7 +5,7 @@ If a member of such a quorum had an old disk, an absent node holds commits that 
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -47,8 +47,8 @@ class ForkRegistry:
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             self.forks = msgspec.json.decode(self.path.read_bytes(), type=frozenset[Fork])
 
-    def add_forks(self, forks: Iterable[Fork]) -> None:
-        if (all_forks := self.forks.union(forks)) != self.forks:
+    def add_forks(self, forks: Iterable[Fork], replaced_forks: Iterable[Fork] = ()) -> None:
+        if (all_forks := self.forks.difference(replaced_forks).union(forks)) != self.forks:
             write_atomically(self.path, [msgspec.json.encode(all_forks)])
             self.forks = all_forks
 
@@ -89,8 +89,20 @@ class ForkRegistry:
         return await self._serve_report(request)
 
 
-def unite_forks(reports: Iterable[ForkReport]) -> set[Fork]:
-    return {fork for report in reports for fork in report.forks}
+def unite_forks(reports: Mapping[int, ForkReport]) -> set[Fork]:
+    """Return the cluster's forks. A node that was left behind may know others, which must not exclude anyone."""
+
+    def unite_informed(forks: set[Fork]) -> set[Fork]:
+        """Unite the reports of the nodes that have missed none of `forks`."""
+        return {
+            fork
+            for index, report in reports.items()
+            if not any(index in unknown.absent_indexes for unknown in forks - report.forks)
+            for fork in report.forks
+        }
+
+    undisputed_forks = unite_informed({fork for report in reports.values() for fork in report.forks})
+    return unite_informed(undisputed_forks)
 
 
 async def _send_request(

@@ -21,6 +21,7 @@ from coengage.cluster.addresses import ETCD_CHECK_PORT_OFFSET
 from coengage.cluster.etcd import REVISION_REPORT_PATH, EtcdClient
 from coengage.cluster.etcd_admission import (
     MemberState,
+    collect_forks,
     describe_fork,
     find_passed_forks,
     get_wait_reason,
@@ -174,7 +175,7 @@ class EtcdMember:
             mode = await self._join_quorum(is_disk_usable)
         else:
             mode = await self._form_quorum(states, waited_seconds, is_disk_usable)
-        self.fork_registry.add_forks(fork for state in states.values() for fork in state.forks)
+        self.fork_registry.add_forks(collect_forks(cluster, states), replaced_forks=own_state.forks)
         return mode
 
     async def _join_quorum(self, is_disk_usable: bool) -> StartMode:
@@ -225,7 +226,7 @@ class EtcdMember:
     async def _check_forks(self) -> None:
         """Stop the member if a quorum has formed without it, unless Raft has since made its database equal."""
         request_time, reports = time.monotonic(), await self.fork_registry.collect_reports()
-        for fork in self.fork_registry.select_missed(unite_forks(reports.values())):
+        for fork in self.fork_registry.select_missed(unite_forks(reports)):
             with contextlib.suppress(UnavailableError, OSError):
                 own_checksum, checksums = await self._roster.collect_checksums()
                 informed_indexes = [index for index, report in reports.items() if fork in report.forks]

@@ -60,7 +60,7 @@ class SalvageQueue:
     async def select_deletable(self, registry: ForkRegistry, names: list[str]) -> list[str]:
         """Return the `names` that no salvage may need. Garbage collection knows only the cluster's catalog."""
         reports = await registry.collect_reports()
-        forks = unite_forks(reports.values())
+        forks = unite_forks(reports)
         if registry.select_missed(forks):
             return []
         kept_names = {segment.name for history in self._histories.values() for segment in history.catalog.segments}
