@@ -140,6 +140,9 @@ With one server, the total is within the noise: one run on each side has 60 more
 - **etcd syncs its database every second**, not every 100 ms. With 5 writes a second, 95 and 72 became 80 and 57.
 - uvicorn's idle loop wakes once a second, not ten times. We did not measure that alone.
 
+`benchmarks.ingest --seconds 20` then lost and repeated nothing at 1.4M events/s. Its p99 was 241, 252 and 2,669 ms, on 9
+cores that another measurement was also using, so these runs don't compare with those of the idle machine.
+
 What remains is flat. At 200,000 events/s on 8 servers, a main process spends 34% in the live state's kernel, 28% in the
 interpreter and 8% in the operating system. At 20,000 on 16, half is the interpreter, with no function of ours above 5%.
 Fewer commits or polls would need a longer acknowledgement time or pool lag.

@@ -72,13 +72,14 @@ Salvaged events can't keep their offsets, which the other side has reused. The c
 B had, and has merged since. The salvage then appends its rows and removes the descriptor.
 
 `python -m benchmarks.old_disk SCENARIO` runs a whole cluster with the default timeouts. The absent node has etcd snapshots,
-two log files, four more versions, 100 events and two deletions. One run each:
+two log files, four more versions, 100 events and two deletions. One run of `witness`, and two of the others, apart
+from the failure below:
 
 | Scenario | Events in the last version, of 295 | A version of at least 5 is served again |
 | --- | --- | --- |
 | `witness`: the servers restart in time | 295 | None was served until B returned. |
-| `killed`: they restart after the fork | 295 | 8.1 s after B's return |
-| `paused`: B and all other roles are paused across the fork | 295 | 6.0 s after B's return |
+| `killed`: they restart after the fork | 295 | 8.1 and 8.2 s after B's return |
+| `paused`: B and all other roles are paused across the fork | 295 | 6.0 and 5.9 s after B's return |
 
 On 0.2.0, `killed` ended with 199 events and served version 2.
 
