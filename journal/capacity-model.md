@@ -17,10 +17,10 @@ Each quantity is a sum of terms with non-negative coefficients. `python -m bench
 | Quantity | Fit |
 | --- | --- |
 | Sharded files | 164 B per user, 133 B per item, 6.9 B per event; item IDs 22 B |
-| Live state | 45 B per event, and 232 B per user of the shard up to 1M users |
-| Request processes | 21 µs per request, 25 µs more if its rows are remote, **169 µs per peer in each round of each batch**, 0.07 cores per active process |
-| Main processes | 2.5 µs per event on each replica, also for each version's replay; 0.01 cores when idle |
-| Storage and etcd | 1.2 µs per event on each node; 0.04 cores when idle |
+| Live state | 44 B per event, and 261 B per user of the shard up to 1M users |
+| Request processes | 35 µs per request, 11 µs more if its rows are remote, **172 µs per peer in each round of each batch**, 0.06 cores per active process |
+| Main processes | 2.5 µs per event on each replica, also for each version's replay; 0.007 cores when idle |
+| Storage and etcd | 1.2 µs per event on each node; 0.03 cores when idle |
 | Build tasks | 20 µs per user, 33 µs per item, 1.3 µs per event |
 | Build traffic | A part for second copies, a part for remote reads, and 3.4 B per event for each worker, up to 35 |
 | Build CPU | 1.13 times the tasks, and 7.3 ns per byte of traffic |
@@ -37,7 +37,8 @@ Reading the log adds its bytes over the storage nodes' bandwidth. The per-batch 
 - Builds on separate machines cover three layouts: 5M nodes on 4 and 16 workers, and 10M on 16. Two coefficients per
   quantity nearly exhaust them. A fixed time per stage, or a serial share of the work, explained those runs worse than a
   partly idle last wave of tasks.
-- All serving runs on separate machines had 16 shards and 2M nodes. The one-shard runs are local.
+- All serving runs on separate machines had 16 shards and 2M nodes. The one-shard runs are local, of newer code on a
+  loaded machine, so the split between a request's local and remote cost is unreliable ([the refit](#the-refit-for-030)).
 - Not fitted: 1 ms of CPU per pair of partitions ([build-row-reads.md](build-row-reads.md); a local run with tiny tasks
   was dominated by the cost per task instead), 35 reads per operand row (from the earlier 50M-node run), an assumed
   0.15 µs to decode an event again, and 250 MB per server process.
@@ -65,7 +66,7 @@ nodes, 16 servers in 16 shards, no other load.
 - Errors partly cancel. Publication was predicted at 32 s. It took 25 s without the servers' prefetching, which was off by
   mistake in the fitted runs too, and 17 to 19 s with it. Traffic was right on 16 workers, and 10 to 13% too low on 64.
 
-These coefficients were not changed afterwards. One term was added, for worker memory.
+The build coefficients were not changed afterwards. One term was added, for worker memory, and serving was refitted.
 
 For the full load ([full-load.md](full-load.md)), also before its run: **47.3 cores** in server and storage processes,
 **7.4 GB** per server during a switch, and 247 s from a cut until its version is served. The model knows nothing of a
@@ -118,11 +119,55 @@ fitted runs are -29 to +11%.
 Both are still low. A worker's heap also grows with the number of tasks that it has run, which the model omits: at 3M
 nodes, `aggregate` peaks at 670 MiB in four waves of tasks, and at about 505 MiB in one.
 
+## The refit for 0.3.0
+
+Serving and storage became cheaper, and the live state now allocates its user hash table up front. So we repeated the local
+serving and live memory runs at 3d28206, and refitted once with the same terms. The eight serving runs on separate machines
+are still those of the old code.
+
+```sh
+python -m benchmarks.serving --nodes 300000 --shards 1 --rate 5000 --rate 15000
+```
+
+| Cores: earlier value, then the new median (range) | Request processes | Main processes | Storage and etcd |
+| --- | --- | --- | --- |
+| Idle, 4 shards; 6 intervals in 2 clusters | | 0.037, 0.027 (0.025 to 0.030) | 0.107, 0.088 (0.07 to 0.11) |
+| 5,000 requests/s; 7 intervals in 4 clusters | 0.171, **0.228** (0.20 to 0.25) | 0.042, 0.039 (0.03 to 0.05) | 0.145, **0.174** (0.15 to 0.36) |
+| 15,000 requests/s; the same | 0.395, **0.609** (0.58 to 0.65) | 0.105, 0.072 (0.07 to 0.12) | 0.242, 0.174 (0.16 to 0.28) |
+
+**Requests cost more than before, because of the machine.** Its load average was 50 to 90 on 32 cores. As a control, the code
+of the earlier fit (af3b6c3) ran beside the last cluster. Its request process took 59 to 67 µs per request, against 41 to 50 µs
+for the new code, and 26 to 34 µs in its own earlier runs. We did not correct for that, so plans with few shards probably
+overstate the CPU. Storage exceeded 0.25 cores at 5,000 requests/s in the first interval of three clusters; we did not find
+the cause. Live memory rose by 5 to 12% after 60 s, and is unchanged from 240 s on.
+
+The third full load ([full-load.md](full-load.md)) is in neither fit. Its build had 858M events. It loaded two versions in
+600 s and replayed about 6.5 minutes for each, which is as much replay as the model has at a refresh interval of 690 s.
+
+```sh
+coengage plan --users 32.5e6 --items 17.5e6 --events-per-day 40e9 --history 1853s --requests-per-second 250000 \
+    --refresh-interval 690s --max-batch-delay 10ms --shards 16 --servers 64 --processes 1 --storage-nodes 3 \
+    --workers 20 --cores 3 --memory-gib 12 --network-gbit 2.4
+```
+
+| | Measured, one run | Coefficients from before the run (blind) | Refit, made after it |
+| --- | --- | --- | --- |
+| Cores of server and storage processes | 37.0 | 44.8 (+21%) | 44.8 (+21%) |
+| Peak used memory of the fullest server | 6.4 GB | 7.27 GB (+14%) | 7.22 GB (+13%) |
+| From the cut until served | 250 s | 243 s (-3%) | 243 s (-3%) |
+
+- **The refit gained nothing at 16 shards,** where the old runs on separate machines determine the total. It only moved
+  14 µs per request from the remote term to the local one (they were 25 and 21 µs). Those runs need repeating.
+- The small errors of memory and time partly come from cancellation. The model assumes a full pool and a replay of 15 minutes,
+  but the pool had only 15M users at the memory peak. With 6.5 minutes for the replay and for both live states, the refit
+  gives 5.0 GB (-21%) and 206 s (-17%).
+- The errors on the second full load and the 50M-node builds are unchanged, as are the machine counts below.
+
 ## The reference load (an extrapolation)
 
 900M users, 2B items, 40B events a day and 250,000 requests/s, on machines of 32 cores, 256 GiB and 25 Gbit/s, need 83
 machines: 48 servers in 16 shards, 28 workers, 5 storage nodes and 2 controllers. A build takes 19.9 minutes: 199 s to
-send the log, 682 s of stages, 247 s to load and 64 s to replay. With 30 minutes for a build, 49 machines suffice.
+send the log, 682 s of stages, 247 s to load and 65 s to replay. With 30 minutes for a build, 49 machines suffice.
 
 That needs the `build.task_memory` of 6.4 GiB which `plan` prints. The log is indexed by 256 slots, so each of 2,048
 partitions reads eight times its share. At the default of 2 GiB it is 32 times, and the build takes 32 minutes. Item IDs
