@@ -17,10 +17,10 @@ Each quantity is a sum of terms with non-negative coefficients. `python -m bench
 | Quantity | Fit |
 | --- | --- |
 | Sharded files | 164 B per user, 133 B per item, 6.9 B per event; item IDs 22 B |
-| Live state | 44 B per event, and 261 B per user of the shard up to 1M users |
-| Request processes | 35 µs per request, 11 µs more if its rows are remote, **172 µs per peer in each round of each batch**, 0.06 cores per active process |
-| Main processes | 2.5 µs per event on each replica, also for each version's replay; 0.007 cores when idle |
-| Storage and etcd | 1.2 µs per event on each node; 0.03 cores when idle |
+| Live state | 45 B per event, and 232 B per user of the shard up to 1M users |
+| Request processes | 21 µs per request, 25 µs more if its rows are remote, **169 µs per peer in each round of each batch**, 0.07 cores per active process |
+| Main processes | 2.5 µs per event on each replica, also for each version's replay; 0.01 cores when idle |
+| Storage and etcd | 1.2 µs per event on each node; 0.04 cores when idle |
 | Build tasks | 20 µs per user, 33 µs per item, 1.3 µs per event |
 | Build traffic | A part for second copies, a part for remote reads, and 3.4 B per event for each worker, up to 35 |
 | Build CPU | 1.13 times the tasks, and 7.3 ns per byte of traffic |
@@ -37,8 +37,7 @@ Reading the log adds its bytes over the storage nodes' bandwidth. The per-batch 
 - Builds on separate machines cover three layouts: 5M nodes on 4 and 16 workers, and 10M on 16. Two coefficients per
   quantity nearly exhaust them. A fixed time per stage, or a serial share of the work, explained those runs worse than a
   partly idle last wave of tasks.
-- All serving runs on separate machines had 16 shards and 2M nodes. The one-shard runs are local, of newer code on a
-  loaded machine, so the split between a request's local and remote cost is unreliable ([the refit](#the-refit-for-030)).
+- All serving runs on separate machines had 16 shards and 2M nodes. The one-shard runs are local.
 - Not fitted: 1 ms of CPU per pair of partitions ([build-row-reads.md](build-row-reads.md); a local run with tiny tasks
   was dominated by the cost per task instead), 35 reads per operand row (from the earlier 50M-node run), an assumed
   0.15 µs to decode an event again, and 250 MB per server process.
@@ -66,7 +65,7 @@ nodes, 16 servers in 16 shards, no other load.
 - Errors partly cancel. Publication was predicted at 32 s. It took 25 s without the servers' prefetching, which was off by
   mistake in the fitted runs too, and 17 to 19 s with it. Traffic was right on 16 workers, and 10 to 13% too low on 64.
 
-The build coefficients were not changed afterwards. One term was added, for worker memory, and serving was refitted.
+These coefficients were not changed afterwards. One term was added, for worker memory.
 
 For the full load ([full-load.md](full-load.md)), also before its run: **47.3 cores** in server and storage processes,
 **7.4 GB** per server during a switch, and 247 s from a cut until its version is served. The model knows nothing of a
@@ -119,7 +118,7 @@ fitted runs are -29 to +11%.
 Both are still low. A worker's heap also grows with the number of tasks that it has run, which the model omits: at 3M
 nodes, `aggregate` peaks at 670 MiB in four waves of tasks, and at about 505 MiB in one.
 
-## The refit for 0.3.0
+## A refit that we did not keep
 
 Serving and storage became cheaper, and the live state now allocates its user hash table up front. So we repeated the local
 serving and live memory runs at 3d28206, and refitted once with the same terms. The eight serving runs on separate machines
@@ -163,11 +162,13 @@ coengage plan --users 32.5e6 --items 17.5e6 --events-per-day 40e9 --history 1853
   gives 5.0 GB (-21%) and 206 s (-17%).
 - The errors on the second full load and the 50M-node builds are unchanged, as are the machine counts below.
 
+We kept the earlier coefficients, because the new local runs mostly measure contention. Commit b362bbc has the refit.
+
 ## The reference load (an extrapolation)
 
 900M users, 2B items, 40B events a day and 250,000 requests/s, on machines of 32 cores, 256 GiB and 25 Gbit/s, need 83
 machines: 48 servers in 16 shards, 28 workers, 5 storage nodes and 2 controllers. A build takes 19.9 minutes: 199 s to
-send the log, 682 s of stages, 247 s to load and 65 s to replay. With 30 minutes for a build, 49 machines suffice.
+send the log, 682 s of stages, 247 s to load and 64 s to replay. With 30 minutes for a build, 49 machines suffice.
 
 That needs the `build.task_memory` of 6.4 GiB which `plan` prints. The log is indexed by 256 slots, so each of 2,048
 partitions reads eight times its share. At the default of 2 GiB it is 32 times, and the build takes 32 minutes. Item IDs
