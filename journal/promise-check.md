@@ -8,7 +8,8 @@ was written from the brief and docs/, by an author who had written none of the p
 deletions. `tests/faults/checker.py` uses only that history and the recorder's clock. Three settings differ from the
 defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_weight = 1e-6` (see "Wrong guesses").
 `--config refuse` adds `stale_policy = "refuse"`, and `--config retention` a history window and a retention of 20 s
-(and, from run 12, a second request process).
+(and, from run 12, a second request process). `--busy` adds 2,400 pipelined requests a second per server, whose responses
+are all checked. A server then defers its acknowledgement of a switch, and frees old versions gradually.
 
 ## What is promised
 
@@ -29,29 +30,42 @@ defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_w
 | Hide, unhide and delete apply within a second | API | `hidden_items`, `deleted_users` (unless `pool_degraded`), `saved_events` |
 | A failure is a 503 with `Retry-After` | Guarantees | `refusals`, which also counts a malformed body |
 | Recovery needs no operator | Operations | After each local fault, within 3 minutes: all nodes up, every etcd member voting, no missing copy, no degraded pool |
+| An old disk and a lagging node form no quorum if a restarted server has seen more | Guarantees | `restart_from_old_majority`, under all checks |
+| If they do form one, the returning node salvages events and directives, and versions continue above its own | Guarantees | `fork_log`. All checks apply again once the next build is published, and none during the fault (about 90 s). |
+| Damage to a running storage node is repaired | Guarantee 1 | Half of its files, etcd's too, are overwritten, truncated or deleted. The next fault follows after 11 to 50 s, which is sooner than the documented detection times. |
+| `/readyz` fails before the first version, without a lease, and at a start without the other shard | Operations | `readiness`. It does not check that a ready server answers 200. |
+| The library retries until its timeout, except in an overload | API | `library_retries` |
 | Ingest resumes within 5 s; the library hides one server's failure | Targets | Measured |
 
 Not checked here: builds that approach the 4 h deadline, backup, API key scopes, wrong clocks on a storage majority, and
-damage to a *running* storage node's files. A pool probe reads the active user's own cluster as that user.
+the size of the retry budget, because no cluster was overloaded. A pool probe reads the active user's own cluster as that user.
 
 ## The checker fails when it should
 
 `tests/faults/test_faults.py` alters a recorded history, mostly in one response. `python -m benchmarks.fault_mutations`
-breaks the product itself and runs one or two faults. On 9606835 and 7344aaa:
+breaks the product itself and runs one to four faults. On 1ed4acf and a1b0667:
 
 | Mutation | Violations of the expected check |
 | --- | --- |
-| The writer drops one event from 2% of the batches | `saved_events`: 5 |
-| The history window is a tenth too short | `saved_events`: 2 |
+| The writer drops one event from 2% of the batches | `saved_events`: 6 |
+| The history window is a tenth too short | `saved_events`: 8 |
 | The window ignores the last published cut | `saved_events`: 1 |
-| Shard reads use the newest loaded version | `single_version`: 361 |
-| A lease never expires | `monotonic_versions`: 290 |
-| Lag is never reported | `pool`: 21 |
-| A replay uses the server's own clock | `pool`: 91 |
-| `stale` is set 1 s late | `staleness`: 292 |
-| A stale graph is flagged instead of refused | `staleness`: 2,633 |
-| Hiding does nothing | `hidden_items`: 13,219 |
-| Servers ignore directives | `deleted_users`: 31 |
+| Shard reads use the newest loaded version | `single_version`: 154 |
+| A lease never expires | `monotonic_versions`: 301 |
+| Lag is never reported | `pool`: 20 |
+| A replay uses the server's own clock | `pool`: 82 |
+| `stale` is set 1 s late | `staleness`: 130 |
+| A stale graph is flagged instead of refused | `staleness`: 3,545 |
+| Hiding does nothing | `hidden_items`: 8,916 |
+| Servers ignore directives | `deleted_users`: 32 |
+| A busy server acknowledges a switch before it gives up its lease | `monotonic_versions`: 452 |
+| A salvage appends nothing | `saved_events`: 2 |
+| A restarted server forgets its highest revision | `offsets`: 113 |
+| A starting server ignores the other shards | `readiness`: 85 |
+
+Three were missed at first. The unchecked period of a fork included the only version after the salvage. A kernel now reports
+lag too, so the old mutation disabled only one of two reports. The run with the short window was too short: in a repetition,
+the window limited no cut whose time the client could bound. It now has four faults instead of two.
 
 ## Runs
 
@@ -79,6 +93,22 @@ Each run split its faults over parallel clusters, on a shared machine.
 | 11 | a3bddc5 | 50-52 | 72 | No violation. Longest gap: 3.4 s. |
 | 12 | 6549488 | 60-70 | 212 | No violation in the histories, but one of the 11 clusters stopped building after 12 faults: bug 10. Longest gap in the others: 2.4 s. |
 | 13 | a5d1fc0 | 64, 71-76 | 79 | No violation and no hang. 16 were only clock jumps of controllers and workers. Longest gap: 3.0 s. |
+| 14 | 1ed4acf | 80-84, 86, 87 | 127 | No violation. Two more clusters, with 3 faults each, gave no verdict: a fork lost the build request that the workload awaited, and the checker failed on a reused version number. |
+| 15 | a1b0667 | 88, 89 | 70 | No violation |
+| 16 | 3599fab | 90-93 | 84 | No violation in the histories, but one cluster lost its quorum permanently: bug 11 |
+| 17 | 852e430, 3d28206 | 94-96 | 74 | No violation. Longest gap of runs 14 to 17: 4.1 s. |
+| 18 | 378d0df | 92, 100, 101 | 60 | Only damage to running storage nodes. No hang. **One `refusals` violation: bug 12, which is open.** |
+| 19 | c218efc | 110-115 | 193 | 1,057,884 operations, 513 versions, 77 faults at a switch, 50 with `--busy`. **Bug 12 twice: 12 plain requests and 3 library calls got 500.** Two `saved_events` reports (below). No other violation and no hang. Longest gap: 3.2 s. |
+
+After c218efc, only the coefficients of `coengage plan` changed in the source. Run 19 fails `saved_events` for two versions,
+each a rollback right after a fork, to the last graph from before the salvage. That graph lacks the salvaged events, whose
+new offsets are above its own, and guarantee 1 lets a rollback take newer events out. The checker knows only their old
+offsets. The builds before and after both rollbacks are exact. We left the check unchanged, so such a run still fails.
+
+From run 14, the campaign also deletes open files, damages running storage nodes, restarts from an old majority (with and
+without a fork) and starts one server alone. Gaps don't count the last two, which stop several nodes. From run 16, storage faults last up to 40 s.
+With `--busy`, servers exceeded 1,000 responses in 89% to 96% of the seconds in which they answered (runs 14 to 19). No request process
+crashed.
 
 **Separate machines** (13 virtual machines and a client, after bugs 1 to 3): 52 faults, 128,779 operations, 71 versions,
 no violation. The first 46 came about every 10 s, without waiting for recovery: power cuts, kills, pauses, partitions,
@@ -92,7 +122,7 @@ raised from 5 s to 30 s afterwards, which lengthens the second.
 disk, the loss of the etcd majority, a power cut of all nodes, and the destruction of 2 of the 5 storage nodes. That cut
 took 6 s to reach all 14 machines, so a partition first isolated each storage node, and the client.
 
-## The full-load run
+## The full-load runs
 
 `python -m benchmarks.load_history record` sent about 90 requests a second beside the [full load](full-load.md), with default
 settings. `check` joins that history with the count, checksum and offset of each of the load's 444,369 recorded batches.
@@ -105,6 +135,16 @@ settings. `check` joins that history with the count, checksum and offset of each
 | 3 | No violation in 209,937 responses, nor in the load generator's |
 | 4 | No violation in 40,386 reads |
 | 5 | Undecided, because no graph became stale. None of 2,443 statuses understated the graph's age. |
+
+On f21b5f0, with power cuts of a server, a storage node, the leading controller and two workers, all 28 load records
+survived and `check` passed:
+
+| Promise | Result |
+| --- | --- |
+| 1 | Version 2 is exact in count and checksum, given version 1, whose 802M events are inferred. Version 3 is a rollback. Only 28,195 of the 140,863 writes precede the last cut, so the others are unchecked. |
+| 2 | No violation in 21,519 lists and statuses, 8,915 tags and 797 full responses. The load generator counted no invalid response among 150M. |
+| 3, 4 | No violation in 51,137 and 9,811 responses |
+| 5 | Undecided. None of 595 statuses understated the graph's age. |
 
 ## Library latency while one server fails
 
@@ -126,6 +166,8 @@ In the seventh it was 188 ms, from one slow second, 3 s after a kill. We did not
 
 In runs 10 and 11, none of 4,097 such requests failed, not counting the cluster that refuses stale graphs. p99 was 42, 127
 and 360 ms in run 10, where six clusters saturated 14 cores, and 19 to 24 ms in run 11, with three clusters on those cores.
+In run 19, none of 6,968 failed. p99 was 0.76 s, and 3.6 s with `--busy`, while five clusters saturated 12 cores, and 20 ms
+for one cluster alone.
 
 ## Bugs found
 
@@ -157,6 +199,20 @@ and 360 ms in run 10, where six clusters saturated 14 cores, and 19 to 24 ms in 
    [shard-image.md](shard-image.md).
 10. **A build hung after the controller's clock was set back by 10 h.** Dask delays a batch of messages until a deadline in
     Unix time, which a unit test reproduces. That deadline now uses the monotonic clock.
+11. **Damage to one storage node at a time ended the cluster.** A running etcd keeps using deleted or overwritten files, so
+    two members looked healthy but could not restart. The third crashed on its own damage and never caught up, and then one
+    of the two crashed. A node now verifies its running member's files. The same seed then passed.
+12. **A running etcd member returned a corrupt value**, just after its database file was overwritten. One status request got
+    500 instead of 503, and the member crashed 25 ms later. The database has no checksums, so a value that still parsed
+    would have been used. This is not fixed: it needs a checksum in every value. docs/guarantees.md states the limit.
+    In run 19 it also failed one server's writes for about a second. The library does not retry a 500.
+
+## Changes to existing tests since 0.2.0
+
+One is less strict. `test_image.py` no longer requires that the shard image refuses truncation, which now frees it gradually.
+Guarantee 2 is unaffected: it covers the files on disk, and only a process that could also kill the server can open the image.
+Every mapping holds a lock that defers the server's own truncation, which `test_pacing.py` checks. `test_relay.py` now expects
+the original offset for a repeated request, instead of a refusal, and still requires that no row is added.
 
 ## Wrong guesses
 
