@@ -97,7 +97,7 @@ Each run split its faults over parallel clusters, on a shared machine.
 | 15 | a1b0667 | 88, 89 | 70 | No violation |
 | 16 | 3599fab | 90-93 | 84 | No violation in the histories, but one cluster lost its quorum permanently: bug 11 |
 | 17 | 852e430, 3d28206 | 94-96 | 74 | No violation. Longest gap of runs 14 to 17: 4.1 s. |
-| 18 | 378d0df | 92, 100, 101 | 60 | Only damage to running storage nodes. No hang. **One `refusals` violation: bug 12, which is open.** |
+| 18 | 378d0df | 92, 100, 101 | 60 | Only damage to running storage nodes. No hang. **One `refusals` violation: bug 12, which is open.** Seeds 102 to 104 were stopped for the next commit; the first two had no violation in 34 more faults. |
 | 19 | c218efc | 110-115 | 193 | 1,057,884 operations, 513 versions, 77 faults at a switch, 50 with `--busy`. **Bug 12 twice: 12 plain requests and 3 library calls got 500.** Two `saved_events` reports (below). No other violation and no hang. Longest gap: 3.2 s. |
 
 After c218efc, only the coefficients of `coengage plan` changed in the source. Run 19 fails `saved_events` for two versions,
