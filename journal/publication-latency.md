@@ -74,6 +74,22 @@ In the last row, one of the 7 client machines saw 60 to 218 ms for most of 20 s.
 own, while etcd commits all acknowledgements. Overlapping reads could halve that, but the lease's state machine relies on
 their order. Loopback results are in [docs/benchmarks.md](../docs/benchmarks.md#disturbances-and-overload).
 
+On loopback, `benchmarks.serving_tail` compared release 0.2.0 (f33c0c1, with the newer benchmark script) with 378d0df, on an idle
+32-core machine with 10M nodes in 4 shards of 2 replicas. Each commit's runs share one cluster. A first attempt to keep both
+clusters filled the disk, so the commits did not alternate: 378d0df ran three times, and then 0.2.0 twice.
+
+| Rollback | Requests/s | p99 per 10 s window, ms |
+| --- | --: | --- |
+| 0.2.0, run 1 | 94,880 | 36, **51**, 35, 36 |
+| 0.2.0, run 2 | 101,600 | 36, 36, 39, 36 |
+| 378d0df, run 1 | 101,600 | 37, 36, 35, 36 |
+| 378d0df, run 2 | 94,880 | 36, 36, 36, 35 |
+| 378d0df, run 3, **without a switch** | 101,600 | 38, 36, 36, 36 |
+
+No request failed. 0.2.0 missed the 50 ms limit in one of two switches, and 378d0df in neither, which is too few to size the gain.
+Run 3 does not count: its rollback succeeded only after the 40 s of load had ended. The cause was not examined. A guess is the
+replay, which by then covered three runs' events.
+
 ## A paused replica
 
 A trace of every batch, with 2 shards of 2 replicas at 42,000 requests/s on a busy machine, shows that the failover is cheap: in its second, the slowest
@@ -86,3 +102,17 @@ core. It has as many requests as the others (58 to 83%), and all reads of its sh
   of the limit; and 47, 38 and 44 at 0.5. Its rate hardly fell, because a limited client looks closed-loop, so the server shortens its batches.
 - After the resume, 3,000 to 5,000 responses were degraded, because clients preferred the lagging replica to leaving the shard
   when the survivor was at its limit. They now prefer any healthy server.
+
+The same loopback runs as under [Result](#result), with a pause of 12 s:
+
+| | Capacity with one replica down | p99 per 10 s window at 80% of it, ms | Degraded responses | `AsyncClient` p99 and maximum, ms |
+| --- | --: | --- | --: | --- |
+| 0.2.0, run 1 | 118,600 | 39, 38, 36 | 3,077 | 41, 119 |
+| 0.2.0, run 2 | 127,000 | 39, 37, 35 | 2,995 | 40, 125 |
+| 378d0df, run 1 | 127,000 | 39, 37, 35 | 3 | 39, 127 |
+| 378d0df, run 2 | 118,600 | 38, 37, 35 | 3 | 39, 130 |
+| 378d0df, run 3 | 127,000 | 38, 37, 35 | 3 | 39, 131 |
+
+Capacity and latency are the same in both commits, so the drop from the 82 ms once measured is no gain of the product: 0.2.0 also
+meets the limit in the corrected benchmark. The gain is in degraded responses. Each commit used its own load generator, which
+mirrors its client's routing.
