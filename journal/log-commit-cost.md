@@ -146,3 +146,13 @@ cores that another measurement was also using, so these runs don't compare with 
 What remains is flat. At 200,000 events/s on 8 servers, a main process spends 34% in the live state's kernel, 28% in the
 interpreter and 8% in the operating system. At 20,000 on 16, half is the interpreter, with no function of ours above 5%.
 Fewer commits or polls would need a longer acknowledgement time or pool lag.
+
+## The full rate after the third pass
+
+`python -m benchmarks.ingest --seconds 20`, p99 in ms. The runs alternated, and show no regression.
+
+| Machine | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| Idle, 32 cores | 1,296, 159, 171 | 167, 165, 160 |
+| 18 cores of a busy one | 243, 195, 291 | 216, 234, 276 |
+| That one when idle, not alternating | | 205, 242, 480 |

@@ -89,11 +89,13 @@ async def test_corrupt_copy_is_never_returned_and_can_be_repaired(client, stores
         assert await reader.get(file) == content
     async with FileClient(Config()) as reader:
         assert copy_rows((await reader.read_rows([(file, np.array([0]))]))[0]).get_row(0) == b"right"
-    async with FileClient(Config()) as reader:
-        assert await reader.read_ranges([(file, 0, file.size)], verify_range) == [content]
     assert not await client.verify(corrupt_address, file)
     await client.replicate(corrupt_address, file)
     assert await client.verify(corrupt_address, file)
+    # This comes last, because a failed range read starts a repair in the background.
+    stores[corrupt_address].get_path("file").write_bytes(content.replace(b"right", b"wrong"))
+    async with FileClient(Config()) as reader:
+        assert await reader.read_ranges([(file, 0, file.size)], verify_range) == [content]
 
 
 async def test_multi_get_succeeds_when_each_node_lacks_a_different_file(client, stores):

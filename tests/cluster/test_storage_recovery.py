@@ -1,6 +1,7 @@
 """Storage node processes that return with old, empty or corrupt disks."""
 
 import asyncio
+import json
 import os
 import random
 import shutil
@@ -173,5 +174,9 @@ async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_p
             damage_files(cluster.get_data_directory(index % 3), *fault)
             wait_until(lambda index=index: count_log_entries("votes again") > index, f"the repair of {fault}", 90)
             cluster.wait_until_ready()
-        assert count_log_entries("files are damaged") == len(faults)
+        lines = [line for node in cluster.nodes for line in node.log_path.read_text().splitlines()]
+        reports = [json.loads(line) for line in lines if "files are damaged" in line]
+        # A member repeats its report while it waits for its turn to leave the quorum.
+        assert len({(report["node"], report["cause"]) for report in reports}) == len(faults)
+        assert sum(report["event"] == "etcd failed" for report in reports) == len(faults)
         assert await read_values(cluster, range(3)) == [b"new value"] * 3
