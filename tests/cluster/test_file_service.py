@@ -92,7 +92,7 @@ async def test_corrupt_copy_is_never_returned_and_can_be_repaired(client, stores
     assert not await client.verify(corrupt_address, file)
     await client.replicate(corrupt_address, file)
     assert await client.verify(corrupt_address, file)
-    # This comes last, because a failed range read starts a repair in the background.
+    # This comes last, because a CorruptFileError from `verify_range` starts a repair in the background.
     stores[corrupt_address].get_path("file").write_bytes(content.replace(b"right", b"wrong"))
     async with FileClient(Config()) as reader:
         assert await reader.read_ranges([(file, 0, file.size)], verify_range) == [content]

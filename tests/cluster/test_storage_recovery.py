@@ -176,7 +176,7 @@ async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_p
             cluster.wait_until_ready()
         lines = [line for node in cluster.nodes for line in node.log_path.read_text().splitlines()]
         reports = [json.loads(line) for line in lines if "files are damaged" in line]
-        # A member repeats its report while it waits for its turn to leave the quorum.
+        # A member logs the same `cause` on each retry until `reserve_departure` succeeds.
         assert len({(report["node"], report["cause"]) for report in reports}) == len(faults)
         assert sum(report["event"] == "etcd failed" for report in reports) == len(faults)
         assert await read_values(cluster, range(3)) == [b"new value"] * 3
