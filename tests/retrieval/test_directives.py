@@ -1,4 +1,8 @@
+import numpy as np
+import pyarrow as pa
+
 from coengage.core.events import Action
+from coengage.core.ids import hash_ids
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 
 
@@ -32,6 +36,31 @@ def test_item_can_be_hidden_before_its_first_event(deploy):
     deployment.send_directives(Action.HIDE_ITEM, ["new-item"])
     deployment.send_events([("user-0", "new-item"), ("user-1", "visible")])
     assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
+
+
+def find_colliding_ids():
+    """Return two IDs with the same slot, and the same first bucket in every record store."""
+    ids = [f"new-{number}" for number in range(200_000)]
+    keys = hash_ids(pa.array(ids)) & np.uint64(0xFF00_0000_003F_FFFF)
+    order = np.argsort(keys)
+    return [ids[index] for index in order[np.flatnonzero(np.diff(keys[order]) == 0)[0] :][:2]]
+
+
+def test_hash_collision_keeps_the_first_hidden_item_and_live_user(deploy):
+    deployment, ids = deploy(), find_colliding_ids()
+    deployment.send_directives(Action.HIDE_ITEM, ids)
+    deployment.send_events([(user_id, "other-seed") for user_id in ids])
+    deployment.send_events([("user-0", item_id) for item_id in [*ids, "visible"]])
+    assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
+    assert [deployment.get_items(user_id, sources=U2I2I) for user_id in ids] == [["item-499", "seed"]] * 2
+
+
+def test_deletion_removes_only_its_users_from_the_trending_list(deploy):
+    deployment, users = deploy(), [f"user-{number}" for number in range(40)]
+    deployment.send_events(zip(users, ["kept-trend"] * 20 + ["deleted-trend"] * 20, strict=True))
+    assert {"kept-trend", "deleted-trend"} <= set(deployment.get_items("unknown"))
+    deployment.send_directives(Action.DELETE_USER, users[20:] + [f"inactive-{number}" for number in range(3000)])
+    assert {"kept-trend", "deleted-trend"} & set(deployment.get_items("unknown")) == {"kept-trend"}
 
 
 def test_deleted_user_is_unknown_and_no_source(deploy):

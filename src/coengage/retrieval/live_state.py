@@ -78,6 +78,7 @@ class LiveState:
             "owners": queue_bytes // 2,
             "first_level_words": BLOCK_SIZE * stripe_count * math.ceil(files.cluster_count / files.branch_count),
             "trending_words": 8 * TRENDING_ENTRIES_PER_SLOT * len(slots),
+            "trending_owners": 4 * TRENDING_ENTRIES_PER_SLOT * len(slots),
         }
         directive_sizes = {
             "hidden_items": int(files.common["item_boundaries"][-1]) // 8 + 1,

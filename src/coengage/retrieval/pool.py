@@ -29,9 +29,10 @@ from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
 from coengage.retrieval.texts import get_slot
 
 # `clock` is the address of the writer's time in seconds. Only the writer reads `owners`, which has
-# 30 bits of the user's hash and the number of that user's later entries for each word of `words`.
+# 30 bits of the user's hash and the number of that user's later entries for each word of `words`,
+# and `trending_owners`, which has those bits for each of `trending_words`.
 POOL = define_struct(
-    *("clock", "window", "words", "owners", "first_level_words", "trending_words"),
+    *("clock", "window", "words", "owners", "first_level_words", "trending_words", "trending_owners"),
     *("cluster_count", "branch_count", "block_count", "first_stripe", "stripe_count", "first_slot", "slot_count"),
 )
 BLOCK_LENGTH = 16
@@ -85,17 +86,15 @@ def _get_owner(user_hash: int) -> int:
 
 
 @compile_inline
-def _locate_lossy_words(pool_address: int, cluster: int, user_hash: int, choice: int) -> tuple[int, int]:
-    """Return the user's `choice`-th word in the first-level queue and in the trending sample."""
+def _get_lossy_indexes(pool_address: int, cluster: int, user_hash: int, choice: int) -> tuple[int, int]:
+    """Return the index of the user's `choice`-th word in `first_level_words` and in `trending_words`."""
     pool = view_struct(pool_address, POOL)
     position = user_hash & 0xFFFFFF
     queue = _get_queue(pool_address, cluster // pool.branch_count, user_hash)
     first_sample = (get_slot(user_hash) - pool.first_slot) * TRENDING_ENTRIES_PER_SLOT
     return (
-        pool.first_level_words
-        + BLOCK_SIZE * queue
-        + 8 * (1 + (position + choice % ENTRIES_PER_USER) % (BLOCK_LENGTH - 1)),
-        pool.trending_words + 8 * (first_sample + (position + choice) % TRENDING_ENTRIES_PER_SLOT),
+        BLOCK_LENGTH * queue + 1 + (position + choice % ENTRIES_PER_USER) % (BLOCK_LENGTH - 1),
+        first_sample + (position + choice) % TRENDING_ENTRIES_PER_SLOT,
     )
 
 
@@ -176,9 +175,10 @@ def add_to_pool(pool_address: int, cluster: int, user_hash: int, key: int, choic
     store_release(header_address, header | (max(length, position + 1) - BLOCK_LENGTH))
     store_release(pool.words + 8 * index, word)
     store_u32(pool.owners + 4 * index, _get_owner(user_hash))
-    first_level_word, trending_word = _locate_lossy_words(pool_address, cluster, user_hash, choice & 0xFFFF)
-    store_release(first_level_word, word)
-    store_release(trending_word, word + ((level - queue_level) << 32))
+    first_level_index, trending_index = _get_lossy_indexes(pool_address, cluster, user_hash, choice & 0xFFFF)
+    store_release(pool.first_level_words + 8 * first_level_index, word)
+    store_release(pool.trending_words + 8 * trending_index, word + ((level - queue_level) << 32))
+    store_u32(pool.trending_owners + 4 * trending_index, _get_owner(user_hash))
 
 
 @compile_helper
@@ -191,8 +191,10 @@ def remove_from_pool(pool_address: int, cluster: int, user_hash: int) -> None:
             store_release(pool.words + 8 * index, 0)
             store_u32(pool.owners + 4 * index, 0)
     for choice in range(TRENDING_ENTRIES_PER_SLOT):
-        for address in _locate_lossy_words(pool_address, cluster, user_hash, choice):
-            store_release(address, 0)
+        first_level_index, trending_index = _get_lossy_indexes(pool_address, cluster, user_hash, choice)
+        store_release(pool.first_level_words + 8 * first_level_index, 0)
+        if load_u32(pool.trending_owners + 4 * trending_index) == _get_owner(user_hash):
+            store_release(pool.trending_words + 8 * trending_index, 0)
 
 
 @compile_inline

@@ -77,7 +77,7 @@ def find_record(store: int, id_hash: int, text: int) -> tuple[int, int]:
     oldest_bucket, oldest_position = first_bucket, _POSITION_MASK
     for bucket in range(first_bucket, first_bucket + 8 * MAX_PROBE_COUNT, 8):
         word = load_acquire(bucket)
-        position = word & _POSITION_MASK
+        position = word & _POSITION_MASK if word > 0 else -1  # A free bucket precedes the record at position 0.
         if word >> _POSITION_BITS == _get_tag(id_hash):
             record = _locate_record(store, position << _ALIGNMENT_BITS)
             if record != 0 and are_texts_equal(text, record + view_struct(store, STORE).text_offset):
