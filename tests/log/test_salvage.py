@@ -9,10 +9,11 @@ import random
 import pyarrow as pa
 import pytest
 
+from coengage.cluster.shared_keys import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX
 from coengage.core.errors import UnavailableError
 from coengage.core.event_validation import normalize_events
 from coengage.core.events import Action
-from coengage.log.catalog import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX, SEGMENTS_PREFIX, read_catalog
+from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.directives import decode_directives
 from coengage.log.quorum import QuorumUploader
 from coengage.log.reader import SegmentReader, Window

@@ -9,6 +9,7 @@ import structlog
 from coengage.build.progress import BuildError
 from coengage.cluster.etcd import Compare, KeyValue, Put
 from coengage.cluster.poll_timing import get_aligned_delay
+from coengage.cluster.shared_keys import SALVAGED_PUBLICATIONS_PREFIX
 from coengage.controller.ages import read_clock
 from coengage.controller.build_runner import BuildRunner
 from coengage.controller.leadership import Leadership, LeadershipLostError
@@ -27,7 +28,6 @@ from coengage.controller.store import (
 from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
-from coengage.log.catalog import SALVAGED_PUBLICATIONS_PREFIX
 from coengage.log.cut import read_newest_offset
 
 MAX_TERM_FAILURES = 3  # The cause may be this controller, for example if it is cut off from the workers.

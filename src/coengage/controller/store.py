@@ -7,10 +7,10 @@ from typing import TypeVar
 import msgspec
 
 from coengage.cluster.etcd import EtcdClient, Put, Range, RangeResult
+from coengage.cluster.shared_keys import PUBLICATION_KEY as PUBLICATION_KEY
 from coengage.controller.records import Publication, ServerReport, Snapshot
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import Manifest
-from coengage.log.catalog import PUBLICATION_KEY as PUBLICATION_KEY
 
 Record = TypeVar("Record")
 

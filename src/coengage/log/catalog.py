@@ -16,9 +16,6 @@ RECENT_PREFIX = "/log/recent/"  # + epoch ID/index: copies of each writer's last
 COMMIT_COUNTER_KEY = f"{RECENT_PREFIX}counter"  # Its version counts the commits of all writers.
 NEWEST_KEY = "/log/newest"  # Its mod_revision is the offset of the last commit that changes a graph.
 PIN_KEY = "/log/pin"  # The revisions in the names of the running build's files, one per line. Empty: all files.
-PUBLICATION_KEY = "/publication/state"  # The controller's. A salvage copies its value without decoding it.
-# + the name of a salvaged history: its value of PUBLICATION_KEY. The controller continues above that version.
-SALVAGED_PUBLICATIONS_PREFIX = "/controller/salvaged-publications/"
 
 _PAGE_SIZE = 500  # The gateway of etcd 3.4 refuses a response above 4 MiB.
 _SEGMENT_DECODER = msgspec.msgpack.Decoder(Segment)

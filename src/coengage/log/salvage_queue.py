@@ -12,10 +12,11 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.etcd_forks import Fork, ForkRegistry, ForkReport, unite_forks
 from coengage.cluster.file_client import FileClient
 from coengage.cluster.file_store import FileStore
+from coengage.cluster.shared_keys import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX
 from coengage.core.config import Config
 from coengage.core.errors import CoengageError
 from coengage.core.files import write_atomically
-from coengage.log.catalog import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX, read_catalog
+from coengage.log.catalog import read_catalog
 from coengage.log.epoch import get_name_revision
 from coengage.log.quorum import QuorumUploader
 from coengage.log.salvage import History, Salvage
