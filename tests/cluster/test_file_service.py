@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import dataclasses
 import socket
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -134,6 +135,15 @@ async def test_full_disk_is_refused(client, tmp_path, first_port, size):
         with pytest.raises(UnavailableError, match="disk is full"):
             await put_copies(client, [config.node.address], "file", [bytes(size)])
         assert await client.list_files(config.node.address) == {}
+
+
+def test_concurrent_writes_cannot_claim_the_same_space(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=1100))
+    store = FileStore(tmp_path, 1000, {})
+    with store.claim_space("first", 60), pytest.raises(UnavailableError, match="pending_bytes=120, free_bytes=100"):
+        store.write("second", [bytes(60)], sync=False)
+    store.write("second", [bytes(100)], sync=False)
+    assert store.list_files() == {"second": 100}
 
 
 async def test_list_and_delete_by_prefix(client, stores):

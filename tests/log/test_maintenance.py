@@ -6,25 +6,20 @@ import pytest
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
-from coengage.core.files import describe_file
 from coengage.log import backpressure, maintenance, merge
 from coengage.log.catalog import read_catalog
 from coengage.log.compaction import PURGED_KEY, Compactor
 from coengage.log.reader import SegmentReader
 from coengage.log.status import read_log_status
 from coengage.log.storage_routes import request_merge
-from tests.support.cluster_storage import StorageCluster
-from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
+from coengage.log.writer import LogWriter
+from tests.support.event_log import ALL_SLOTS, open_log, start_maintenance
 from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture(autouse=True)
 def shorten_passes(monkeypatch):
     monkeypatch.setattr(maintenance, "PASS_INTERVAL", 0.02)
-
-
-def start_maintenance(log):
-    return run_in_background(maintenance.run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: 0))
 
 
 def corrupt_file(path):
@@ -109,15 +104,39 @@ async def test_backfill_waits_for_compaction_and_live_events_do_not(log, monkeyp
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
-async def test_full_catalog_refuses_events_but_not_deletions(log, monkeypatch):
-    monkeypatch.setattr(backpressure, "MAX_SEGMENT_COUNT", 1)
+@pytest.mark.parametrize("limit", ["REFUSAL_BYTES", "MAX_UNMERGED_COUNT"])
+async def test_backfill_without_a_controller_is_refused_until_one_has_merged(log, monkeypatch, limit):
+    monkeypatch.setattr(backpressure, "_STATUS_INTERVAL", 0)
+    await log.append_events(1000, backfill=True)
+    [segment] = (await read_catalog(log.etcd)).segments
+    monkeypatch.setattr(backpressure, limit, 2.5 * (segment.size if limit == "REFUSAL_BYTES" else 1))
+    for _ in range(2):
+        await log.append_events(1000, backfill=True)
+    with pytest.raises(UnavailableError, match="3 segments wait for compaction, which needs a controller"):
+        await log.append_events(1000, backfill=True)
     await log.append_events(10)
+
+    async def is_merged():
+        status = await read_log_status(log.etcd)
+        return status and not status.unmerged_byte_count
+
     async with start_maintenance(log):
-        await wait_until_async(lambda: read_log_status(log.etcd), "the log's status")
-    for backfill in (True, False):
+        await wait_until_async(is_merged, "an empty backlog")
+    await log.append_events(1000, backfill=True)
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_full_catalog_refuses_events_but_not_deletions_without_a_controller(log, monkeypatch):
+    monkeypatch.setattr(backpressure, "MAX_SEGMENT_COUNT", 3)
+    monkeypatch.setattr(backpressure, "COUNT_INTERVAL", 0.01)
+    async with LogWriter(log.config, log.etcd, log.files) as log.writer, asyncio.timeout(60):
         with pytest.raises(UnavailableError, match=r"log\.retention"):
-            await log.append_events(10, backfill=backfill)
-    await log.delete_user("user-1")
+            while True:
+                await log.append_events(10)
+        with pytest.raises(UnavailableError, match=r"log\.retention"):
+            await log.append_events(10, backfill=True)
+        await log.delete_user("user-1")
+    assert len((await read_catalog(log.etcd)).event_segments) >= 3
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
@@ -129,16 +148,6 @@ async def test_catalog_is_read_in_pages(log, monkeypatch):
         offsets.append(await log.append_events(10))
     assert [segment.last_offset for segment in (await read_catalog(log.etcd)).segments] == offsets
     assert [segment.last_offset for segment in (await read_catalog(log.etcd, offsets[1] - 1)).segments] == offsets[1:]
-
-
-async def test_nearly_full_disk_refuses_events_but_accepts_merges(tmp_path):
-    config = {"node": {"reserved_disk_mib": int(0.7 * shutil.disk_usage(tmp_path).free) >> 20}}
-    with StorageCluster(tmp_path, node_count=1, config=config) as storage:
-        async with open_log(storage.config) as log:
-            with pytest.raises(UnavailableError, match="disk is full"):
-                await log.append_events(1)
-            await log.files.put(log.addresses[0], describe_file("merged/file", [b"data"]), [b"data"], sync=True)
-            assert await log.files.list_files(log.addresses[0]) == {"merged/file": 4}
 
 
 async def test_corrupt_copies_are_never_read_and_are_repaired(log):

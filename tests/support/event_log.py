@@ -18,6 +18,7 @@ from coengage.log.catalog import read_catalog
 from coengage.log.compaction import Compactor
 from coengage.log.cut import open_cut
 from coengage.log.garbage import GarbageCollector
+from coengage.log.maintenance import run_maintenance
 from coengage.log.writer import LogWriter
 
 ALL_SLOTS = range(SLOT_COUNT)
@@ -40,6 +41,10 @@ async def run_in_background(coroutine):
         task = tasks.create_task(coroutine)
         yield
         task.cancel()
+
+
+def start_maintenance(log):
+    return run_in_background(run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: 0))
 
 
 @contextlib.asynccontextmanager
@@ -104,7 +109,8 @@ class RecordedLog:
         return {address: await self.files.list_files(address) for address in self.addresses}
 
     async def collect_garbage(self):
-        return await GarbageCollector(self.etcd, self.files).collect_garbage(await self.list_files())
+        collector = GarbageCollector(self.etcd, self.files, self.compactor.output_names)
+        return await collector.collect_garbage(await self.list_files())
 
     async def has_only_committed_files(self):
         """Collect garbage, and return whether every node then has exactly the catalog's files."""

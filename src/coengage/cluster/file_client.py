@@ -110,6 +110,10 @@ class FileClient:
     async def delete(self, address: str, names: Iterable[str] = (), *, prefix: str | None = None) -> None:
         await self._call("DELETE", address, "files", data=msgspec.msgpack.encode((list(names), prefix)))
 
+    async def read_free_bytes(self, address: str, name: str) -> int:
+        """Return the node's `FileStore.get_free_bytes`."""
+        return await self._call("GET", address, f"space/{name}")
+
     async def read_clock(self, address: str) -> list[float]:
         """Return a storage node's `ClockService.report_time`."""
         return await self._call("GET", address, "clock")

@@ -62,6 +62,7 @@ class FileService:
                 web.put("/v1/replicas", self._replicate_file),
                 web.post("/v1/repairs", self._start_repair),
                 web.get("/v1/checksums/{name:.+}", self._get_checksum),
+                web.get("/v1/space/{name:.+}", self._get_free_bytes),
             ]
         )
 
@@ -86,12 +87,12 @@ class FileService:
     async def _put_file(self, request: web.Request) -> web.Response:
         file = FileReference(request.match_info["name"], request.content_length or 0, request.query["checksum"])
         path = self.store.get_path(file.name)
-        self.store.check_free_space(file.name, file.size)
         if file.name.startswith(tuple(self._deleted_prefixes)):
             raise InvalidInputError(f"the prefix of file {file.name} was deleted")
         self._uploads[request.task] = file.name
         try:
-            await receive_file(iterate_chunks(request.content), file, path, sync=request.query["sync"] == "1")
+            with self.store.claim_space(file.name, file.size):
+                await receive_file(iterate_chunks(request.content), file, path, sync=request.query["sync"] == "1")
         finally:
             del self._uploads[request.task]
         return _encode_response(None)
@@ -120,8 +121,8 @@ class FileService:
         return _encode_response(None)
 
     async def _download_file(self, file: FileReference, *, sync: bool) -> None:
-        self.store.check_free_space(file.name, file.size)
-        await self._client.download(file, self.store.get_path(file.name), sync=sync)
+        with self.store.claim_space(file.name, file.size):
+            await self._client.download(file, self.store.get_path(file.name), sync=sync)
 
     async def _start_repair(self, request: web.Request) -> web.Response:
         async def repair_file() -> None:
@@ -143,6 +144,9 @@ class FileService:
         with contextlib.suppress(OSError):
             return _encode_response(await asyncio.to_thread(compute_file_checksum, path))
         return _encode_response(None)
+
+    async def _get_free_bytes(self, request: web.Request) -> web.Response:
+        return _encode_response(self.store.get_free_bytes(request.match_info["name"]))
 
     async def _read_ranges(self, request: web.Request) -> web.StreamResponse:
         queries = await _decode_request(request, list[RangeQuery])

@@ -32,6 +32,8 @@ class FileStore:
     def __init__(self, directory: Path, reserved_bytes: int, mounts: Mapping[str, Path]) -> None:
         """`mounts` maps the first component of a name to a directory outside `directory`."""
         self._directory, self._reserved_bytes, self._mounts = directory, reserved_bytes, mounts
+        self.extra_reserved_bytes: dict[str, int] = {}  # By the first component of the names that must leave them free.
+        self._pending_sizes: list[int] = []  # Of the running writes.
         self._map_arrays = functools.lru_cache(_MAPPED_FILE_LIMIT)(_map_verified_arrays)
         self._map_locks = [threading.Lock() for _ in range(_MAP_LOCK_COUNT)]
         for root in (directory, *mounts.values()):
@@ -47,19 +49,26 @@ class FileStore:
 
     def get_free_bytes(self, name: str = "") -> int:
         """Return the space beyond the reserved space, on the disk that would hold `name`."""
-        root = self._mounts.get(name.partition("/")[0], self._directory)
+        component = name.partition("/")[0]
+        root = self._mounts.get(component, self._directory)
         create_directory(root)  # A repair follows its deletion.
-        return shutil.disk_usage(root).free - self._reserved_bytes
+        return shutil.disk_usage(root).free - self._reserved_bytes - self.extra_reserved_bytes.get(component, 0)
 
-    def check_free_space(self, name: str, size: int) -> None:
-        """Raise UnavailableError if a file of `size` bytes would use the reserved space."""
-        if (free_bytes := self.get_free_bytes(name)) < size:
-            raise UnavailableError(f"disk is full: {size=}, {free_bytes=} beyond reserved_bytes={self._reserved_bytes}")
+    @contextlib.contextmanager
+    def claim_space(self, name: str, size: int) -> Iterator[None]:
+        """Raise UnavailableError if a write of `size` bytes and the running writes would use the reserved space."""
+        self._pending_sizes.append(size)
+        try:
+            if (pending_bytes := sum(self._pending_sizes)) > (free_bytes := self.get_free_bytes(name)):
+                raise UnavailableError(f"disk is full: {pending_bytes=}, {free_bytes=} beyond the reserved space")
+            yield
+        finally:
+            self._pending_sizes.remove(size)
 
     def write(self, name: str, chunks: Sequence[Buffer], *, sync: bool) -> None:
-        self.check_free_space(name, sum(map(len, chunks)))
         try:
-            write_atomically(self.get_path(name), chunks, sync=sync)
+            with self.claim_space(name, sum(map(len, chunks))):
+                write_atomically(self.get_path(name), chunks, sync=sync)
         except OSError as error:
             raise UnavailableError(f"cannot write {name}: {error}") from error
 

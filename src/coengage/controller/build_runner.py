@@ -25,6 +25,7 @@ from coengage.core.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
+from coengage.log.merge_space import wait_for_merge_space
 
 CUT_STAGE = "cut"
 PROJECTION_INTERVAL = 0.5
@@ -109,6 +110,7 @@ class BuildRunner:
         published_offset = graphs[-1].log_offset if graphs else 0
         if not graphs and await read_newest_offset(self._etcd) == 0:
             raise BuildError(CUT_STAGE, "the log has no events")
+        await wait_for_merge_space(self._config, self._etcd, self._leadership.fence)
         cut_clock_time = read_clock()
         graph_age = self._publication_loop.get_newest_age() or 0.0
         budget = BuildBudget(self._config.build.freshness_deadline, graph_age, self.status.full_budget_seconds)

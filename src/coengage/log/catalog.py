@@ -60,6 +60,11 @@ async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
     return decode_catalog(result.revision, items)
 
 
+async def count_segments(etcd: EtcdClient, name_prefix: str = "") -> int:
+    request = Range(SEGMENTS_PREFIX + name_prefix, prefix=True).encode() | {"count_only": True}
+    return int((await etcd.call("kv/range", request)).get("count", 0))
+
+
 def _decode_segment(item: KeyValue) -> Segment:
     try:
         segment = _SEGMENT_DECODER.decode(item.value)

@@ -32,6 +32,7 @@ logger = structlog.get_logger(__name__)
 class Compactor:
     def __init__(self, config: Config, etcd: EtcdClient, fence: Compare, clock: ClusterClock) -> None:
         self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
+        self.output_names: set[str] = set()  # Of the running merges.
         self._purged_offset = 0
         self._next_purge_time = 0.0
         self._purge_target = 0  # The running purge applies the deletions up to this offset.
@@ -116,6 +117,7 @@ class Compactor:
         epoch = await start_epoch(self._etcd)
         deletion_segments = _select_deletion_segments(catalog, max(run[0].first_offset, purged_offset or 0))
         request = MergeRequest(epoch.get_next_name(MERGED_DIRECTORY), run, deletion_segments, purged_offset)
+        self.output_names.add(request.name)
         try:
             if segment := await request_merge(self._config, address, request):
                 keys = [SEGMENTS_PREFIX + replaced.name for replaced in run]
@@ -125,6 +127,8 @@ class Compactor:
         except UnavailableError:
             await end_epoch(self._etcd, epoch)
             raise
+        finally:
+            self.output_names.remove(request.name)
         await end_epoch(self._etcd, epoch)
 
 

@@ -21,8 +21,9 @@ logger = structlog.get_logger(__name__)
 class GarbageCollector:
     """It needs no fence: a file that is garbage once stays garbage."""
 
-    def __init__(self, etcd: EtcdClient, files: FileClient) -> None:
-        self._etcd, self._files = etcd, files
+    def __init__(self, etcd: EtcdClient, files: FileClient, merge_output_names: Collection[str]) -> None:
+        """The caller keeps `merge_output_names` current. Any other uncommitted output of a merge is abandoned."""
+        self._etcd, self._files, self._merge_output_names = etcd, files, merge_output_names
         self._first_seen_times: dict[int, float] = {}  # By the revision of an epoch.
 
     async def collect_garbage(self, listings: Mapping[str, Collection[str]]) -> Catalog:
@@ -41,7 +42,7 @@ class GarbageCollector:
                 for address, names in listings.items()
             }
             await asyncio.gather(*(self._delete_files(address, names) for address, names in garbage.items() if names))
-        await self._end_idle_epochs(epochs)
+        await self._end_idle_epochs(epochs, listings)
         return catalog
 
     async def _delete_files(self, address: str, names: Collection[str]) -> None:
@@ -50,9 +51,11 @@ class GarbageCollector:
         except UnavailableError as error:
             logger.warning("cannot delete segments", address=address, error=str(error))
 
-    async def _end_idle_epochs(self, epochs: list[Epoch]) -> None:
+    async def _end_idle_epochs(self, epochs: list[Epoch], listings: Mapping[str, Collection[str]]) -> None:
         now = time.monotonic()
         self._first_seen_times = {epoch.revision: self._first_seen_times.get(epoch.revision, now) for epoch in epochs}
         for epoch in epochs:
-            if now - self._first_seen_times[epoch.revision] >= EPOCH_TIMEOUT:
+            name = epoch.get_next_name(MERGED_DIRECTORY)
+            is_abandoned = name not in self._merge_output_names and any(name in names for names in listings.values())
+            if is_abandoned or now - self._first_seen_times[epoch.revision] >= EPOCH_TIMEOUT:
                 await end_epoch(self._etcd, epoch)

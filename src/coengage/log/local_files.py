@@ -10,23 +10,16 @@ from coengage.core.config import Config
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference
 from coengage.core.rows import Buffer
-from coengage.log.segment import WRITTEN_DIRECTORY
 
 
 class StorageFileClient(FileClient):
     def __init__(self, config: Config, store: FileStore) -> None:
         super().__init__(config)
-        self._store, self._reserved_bytes = store, config.node.reserved_disk_mib << 20
-
-    def check_event_space(self, name: str, size: int) -> None:
-        """Refuse new events at twice the reserved space, so that merges can still write, and so free the disk."""
-        if name.startswith(f"{WRITTEN_DIRECTORY}/"):
-            self._store.check_free_space(name, size + self._reserved_bytes)
+        self._store = store
 
     async def put(self, address: str, file: FileReference, chunks: Sequence[Buffer], *, sync: bool) -> None:
         if address != self._own_address:
             return await super().put(address, file, chunks, sync=sync)
-        self.check_event_space(file.name, file.size)
         return await asyncio.to_thread(self._store.write, file.name, chunks, sync=sync)
 
     async def read_ranges(

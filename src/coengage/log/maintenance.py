@@ -56,8 +56,8 @@ class _Maintenance:
     ) -> None:
         self._etcd, self._files, self._fence, self._tasks = etcd, files, fence, tasks
         self._addresses = config.cluster.storage_nodes
-        self._collector = GarbageCollector(etcd, files)
         self._compactor = Compactor(config, etcd, fence, ClusterClock(config, files))
+        self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
         self._repairers = {address: NodeRepairer(files, self._addresses, address) for address in self._addresses}
         self._repair_tasks: dict[str, asyncio.Task[None]] = {}
         self._compaction_task: asyncio.Task[None] | None = None

@@ -13,7 +13,7 @@ from coengage.cluster.membership import Registration
 from coengage.core.config import Config
 from coengage.log.local_files import StorageFileClient
 from coengage.log.salvage_queue import SalvageQueue
-from coengage.log.segment import MERGED_DIRECTORY
+from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.log.storage_routes import add_log_routes
 
 
@@ -23,6 +23,8 @@ async def run_node(config: Config) -> None:
     merged_directory = config.log.merged_directory
     mounts = {MERGED_DIRECTORY: merged_directory / config.node.name} if merged_directory else {}
     service = FileService(config, config.node.data_directory / "files", mounts)
+    # Unmerged segments, new or repaired, leave space for the merges that free the disk.
+    service.store.extra_reserved_bytes[WRITTEN_DIRECTORY] = config.node.reserved_disk_mib << 20
     async with EtcdClient(config) as etcd, StorageFileClient(config, service.store) as files:
         salvage_queue = SalvageQueue(config, service.store)
         member = EtcdMember(config, etcd, salvage_queue)

@@ -8,7 +8,6 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from coengage.cluster.clock import ClusterClock
 from coengage.cluster.etcd import EtcdClient
@@ -58,13 +57,6 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
             await response.write(msgspec.msgpack.encode(result))
         return response
 
-    @web.middleware
-    async def reserve_merge_space(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.method == "PUT":
-            files.check_event_space(request.match_info.get("name", ""), request.content_length or 0)
-        return await handler(request)
-
-    service.application.middlewares.append(reserve_merge_space)
     poller = EtcdPoller(config, etcd)
     append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files), poller)
     tail_relay = TailRelay(poller, service.store)
