@@ -8,6 +8,7 @@ from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import describe_file
 from coengage.retrieval.shard_files import map_files
 from coengage.server.pacing import Pacer
+from coengage.server.versions import image as shard_image
 from coengage.server.versions.image import create_image
 
 CONTENTS = [random.Random(size).randbytes(size) for size in (1, 5_000_001, 64)]
@@ -18,11 +19,15 @@ def pacer():
     return Pacer(lambda: 0, process_count=1, refresh_interval=3600)
 
 
+def write_files(directory, contents):
+    for index, content in enumerate(contents):
+        (directory / str(index)).write_bytes(content)
+    return [describe_file(str(index), [content]) for index, content in enumerate(contents)]
+
+
 @pytest.fixture
 def files(tmp_path):
-    for index, content in enumerate(CONTENTS):
-        (tmp_path / str(index)).write_bytes(content)
-    return [describe_file(str(index), [content]) for index, content in enumerate(CONTENTS)]
+    return write_files(tmp_path, CONTENTS)
 
 
 async def test_image_cannot_be_written_or_extended(files, tmp_path, pacer):
@@ -45,3 +50,12 @@ async def test_shard_larger_than_the_available_memory_is_refused(files, tmp_path
     monkeypatch.setattr("psutil.virtual_memory", lambda: SimpleNamespace(available=1 << 20))
     with pytest.raises(UnavailableError, match="needs 4 MiB of memory"):
         await create_image(files, tmp_path, pacer).__aenter__()
+
+
+async def test_small_files_share_a_huge_page_request(tmp_path, pacer, monkeypatch):
+    contents = [bytes([index]) * 200_001 for index in range(200)]
+    files, request_sizes = write_files(tmp_path, contents), []
+    monkeypatch.setattr(shard_image, "allocate_huge_pages", lambda memory: request_sizes.append(len(memory)))
+    async with create_image(files, tmp_path, pacer) as image_path:
+        assert list(map(bytes, map_files(files, image_path))) == contents
+        assert len(request_sizes) == 2 and sum(request_sizes) >= image_path.stat().st_size

@@ -135,12 +135,13 @@ def _map_regions(sizes: dict[str, int], path: Path | None, dense_sizes: dict[str
     if path is None:
         return {name: np.frombuffer(map_private_memory(size), np.uint8) for name, size in sizes.items()}
     with path.open("r+b") as file:
-        if os.fstat(file.fileno()).st_size not in (0, offsets[-1]):
+        if (previous_size := os.fstat(file.fileno()).st_size) not in (0, offsets[-1]):
             raise ValueError(f"live_path={path} was opened with other arguments")
         file.truncate(offsets[-1])
     memory = map_aligned_file(path, writable=True)
-    for name, offset in zip(sizes, offsets, strict=False):
-        allocate_huge_pages(memory[offset:][: round(dense_sizes.get(name, 0) / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
+    if previous_size == 0:  # Later mappings get the file's huge pages without a request.
+        for name, offset in zip(sizes, offsets, strict=False):
+            allocate_huge_pages(memory[offset:][: round(dense_sizes.get(name, 0) / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
     return {name: memory[offset:][:size] for (name, size), offset in zip(sizes.items(), offsets, strict=False)}
 
 

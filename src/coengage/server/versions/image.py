@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import os
 from collections.abc import AsyncIterator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ from coengage.server.pacing import Pacer
 from coengage.server.shared_memory import SharedFile
 
 _CHUNK_SIZE = 1 << 20
+_EXTENT_SIZE = 32 << 20  # The files that start in one extent share a call of `allocate_huge_pages`.
 _SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW  # Truncation is the only way to free it gradually.
 
 
@@ -40,16 +42,20 @@ async def create_image(files: Sequence[FileReference], directory: Path, pacer: P
 
 def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path, thread_count: int) -> None:
     memory = map_aligned_file(image.path, writable=False)
+    offsets = compute_image_offsets(files)
 
-    def copy_file(file: FileReference, offset: int) -> None:
-        # Allocating file by file reuses the memory that the previous files had in the page cache.
-        end = offset + file.size
-        allocate_huge_pages(memory[offset - offset % HUGE_PAGE_SIZE : end + -end % HUGE_PAGE_SIZE])
-        if compute_checksum(_copy_chunks(directory / file.name, image.descriptor, offset)) != file.checksum:
-            raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
+    def fill_extent(indexes: list[int]) -> None:
+        # Allocating by extent reuses the memory that the previous files had in the page cache.
+        start, end = offsets[indexes[0]], offsets[indexes[-1] + 1]
+        allocate_huge_pages(memory[start - start % HUGE_PAGE_SIZE : end + -end % HUGE_PAGE_SIZE])
+        for index in indexes:
+            file = files[index]
+            if compute_checksum(_copy_chunks(directory / file.name, image.descriptor, offsets[index])) != file.checksum:
+                raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
 
+    extents = itertools.groupby(range(len(files)), lambda index: offsets[index] // _EXTENT_SIZE)
     with ThreadPoolExecutor(thread_count, "shard-image") as executor:
-        list(executor.map(copy_file, files, compute_image_offsets(files)))
+        list(executor.map(fill_extent, [list(indexes) for _, indexes in extents]))
     fcntl.fcntl(image.descriptor, fcntl.F_ADD_SEALS, _SEALS)
 
 
