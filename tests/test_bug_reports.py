@@ -111,6 +111,7 @@ def test_interrupted_import_can_be_run_again(cluster, client, tmp_path):
         wait_until(lambda: read_saved_count() != saved_count, "the first batch")
         process.send_signal(signal.SIGINT)
         assert b"Traceback" not in process.stderr.read()
+    assert process.returncode, "the import finished before SIGINT"
     assert cluster.run_command("import", tmp_path)["accepted"] == 500
     assert client.build()["event_count"] == event_count + 500
 

@@ -90,12 +90,14 @@ def test_saving_replaces_an_earlier_graph(recommender, tmp_path):
     assert file_count == len(recommender.manifest.get_serving_files(0)) + 1
 
 
-def test_corrupt_file_is_not_loaded(recommender, tmp_path):
+def test_corrupt_file_is_not_loaded_and_can_be_saved_again(recommender, tmp_path):
     recommender.save(tmp_path)
     path = tmp_path / recommender.manifest.shard_files[0][0].name
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(CorruptFileError, match="checksum"):
         Recommender.load(tmp_path)
+    recommender.save(tmp_path)
+    assert Recommender.load(tmp_path).recommend("a-1") == recommender.recommend("a-1")
 
 
 @pytest.mark.parametrize(

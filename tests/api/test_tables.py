@@ -1,6 +1,7 @@
 import codecs
 import decimal
 import gzip
+import io
 import json
 import re
 import uuid
@@ -151,6 +152,7 @@ def test_options_map_columns_and_event_types(tmp_path):
         ("user_id,item_id,event_type\na,b,\na,b,VIEW\na,b,buy\n", r"line 3, field event_type: .*\['VIEW', 'buy'\]"),
         ("user_id,item_id,timestamp\na,b,1\na,b,soon\n", "line 3, field timestamp: 'soon'"),
         ("Title of a report\nuserId,movieId,rating\n1,2,3\n", "no column 'item_id' among .*movieId.*--item-column"),
+        ("user_id,item_id\nuser_id,b\n\nuser_id,item_id\nc,d\n", "line 4: the header is repeated"),
         ("user_id,item_id,item_id\n1,2,3\n", "columns .* all match item_id"),
         ('{"user_id":1,"item_id":2}\n\n{"user_id":1,}\n', "line 3: JSON is malformed"),
         ('{"user_id":1,"item_id":2}\n' * CHUNK_ROWS + '{"user_id":1}', f"line {CHUNK_ROWS + 1}, field item_id"),
@@ -224,6 +226,20 @@ def test_s3_objects_prefixes_and_patterns_are_read(get_s3_url):
 def test_hive_partition_supplies_a_column(tmp_path):
     pq.write_to_dataset(pa.Table.from_pylist(EVENTS), tmp_path, partition_cols=["event_type"])
     assert read_rows(tmp_path) == EVENTS
+
+
+def test_null_hive_partition_is_a_missing_value(tmp_path):
+    for field in ("event_type", "user_id"):
+        table = pa.Table.from_pylist([EVENTS[0] | {field: None}, EVENTS[1]])
+        pq.write_to_dataset(table, tmp_path / field, partition_cols=[field])
+    assert read_rows(tmp_path / "event_type") == EVENTS
+    with pytest.raises(InvalidInputError, match="field user_id: a value is required"):
+        read_rows(tmp_path / "user_id")
+
+
+def test_open_file_is_refused():
+    with pytest.raises(InvalidInputError, match="or paths, got StringIO"):
+        read_rows(io.StringIO(CSV))
 
 
 @pytest.mark.parametrize(("content", "expected"), [("", "is empty"), ("user_id,item_id\n1,2.0", "item_id looks like")])

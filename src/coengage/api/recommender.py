@@ -33,6 +33,18 @@ def _encode_ids(ids: Iterable[Id] | None) -> list[bytes]:
     return [] if ids is None else [node_id.encode() for node_id in format_ids(ids)]
 
 
+def _read_manifest(directory: Path) -> Manifest:
+    path = directory / _MANIFEST_NAME
+    try:
+        manifest = Manifest.model_validate_json(path.read_bytes())
+    except ValidationError as error:
+        raise CorruptFileError(f"{path} is not a manifest that this release reads") from error
+    for file in manifest.get_serving_files(0):
+        if not (directory / file.name).resolve().is_relative_to(directory.resolve()):
+            raise CorruptFileError(f"{path} names the file {file.name}, which is outside its directory")
+    return manifest
+
+
 class Recommender:
     """Create one with `fit` or `load`. The methods match those of `Client`; results have version 0.
 
@@ -75,13 +87,9 @@ class Recommender:
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Verify and map the directory that `save` wrote."""
         directory = Path(path).absolute()
-        try:
-            manifest = Manifest.model_validate_json((directory / _MANIFEST_NAME).read_bytes())
-        except ValidationError as error:
-            raise CorruptFileError(f"{directory / _MANIFEST_NAME} is not a manifest that this release reads") from error
+        manifest = _read_manifest(directory)
         for file in manifest.get_serving_files(0):
-            file_path = (directory / file.name).resolve()
-            if not file_path.is_relative_to(directory.resolve()) or compute_file_checksum(file_path) != file.checksum:
+            if compute_file_checksum(directory / file.name) != file.checksum:
                 raise CorruptFileError(f"{directory} has no file {file.name} with checksum {file.checksum}")
         return cls(manifest, directory)
 
@@ -89,7 +97,7 @@ class Recommender:
         """Write the fitted graph, without live events, to a directory. An earlier graph there is replaced."""
         directory, files = Path(path), self.manifest.get_serving_files(0)
         try:
-            previous_files = self.load(directory).manifest.get_serving_files(0)
+            previous_files = _read_manifest(directory).get_serving_files(0)
         except FileNotFoundError:
             previous_files = []
         for file in files:
@@ -97,7 +105,7 @@ class Recommender:
         manifest = self.manifest.model_copy(update={"export_files": []})
         write_atomically(directory / _MANIFEST_NAME, [manifest.model_dump_json().encode()])
         for file in set(previous_files) - set(files):
-            (directory / file.name).unlink()
+            (directory / file.name).unlink(missing_ok=True)
 
     def recommend(
         self,

@@ -1,6 +1,7 @@
 """The one entry point from dicts, data frames and files to validated event tables."""
 
 import contextlib
+import io
 import itertools
 import os
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -36,7 +37,7 @@ def list_sources(events: EventInput) -> list[Source]:
     if hasattr(events, "__arrow_c_stream__"):
         return [ArrowReader(events)]
     values: Any = [events] if isinstance(events, str | os.PathLike | Mapping) else events
-    if not isinstance(values, Iterable):
+    if not isinstance(values, Iterable) or isinstance(values, io.IOBase):
         raise InvalidInputError(f"events must be dicts, a table or paths, got {type(events).__name__}")
     iterator = iter(values)
     head = list(itertools.islice(iterator, 1))

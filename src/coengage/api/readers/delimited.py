@@ -113,11 +113,17 @@ class DelimitedReader(FileReader):
         if table["user_id"].null_count:
             table = table.filter(pc.coalesce(*table.columns).is_valid())
         check_encoding(table)
+        self._reject_repeated_header(table)
         for field in ID_FIELDS:
             if pc.all(pc.match_substring_regex(table[field][:16], r"^\d+\.0$")).as_py():
                 message = f'{self._file.path}: {field} looks like floats, but IDs are text: "7.0" differs from "7"'
                 warnings.warn(message, stacklevel=1)
         return table
+
+    def _reject_repeated_header(self, table: pa.Table) -> None:
+        matches = (pc.equal(table[field], self._names[self._column_indexes[field]]) for field in ID_FIELDS)
+        if (index := pc.and_(*matches).index(True).as_py()) >= 0:
+            raise InvalidEventError(index, "", "the header is repeated; pass the files without concatenating them")
 
     def _scan_line_numbers(self, *, strict: bool = False) -> Iterator[int]:
         """Yield the first line of each row that `read_chunks` yields. Raise at a malformed row."""

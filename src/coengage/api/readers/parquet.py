@@ -10,6 +10,12 @@ import pyarrow.parquet as pq
 from coengage.api.read_options import ReadOptions
 from coengage.api.readers.base import CHUNK_ROWS, FileReader, match_columns
 
+_HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+
+
+def _decode_partition_value(text: str) -> pa.Scalar:
+    return pa.scalar(None if text == _HIVE_NULL else unquote(text), pa.string())
+
 
 class ParquetReader(FileReader):
     def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
@@ -18,12 +24,12 @@ class ParquetReader(FileReader):
             names = file.schema_arrow.names
             # Hive partitioning moves a column into the path, as in `event_type=like/part-0.parquet`.
             pairs = re.findall(r"([^/=]+)=([^/]*)/", self._file.path)
-            partitions = {key: value for key, value in pairs if key not in names}
+            partitions = {key: _decode_partition_value(value) for key, value in pairs if key not in names}
             columns = match_columns([*names, *partitions], options)
             for batch in file.iter_batches(CHUNK_ROWS, columns=list(set(columns.values()) - set(partitions))):
                 self._file.position += self._file.size * len(batch) // file.metadata.num_rows
                 arrays = [
-                    pa.repeat(unquote(partitions[name]), len(batch)) if name in partitions else batch[name]
+                    pa.repeat(partitions[name], len(batch)) if name in partitions else batch[name]
                     for name in columns.values()
                 ]
                 yield pa.table(arrays, list(columns))
