@@ -74,8 +74,8 @@ async def measure_size(cluster, etcd):
         directory = cluster.get_data_directory(0) / "etcd"
         yield {
             "minute": minute,
-            "database_mb": (directory / "member/snap/db").stat().st_size // 10**6,
-            "directory_mb": sum(path.stat().st_size for path in directory.rglob("*")) // 10**6,
+            "database_mb": int((await etcd.call("maintenance/status", {}))["dbSize"]) // 10**6,
+            "directory_mb": sum(path.lstat().st_size for path in directory.rglob("*")) // 10**6,
             "etcd_rss_mb": get_processes(cluster)[1].memory_info().rss // 10**6,
         }
 

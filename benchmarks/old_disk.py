@@ -63,7 +63,7 @@ async def run_scenario(deployment, client, scenario):
     await wait_until_async(lambda: send_events(client, "shared"), "the first acknowledgement", 300)
     await client.build()
     stop_nodes([old_node, lagging_node])
-    shutil.copytree(old_node.data_directory, snapshot_directory)
+    shutil.copytree(old_node.data_directory, snapshot_directory, symlinks=True)
     start_nodes([old_node])
     async with EtcdClient(old_node.config) as etcd:
         for _ in range(2500):  # Makes etcd write snapshots and a second log file.

@@ -15,7 +15,8 @@ def write_fake_etcd(directory, version):
 
 
 @pytest.mark.parametrize(
-    ("version", "is_supported"), [("3.3.25", False), ("3.4.16", True), ("3.5.2", False), ("3.6.11", True)]
+    ("version", "is_supported"),
+    [("3.3.25", False), ("3.4.16", True), ("3.5.2", False), ("3.6.11", True), ("3.7.0", False)],
 )
 def test_etcd_on_path_is_used_only_if_supported(tmp_path, monkeypatch, version, is_supported):
     system_path, installed_path = write_fake_etcd(tmp_path, version), Path("installed")

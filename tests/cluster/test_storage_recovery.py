@@ -13,20 +13,8 @@ from coengage.cluster.etcd import EtcdClient
 from coengage.cluster.etcd_wal import read_log_position
 from coengage.cluster.etcd_witness import RevisionWitness
 from coengage.core.errors import UnavailableError
-from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
+from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values, restore_old_disk, save_disk
 from tests.support.waiting import wait_until, wait_until_async
-
-
-def connect_to_member(cluster, index):
-    return EtcdClient(cluster.config, [cluster.config.cluster.storage_nodes[index]])
-
-
-async def read_values(cluster, indexes):
-    values = []
-    for index in indexes:
-        async with connect_to_member(cluster, index) as member:
-            values.append((await member.get("/key", timeout=60)).value)
-    return values
 
 
 def overwrite_files(directory, pattern):
@@ -37,7 +25,7 @@ def overwrite_files(directory, pattern):
 
 
 def alter_database_value(directory):
-    path = directory / "etcd/member/snap/db"
+    path = directory / "etcd/member/checkpoint"
     assert b"new value" in path.read_bytes()
     path.write_bytes(path.read_bytes().replace(b"new value", b"bad value"))
 
@@ -46,7 +34,7 @@ DISK_FAULTS = {
     "old": restore_old_disk,
     "empty": shutil.rmtree,
     "corrupt_files": lambda directory: overwrite_files(directory, "*"),
-    "corrupt_database": lambda directory: overwrite_files(directory, "db"),
+    "corrupt_database": lambda directory: overwrite_files(directory, "checkpoint"),
     "altered_value": alter_database_value,
 }
 
@@ -68,9 +56,11 @@ async def client(cluster):
 async def test_node_catches_up_before_it_answers(cluster, client, fault):
     if fault == "old":
         save_disk(cluster, 0)
-    revision = await client.put("/key", b"new value", timeout=30)
-    async with connect_to_member(cluster, 0) as member:  # A physical compaction flushes the database file.
-        await member.call("kv/compaction", {"revision": revision, "physical": True}, "write")
+    await client.put("/key", b"new value", timeout=30)
+    assert await read_values(cluster, [0]) == [b"new value"]
+    cluster.wait_for_checkpoint(0, b"")
+    (cluster.get_data_directory(0) / "etcd/member/checkpoint").unlink()  # The node writes a new one.
+    cluster.wait_for_checkpoint(0, b"new value")
     cluster.kill_node(0)
     DISK_FAULTS[fault](cluster.get_data_directory(0))
     cluster.start_node(0)
@@ -169,9 +159,9 @@ async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_p
             for _ in range(70):  # Makes etcd write a snapshot.
                 await asyncio.gather(*(client.delete("/absent", timeout=30) for _ in range(16)))
             await client.put("/key", b"new value", timeout=30)
-        faults = [("snap/*.snap", False), ("wal/*.wal", False), ("wal/*.wal", True), ("snap/db", True)]
+        faults = [("wal/*.wal", False), ("wal/*.wal", True), ("snap/db", True)]
         for index, fault in enumerate(faults):
-            damage_files(cluster.get_data_directory(index % 3), *fault)
+            damage_files(cluster.get_data_directory(index), *fault)
             wait_until(lambda index=index: count_log_entries("votes again") > index, f"the repair of {fault}", 90)
             cluster.wait_until_ready()
         lines = [line for node in cluster.nodes for line in node.log_path.read_text().splitlines()]

@@ -22,7 +22,7 @@ async def test_cut_is_unchanged_by_later_writes_and_compaction(log, monkeypatch)
         await log.collect_garbage()
         return catalog
 
-    monkeypatch.setattr("coengage.log.catalog._PAGE_SIZE", 2)
+    monkeypatch.setattr("coengage.log.catalog.MAX_PAGE_SIZE", 2)
     monkeypatch.setattr(cut_module, "read_catalog", compact_after_reading)
     for row_count in (2000, 3, 600):
         await log.append_events(row_count, backfill=row_count == 3)

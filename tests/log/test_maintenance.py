@@ -141,7 +141,7 @@ async def test_full_catalog_refuses_events_but_not_deletions_without_a_controlle
 
 
 async def test_catalog_is_read_in_pages(log, monkeypatch):
-    monkeypatch.setattr("coengage.log.catalog._PAGE_SIZE", 1)
+    monkeypatch.setattr("coengage.log.catalog.MAX_PAGE_SIZE", 1)
     offsets = []
     for _ in range(4):
         await log.compact_log()

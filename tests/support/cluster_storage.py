@@ -13,6 +13,7 @@ from coengage.core.config import parse_config
 from coengage.core.config.cluster import PORTS_PER_NODE
 from tests.support.etcd import run_coroutine
 from tests.support.ports import reserve_ports
+from tests.support.waiting import wait_until
 
 
 class StorageCluster:
@@ -64,6 +65,10 @@ class StorageCluster:
     def resume_node(self, index):
         self.nodes[index].signal_group(signal.SIGCONT)
 
+    def wait_for_checkpoint(self, index, value):
+        path = self.get_data_directory(index) / "etcd/member/checkpoint"
+        wait_until(lambda: path.exists() and value in path.read_bytes(), f"a checkpoint with {value=}", 60)
+
     def wait_until_ready(self):
         """Wait until the etcd member of every started node answers linearizable reads."""
 
@@ -76,10 +81,22 @@ class StorageCluster:
         run_coroutine(read_from_all_members())
 
 
+def connect_to_member(cluster, index):
+    return EtcdClient(cluster.config, [cluster.config.cluster.storage_nodes[index]])
+
+
+async def read_values(cluster, indexes):
+    values = []
+    for index in indexes:
+        async with connect_to_member(cluster, index) as member:
+            values.append((await member.get("/key", timeout=60)).value)
+    return values
+
+
 def save_disk(cluster, index):
     directory = cluster.get_data_directory(index)
     cluster.kill_node(index)
-    shutil.copytree(directory, directory.with_suffix(".old"))
+    shutil.copytree(directory, directory.with_suffix(".old"), symlinks=True)
     cluster.start_node(index)
     cluster.wait_until_ready()
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import hashlib
 import itertools
 import random
 import time
@@ -25,6 +26,7 @@ from coengage.cluster.etcd_messages import (
     Range,
     RangeResult,
     TxnResult,
+    decode_database_chunk,
     decode_range,
     decode_revision,
     decode_txn,
@@ -43,6 +45,7 @@ __all__ = [
 ]  # fmt: skip
 
 DEFAULT_TIMEOUT = 5.0
+MAX_PAGE_SIZE = 500  # Keys per range request. The gateway of etcd 3.4 refuses a response above 4 MiB.
 REVISION_REPORT_PATH = "/etcd/revision"
 
 RequestKind = Literal["read", "idempotent_write", "write"]
@@ -54,6 +57,7 @@ _UNHEDGED_TIMEOUT = 2.0
 _STALLED_READ_SECONDS, _READ_STALL_DURATION = 1.2, 7.5
 _EMPTY_WRITE = Delete("/absent")
 _REPORT_INTERVAL = 1.0
+_DIGEST_BYTES = 32
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
 _REFUSAL_CODES = (3, 5, 9, 11)
@@ -65,6 +69,10 @@ class UnknownOutcomeError(UnavailableError):
 
 class CompactedRevisionError(UnavailableError):
     """The requested revision is older than the history that etcd keeps."""
+
+
+class ResponseTooLargeError(UnavailableError):
+    """The response exceeds the gateway's limit."""
 
 
 class LeaseExpiredError(UnavailableError):
@@ -171,6 +179,20 @@ class EtcdClient:
         with contextlib.suppress(LeaseExpiredError):
             await self.call("lease/revoke", {"ID": str(lease)}, "idempotent_write", timeout)
 
+    async def download_database(self) -> memoryview:
+        """Return a consistent copy of the first member's database file."""
+        content = bytearray()
+        try:
+            async with self._session.post(f"{self._urls[0]}/v3/maintenance/snapshot", data=b"{}") as response:
+                async for line in response.content:
+                    content += decode_database_chunk(line)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"cannot download etcd's database: {error!r}") from error
+        database, digest = memoryview(content)[:-_DIGEST_BYTES], content[-_DIGEST_BYTES:]
+        if (await asyncio.to_thread(hashlib.sha256, database)).digest() != digest:
+            raise UnavailableError(f"the download of etcd's database fails its checksum after {len(content)} bytes")
+        return database
+
     async def discard_lost_revisions(self) -> bool:
         """Return whether etcd's revision has fallen below one that this client has seen, and forget that one."""
         if not self._has_seen_older_revision:
@@ -275,6 +297,8 @@ def _handle_error_response(call: _Call, response: Message) -> None:
         call.unresolved_count -= 1
     elif "has been compacted" in cause:
         raise CompactedRevisionError(cause)
+    elif "received message larger than max" in cause and call.kind == "read":
+        raise ResponseTooLargeError(cause)
     elif "lease not found" in cause:
         raise LeaseExpiredError(cause)
     elif response.get("code") in _REFUSAL_CODES:

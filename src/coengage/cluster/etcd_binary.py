@@ -18,7 +18,8 @@ from coengage.core.config import Config
 from coengage.core.errors import CoengageError, InvalidInputError
 
 # Earlier versions lack learners and our flags, and 3.5.0 to 3.5.2 can lose applied writes in a crash.
-_SUPPORTED_VERSIONS = ">=3.4.16,!=3.5.0,!=3.5.1,!=3.5.2"
+# 3.7 starts from the last snapshot in its log, so it cannot replay from an older checkpoint.
+_SUPPORTED_VERSIONS = ">=3.4.16,!=3.5.0,!=3.5.1,!=3.5.2,<3.7"
 
 logger = structlog.get_logger(__name__)
 
@@ -43,9 +44,9 @@ def _is_supported_etcd(path: Path) -> bool:
         return False
     match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     version = tuple(map(int, match.groups())) if match else ()
-    if version >= (3, 6):
+    if version[:2] == (3, 6):
         logger.warning("this etcd version is untested: 3.4 and 3.5 are tested", path=str(path), version=version)
-    return (3, 4, 16) <= version < (3, 5, 0) or version >= (3, 5, 3)
+    return (3, 4, 16) <= version < (3, 5, 0) or (3, 5, 3) <= version < (3, 7)
 
 
 def install_program(name: str, package_spec: str) -> Path:

@@ -1,17 +1,13 @@
 """The state of a storage node's etcd directory: its Raft log, and a high-water mark that we keep beside it."""
 
-import contextlib
-import re
 import shutil
 from pathlib import Path
 
 import msgspec
 
+from coengage.cluster.etcd_database import EtcdDatabase
 from coengage.cluster.etcd_wal import read_commit_index, write_isolated_log
 from coengage.core.files import write_atomically
-
-# A database page stores each key before its value. Unused pages hold earlier values.
-_APPLIED_INDEX_PATTERN = re.compile(rb"consistent_index(\0{3}.{5})", re.DOTALL)
 
 
 class HighWaterMark(msgspec.Struct, frozen=True):
@@ -42,17 +38,14 @@ class EtcdDisk:
 
     def read_commit_index(self) -> int:
         """Return the index of the last entry that etcd would refuse to overwrite."""
-        applied_indexes = []
-        with contextlib.suppress(OSError):
-            applied_indexes = _APPLIED_INDEX_PATTERN.findall((self.directory / "member/snap/db").read_bytes())
-        return max([read_commit_index(self.directory), *map(int.from_bytes, applied_indexes)])
+        return max(read_commit_index(self.directory), EtcdDatabase(self.directory).read_applied_index())
 
     def write_isolated_copy(self, output_directory: Path) -> None:
         shutil.rmtree(output_directory, ignore_errors=True)
         output_directory.mkdir(0o700)
         write_isolated_log(self.directory, output_directory)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copytree(self.directory / "member/snap", output_directory / "member/snap")
+        source, target = self.directory / "member", output_directory / "member"
+        shutil.copytree(source, target, symlinks=True, ignore=shutil.ignore_patterns("wal*"), dirs_exist_ok=True)
 
     def reset_for_joining(self) -> None:
         shutil.rmtree(self.directory / "member", ignore_errors=True)

@@ -110,8 +110,6 @@ async def _send_request(
 ) -> ForkReport:
     try:
         async with session.request(method, f"http://{address}{_FORKS_PATH}", data=body) as response:
-            if response.status == 404:  # The node runs release 0.2.0.
-                return ForkReport()
             return msgspec.json.decode(await response.read(), type=ForkReport)
     except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
         raise UnavailableError(f"storage node {address} does not answer: {error!r}") from error

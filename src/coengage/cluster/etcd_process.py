@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
-import functools
 import signal
-import sys
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +15,7 @@ from coengage.cluster.addresses import (
     bind_port,
     get_etcd_url,
 )
+from coengage.cluster.etcd_database import EtcdDatabase
 from coengage.cluster.security import get_tls_files, resolve_host
 from coengage.core.config import Config
 
@@ -26,13 +25,13 @@ _FIXED_FLAGS = {
     "log-level": "error",
     "pre-vote": "true",
     "heartbeat-interval": 200,
-    "backend-batch-interval": "1s",  # Saves syncs of the database. Durability rests on the write-ahead log.
+    "backend-batch-interval": "1s",  # Saves CPU. Durability rests on the write-ahead log.
     "max-txn-ops": 4096,
     "max-request-bytes": 8 << 20,
-    # These bound the database and the write-ahead log.
+    # These bound the database.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
-    "max-wals": 2,
+    "max-wals": 0,  # Unlimited: a checkpoint deletes the files that it replaces.
     # The strict check refuses to replace a member while any other member is down.
     "strict-reconfig-check": "false",
 }
@@ -108,19 +107,26 @@ def check_etcd_ports(config: Config) -> None:
 
 
 @contextlib.asynccontextmanager
-async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
+async def run_etcd(
+    config: Config, executable: Path, mode: StartMode, database: EtcdDatabase
+) -> AsyncIterator[asyncio.subprocess.Process]:
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
     environment = ETCD_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
-    exit_with_parent = None
-    if sys.platform == "linux":
-        exit_with_parent = functools.partial(ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGKILL)
-    process = await asyncio.create_subprocess_exec(
-        executable.absolute(),
-        *create_etcd_arguments(config, mode),
-        env=environment,
-        cwd=config.cluster.etcd_socket_directory,
-        preexec_fn=exit_with_parent,
-    )
+    prctl = ctypes.CDLL(None).prctl
+
+    def prepare_child() -> None:
+        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        database.link_memory_file(memory_file.fileno())
+
+    with await asyncio.to_thread(database.load_checkpoint) as memory_file:
+        process = await asyncio.create_subprocess_exec(
+            executable.absolute(),
+            *create_etcd_arguments(config, mode),
+            env=environment,
+            cwd=config.cluster.etcd_socket_directory,
+            pass_fds=[memory_file.fileno()],
+            preexec_fn=prepare_child,
+        )
     try:
         yield process
     finally:
@@ -130,3 +136,4 @@ async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIt
                 await asyncio.wait_for(process.wait(), 1)
             process.kill()
         await process.wait()
+        database.remove_link()

@@ -1,19 +1,20 @@
 """Requests that a storage node sends to the other etcd members, to check and replace its own member."""
 
 import asyncio
+import base64
 import collections
 import contextlib
 import time
 
 import msgspec
+import xxhash
 
 from coengage.cluster.addresses import ETCD_CHECK_PORT_OFFSET
-from coengage.cluster.etcd import Compare, EtcdClient, Put, Range
+from coengage.cluster.etcd import MAX_PAGE_SIZE, Compare, EtcdClient, Put, Range, ResponseTooLargeError
 from coengage.cluster.etcd_messages import Message
 from coengage.cluster.etcd_process import get_peer_url
 from coengage.core.config import Config
 from coengage.core.errors import CorruptFileError, UnavailableError
-from coengage.core.files import compute_checksum
 
 _BARRIER_KEY = "/cluster/barrier"
 _DEPARTURE_KEY, _DEPARTURE_TTL_SECONDS = "/cluster/departure", 6
@@ -74,29 +75,39 @@ class EtcdRoster:
         """Raise UnavailableError until the learner has caught up."""
         await self._change_member("promote", {"ID": member_id})
 
-    async def compare_databases(self) -> None:
-        """Raise CorruptFileError if a majority agrees on keys and values that differ from the own member's."""
+    async def compare_databases(self) -> bool:
+        """Return whether a majority has the own member's database. Raise CorruptFileError if it has another."""
         own_checksum, checksums = await self.collect_checksums()
         checksum, count = collections.Counter(checksums).most_common(1)[0]
-        if own_checksum and checksum and own_checksum != checksum and count >= self._config.cluster.majority:
+        is_decided = bool(own_checksum and checksum) and count >= self._config.cluster.majority
+        if is_decided and own_checksum != checksum:
             raise CorruptFileError("etcd's database differs from the majority's")
+        return is_decided
 
     async def collect_checksums(self) -> tuple[str | None, list[str | None]]:
         """Return the checksum of the own database and those of all members, at one revision. None: no answer."""
-        revision = (await self._etcd.range(_BARRIER_KEY)).revision
         addresses = self._config.cluster.storage_nodes
-        checksums = [await self._compute_database_checksum(address, revision) for address in addresses]
+        try:
+            revision = (await self._etcd.range(_BARRIER_KEY)).revision
+        except UnavailableError:
+            return None, [None] * len(addresses)
+        checksums = await asyncio.gather(*(self._compute_database_checksum(address, revision) for address in addresses))
         return checksums[addresses.index(self._config.node.address)], checksums
 
     async def _compute_database_checksum(self, address: str, revision: int) -> str | None:
-        # etcd's database has no checksums, and the gateway of etcd 3.4 has no route for HashKV.
-        all_keys = Range("\0", end="\0", revision=revision)
+        # The gateway of etcd 3.4 has no route for HashKV. Pages stay encoded, because they may be malformed.
+        request, digest = Range("\0", end="\0", revision=revision).encode(), xxhash.xxh3_64()
         async with EtcdClient(self._config, [address], ETCD_CHECK_PORT_OFFSET) as member:
-            try:
-                response = await member.call("kv/range", all_keys.encode(), timeout=_TIMEOUT)
-            except UnavailableError:
-                return None
-        return compute_checksum([msgspec.json.encode(response.get("kvs"), order="sorted")])
+            with contextlib.suppress(UnavailableError):
+                while True:
+                    page = await _read_page(member, request, MAX_PAGE_SIZE)
+                    for item in page.get("kvs", ()):
+                        digest.update(msgspec.json.encode(item, order="sorted"))
+                    last_key = base64.b64decode(page["kvs"][-1].get("key", "")) if page.get("more") else b""
+                    if last_key < request["key"]:  # The last page, or a corrupt key.
+                        return digest.hexdigest()
+                    request["key"] = last_key + b"\0"
+        return None
 
     async def _list_members(self) -> dict[str, Message]:
         await self._etcd.get(_BARRIER_KEY, timeout=_TIMEOUT)  # The list is a local read: select a current member.
@@ -107,3 +118,12 @@ class EtcdRoster:
 
     def _decode_members(self, response: Message) -> dict[str, Message]:
         return {self._addresses.get(url := member["peerURLs"][0], url): member for member in response["members"]}
+
+
+async def _read_page(member: EtcdClient, request: Message, limit: int) -> Message:
+    try:
+        return await member.call("kv/range", request | {"limit": limit}, timeout=_TIMEOUT)
+    except ResponseTooLargeError:
+        if limit == 1:
+            raise
+        return await _read_page(member, request, limit // 2)

@@ -1,4 +1,4 @@
-"""Checks that a running etcd member could restart from its files. etcd itself reads most of them only at its start."""
+"""Checks that a running etcd member could restart from its log files, which etcd itself reads only at its start."""
 
 import time
 from dataclasses import dataclass, field, replace
@@ -6,12 +6,13 @@ from pathlib import Path
 
 import xxhash
 
-from coengage.cluster.etcd_wal import LogCursor, LogPosition, is_snapshot_intact
+from coengage.cluster.etcd_database import EtcdDatabase
+from coengage.cluster.etcd_wal import LogCursor, get_first_index, list_log_files
 from coengage.core.errors import CorruptFileError
 
 _CPU_SHARE, _MAX_INTERVAL = 0.002, 30.0
 _READ_BYTES = 1 << 20
-_RETRY_DELAY = 0.5  # etcd may have been replacing a file.
+_RETRY_DELAY = 0.5  # A file may have been in the middle of its creation or removal.
 
 
 @dataclass
@@ -20,11 +21,11 @@ class _VerifiedPrefix:
     digest: int = xxhash.xxh3_64_intdigest(b"")  # Hashing the bytes again is much faster than decoding their records.
 
 
-class DiskVerifier:
+class LogVerifier:
     """For one run of etcd. Its methods block."""
 
-    def __init__(self, etcd_directory: Path) -> None:
-        self._directory = etcd_directory / "member"
+    def __init__(self, etcd_directory: Path, database: EtcdDatabase) -> None:
+        self._directory, self._database = etcd_directory, database
         self._prefixes: dict[Path, _VerifiedPrefix] = {}
         self._required_index = 0
         self.due_time = 0.0  # Monotonic.
@@ -41,19 +42,15 @@ class DiskVerifier:
 
     def _find_damage(self) -> str | None:
         try:
-            (self._directory / "snap/db").stat()
-            paths = sorted((self._directory / "wal").glob("*.wal"))
+            paths = list_log_files(self._directory)
             self._prefixes = {path: _extend_prefix(path, self._prefixes.get(path, _VerifiedPrefix())) for path in paths}
-            cursors = [prefix.cursor for prefix in self._prefixes.values()]
-            snapshot = max((cursor.snapshot for cursor in cursors), default=LogPosition())
-            snapshot_path = self._directory / f"snap/{snapshot.term:016x}-{snapshot.entry_index:016x}.snap"
-            if snapshot.entry_index and not is_snapshot_intact(snapshot_path.read_bytes()):
-                return f"{snapshot_path.name} fails its checksum"
+            (self._directory / "member/snap/db").lstat()  # etcd opens it to send a snapshot or a checkpoint.
         except (OSError, CorruptFileError) as error:
             return str(error)
-        first_indexes = [int(path.stem.partition("-")[2], 16) for path in paths]
-        if not paths or first_indexes[0] > snapshot.entry_index:
-            return f"no log file covers the snapshot at entry_index={snapshot.entry_index}"
+        cursors = [prefix.cursor for prefix in self._prefixes.values()]
+        first_indexes, replay_index = list(map(get_first_index, paths)), self._database.snapshot.position.entry_index
+        if not paths or first_indexes[0] > replay_index:
+            return "no log file covers the checkpoint"
         required_indexes = [*(index - 1 for index in first_indexes[1:]), self._required_index]
         for path, cursor, first, required in zip(paths, cursors, first_indexes, required_indexes, strict=True):
             if max(cursor.position.entry_index, first - 1) < required:

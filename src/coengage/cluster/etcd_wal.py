@@ -1,10 +1,12 @@
-"""Reads the end of etcd's write-ahead log, which etcd reports only after it has started to vote, and copies the log.
+"""Reads, copies and trims etcd's write-ahead log. etcd reports the log's end only after it has started to vote.
 
 A log file is a sequence of frames: a 64-bit length word, a Protocol Buffers record, and padding.
 """
 
 import contextlib
+import itertools
 import mmap
+import os
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -31,6 +33,17 @@ class LogPosition(NamedTuple):
     entry_index: int = 0
 
 
+class RaftSnapshot(NamedTuple):
+    """A position from which etcd can replay its log, and the file with the membership at that position."""
+
+    position: LogPosition = LogPosition()
+    content: bytes = b""
+
+    @property
+    def file_name(self) -> str:
+        return f"{self.position.term:016x}-{self.position.entry_index:016x}.snap"
+
+
 @dataclass
 class LogCursor:
     """The end of the records that were read from one log file."""
@@ -38,7 +51,6 @@ class LogCursor:
     offset: int = 0
     checksum: int = 0
     position: LogPosition = field(default_factory=LogPosition)
-    snapshot: LogPosition = field(default_factory=LogPosition)
 
     def read_intact_records(self, file: BinaryIO) -> Iterator[tuple[bytes, int, bytes]]:
         """Yield the frame, type and data of each record from `offset` up to the first that is torn or corrupt."""
@@ -52,46 +64,71 @@ class LogCursor:
                 checksum = record[_RECORD_CHECKSUM] if record_type == _CHECKSUM_RECORD else self.checksum
                 if len(body) < size + padding or google_crc32c.extend(checksum, data) != record[_RECORD_CHECKSUM]:
                     return
-                position = _decode_position(record_type, data)
+                self.position = max(self.position, _decode_position(record_type, data))
                 self.offset, self.checksum = file.tell(), record[_RECORD_CHECKSUM]
-                self.position = max(self.position, position)
-                self.snapshot = position if record_type == _SNAPSHOT_RECORD else self.snapshot
                 yield header + body, record_type, data
 
 
-def is_snapshot_intact(content: bytes) -> bool:
-    with contextlib.suppress(LookupError, TypeError):
-        fields = _decode_fields(content)
-        return google_crc32c.value(fields[_SNAPSHOT_FILE_DATA]) == fields[_SNAPSHOT_FILE_CHECKSUM]
-    return False
+def list_log_files(etcd_directory: Path) -> list[Path]:
+    return sorted(etcd_directory.glob("member/wal/*.wal"))
+
+
+def get_first_index(log_path: Path) -> int:
+    return int(log_path.stem.partition("-")[2], 16)
+
+
+def list_snapshot_files(etcd_directory: Path) -> dict[LogPosition, Path]:
+    paths = etcd_directory.glob("member/snap/*.snap")
+    return {LogPosition(*(int(part, 16) for part in path.stem.split("-"))): path for path in paths}
+
+
+def read_newest_snapshot(etcd_directory: Path) -> RaftSnapshot:
+    """Return the newest snapshot from which etcd would start: intact, committed, and durably recorded in the log."""
+    paths, commit_index = list_snapshot_files(etcd_directory), read_commit_index(etcd_directory)
+    for log_path, record_type, data in _read_records_backward(etcd_directory):
+        if record_type != _SNAPSHOT_RECORD:
+            continue
+        with contextlib.suppress(LookupError, TypeError, FileNotFoundError), log_path.open("rb") as log_file:
+            position = _decode_position(record_type, data)
+            fields = _decode_fields(content := paths[position].read_bytes())
+            is_intact = google_crc32c.value(fields[_SNAPSHOT_FILE_DATA]) == fields[_SNAPSHOT_FILE_CHECKSUM]
+            if is_intact and position.entry_index <= commit_index:
+                os.fsync(log_file)
+                return RaftSnapshot(position, content)
+    return RaftSnapshot()
+
+
+def remove_log_prefix(etcd_directory: Path, snapshot_index: int) -> None:
+    """Delete the log files that a replay from `snapshot_index` doesn't read."""
+    for path, next_path in itertools.pairwise(list_log_files(etcd_directory)):
+        if get_first_index(next_path) > snapshot_index:
+            return
+        path.unlink()
 
 
 def read_log_position(etcd_directory: Path) -> LogPosition:
     """Return the position of the last readable entry or snapshot, or (0, 0) if there is none."""
     position = LogPosition()
-    for path in sorted(etcd_directory.glob("member/wal/*.wal"), reverse=True):
-        for frame in _read_frames_backward(path):
-            with contextlib.suppress(LookupError, TypeError):  # A power loss can tear the last frames.
-                record = _decode_fields(frame)
-                position = max(position, _decode_position(record[_RECORD_TYPE], record[_RECORD_DATA]))
-                if record[_RECORD_TYPE] == _ENTRY_RECORD:
-                    return position
+    for _, record_type, data in _read_records_backward(etcd_directory):
+        with contextlib.suppress(LookupError, TypeError):
+            position = max(position, _decode_position(record_type, data))
+            if record_type == _ENTRY_RECORD:
+                return position
     return position
 
 
 def read_commit_index(etcd_directory: Path) -> int:
     """Return the last recorded commit index. etcd does not sync it, so later entries may be committed too."""
-    for path in sorted(etcd_directory.glob("member/wal/*.wal"), reverse=True):
-        for frame in _read_frames_backward(path):
+    for _, record_type, data in _read_records_backward(etcd_directory):
+        if record_type == _STATE_RECORD:
             with contextlib.suppress(LookupError, TypeError):
-                if (record := _decode_fields(frame))[_RECORD_TYPE] == _STATE_RECORD:
-                    return _decode_fields(record[_RECORD_DATA])[_STATE_COMMIT_INDEX]
+                return _decode_fields(data)[_STATE_COMMIT_INDEX]
     return 0
 
 
 def write_isolated_log(etcd_directory: Path, output_directory: Path) -> None:
     """Copy the log with all entries committed, and with another cluster ID, which the other members reject."""
-    paths = sorted(etcd_directory.glob("member/wal/*.wal"))
+    paths = list_log_files(etcd_directory)
     for directory in ("member", "member/wal"):
         (output_directory / directory).mkdir(0o700)
     checksum = 0
@@ -132,6 +169,15 @@ def _decode_position(record_type: int, data: bytes) -> LogPosition:
         return LogPosition()
     fields = _decode_fields(data)
     return LogPosition(*(fields[number] for number in _POSITION_FIELDS[record_type]))
+
+
+def _read_records_backward(etcd_directory: Path) -> Iterator[tuple[Path, int, bytes]]:
+    """Yield the file, type and data of each readable record, without verifying it."""
+    for path in reversed(list_log_files(etcd_directory)):
+        for frame in _read_frames_backward(path):
+            with contextlib.suppress(LookupError):  # A power loss can tear the last frames.
+                record = _decode_fields(frame)
+                yield path, record[_RECORD_TYPE], record[_RECORD_DATA]
 
 
 def _read_frames_backward(path: Path) -> Iterator[bytes]:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from coengage.cluster.etcd import EtcdClient, KeyValue, Range, get_prefix_end
+from coengage.cluster.etcd import MAX_PAGE_SIZE, EtcdClient, KeyValue, Range, get_prefix_end
 from coengage.core.errors import CorruptFileError
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 
@@ -17,7 +17,6 @@ COMMIT_COUNTER_KEY = f"{RECENT_PREFIX}counter"  # Its version counts the commits
 NEWEST_KEY = "/log/newest"  # Its mod_revision is the offset of the last commit that changes a graph.
 PIN_KEY = "/log/pin"  # The revisions in the names of the running build's files, one per line. Empty: all files.
 
-_PAGE_SIZE = 500  # The gateway of etcd 3.4 refuses a response above 4 MiB.
 _SEGMENT_DECODER = msgspec.msgpack.Decoder(Segment)
 
 
@@ -46,7 +45,7 @@ async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
     # etcd loads a whole range to filter it by revision. A merged segment's name has a revision above its offsets.
     starts = [(written_prefix, "", after_revision and after_revision + 1), (merged_prefix, f"{after_revision:012d}", 0)]
     reads = [
-        Range(prefix + start, end=get_prefix_end(prefix), limit=_PAGE_SIZE, min_mod_revision=min_revision)
+        Range(prefix + start, end=get_prefix_end(prefix), limit=MAX_PAGE_SIZE, min_mod_revision=min_revision)
         for prefix, start, min_revision in starts
     ]
     result = await etcd.txn([], reads)
