@@ -145,9 +145,12 @@ async def test_five_nodes_survive_a_full_restart_with_two_lost(tmp_path):
 
 def damage_files(directory, pattern, is_deletion):
     for path in directory.glob(f"etcd/member/{pattern}"):
+        if is_deletion:
+            path.unlink()
+            continue
         with path.open("r+b") as file:
             byte = os.pread(file.fileno(), 1, 100)[0]
-            path.unlink() if is_deletion else os.pwrite(file.fileno(), bytes([byte ^ 1]), 100)
+            os.pwrite(file.fileno(), bytes([byte ^ 1]), 100)
 
 
 async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_path):
