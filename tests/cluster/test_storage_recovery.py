@@ -162,7 +162,7 @@ async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_p
             for _ in range(70):  # Makes etcd write a snapshot.
                 await asyncio.gather(*(client.delete("/absent", timeout=30) for _ in range(16)))
             await client.put("/key", b"new value", timeout=30)
-        faults = [("wal/*.wal", False), ("wal/*.wal", True), ("snap/db", True)]
+        faults = [("wal/*.wal", False), ("wal/*.wal", True), ("snap/db*", True)]  # A literal pattern skips the link.
         for index, fault in enumerate(faults):
             damage_files(cluster.get_data_directory(index), *fault)
             wait_until(lambda index=index: count_log_entries("votes again") > index, f"the repair of {fault}", 90)

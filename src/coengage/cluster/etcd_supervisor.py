@@ -135,7 +135,6 @@ class EtcdSupervisor:
             await self._verify_files(int(status.get("raftAppliedIndex", 0)))
         if status.get("isLearner"):
             await self._roster.promote_learner(status["header"]["member_id"])
-            logger.info("etcd has caught up and votes again")
         request_time, earlier_reports = time.monotonic(), dict(self.reported_revisions)
         revision = (await own_member.range("/", timeout=2)).revision
         self._contact_time = request_time
@@ -146,6 +145,8 @@ class EtcdSupervisor:
             await self._check_forks()
             self._checked_period = period
         mark = HighWaterMark(status["header"]["cluster_id"], int(status["raftAppliedIndex"]), revision)
+        if self._disk.mark.is_joining:  # A restart can cancel `promote_learner` after it has taken effect.
+            logger.info("etcd has caught up and votes again")
         if mark != self._disk.mark:
             with contextlib.suppress(OSError):  # An older mark stays valid.
                 await asyncio.to_thread(self._disk.write_mark, mark)
