@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
+import psutil
 import pytest
 
 from coengage import Client
@@ -20,7 +21,13 @@ from coengage.cli.supervisor_process import NodeProcess
 from coengage.core.config import load_config
 from coengage.core.errors import CoengageError
 from tests.support.cluster import LocalCluster
-from tests.support.version_traffic import check_requests, generate_group_events, repeat_in_threads
+from tests.support.version_traffic import (
+    GROUP_COUNT,
+    check_group_items,
+    check_requests,
+    generate_group_events,
+    repeat_in_threads,
+)
 from tests.support.waiting import wait_until
 
 STALE_AFTER = 8
@@ -128,6 +135,37 @@ def test_rollback_publishes_the_old_graph_with_its_age(cluster, client):
     assert restored["version"] > new["version"] and restored | {"version": old["version"]} == old
     assert time.monotonic() - old_time < client.get_status()["graph_age_seconds"]
     assert {send_request(endpoint)["version"] for endpoint in cluster.endpoints} == {restored["version"]}
+
+
+def test_rollback_resumes_the_previous_live_state(cluster, client):
+    def list_live_files():
+        paths = Path(f"/proc/{server.pid}/fd").iterdir()
+        return {path.stat().st_ino for path in paths if "coengage-live" in os.path.realpath(path)}
+
+    def send_event(user_id, group):
+        client.send_events([{"user_id": user_id, "item_id": f"item-{group}-0-0"}])
+
+    def get_items(user_id):
+        return client.recommend(user_id, sources=["u2i2i"]).items
+
+    server = psutil.Process(cluster.get_node("server-0")["pid"])
+    client.build()
+    send_event("early", 1)
+    send_event("deleted", 2)
+    client.build()
+    (request_process,) = server.children()
+    wait_until(lambda: sum("coengage-live" in file.path for file in request_process.memory_maps()) == 1, "the unload")
+    live_files, hidden_item = list_live_files(), get_items("early")[0]
+    for group in range(GROUP_COUNT):
+        send_event(f"late-{group}", group)
+    client.hide_items(hidden_item)
+    client.delete_users("deleted")
+    client.rollback()
+    assert list_live_files() == live_files and len(live_files) == 2
+    for user_id, group in [("early", 1), *((f"late-{group}", group) for group in range(GROUP_COUNT))]:
+        check_group_items(get_items(user_id), group)
+    assert hidden_item not in get_items("early") and not get_items("deleted")
+    client.unhide_items(hidden_item)
 
 
 def test_failed_builds_name_their_cause_and_the_graph_turns_stale(cluster, client, fault_directory):

@@ -4,10 +4,12 @@ import asyncio
 import os
 import shutil
 import time
+from unittest.mock import Mock
 
 import pytest
 
 from coengage.build.progress import BuildError
+from coengage.cli.node_files import override_config
 from coengage.cluster.etcd import Delete, EtcdClient, Put
 from coengage.controller import publisher
 from coengage.controller.build_runner import check_manifest
@@ -18,6 +20,7 @@ from coengage.core.files import FileReference
 from coengage.server.versions import agent as version_agent
 from coengage.server.versions import files as version_files
 from coengage.server.versions import lease as version_lease
+from coengage.server.versions import shard_loader
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until
@@ -45,6 +48,10 @@ async def wait_for(predicate, description):
 
 async def wait_for_version(servers, version):
     await wait_for(lambda: all(server.shared.read().version == version for server in servers), f"{version=}")
+
+
+def has_image(build_id):
+    return any(f"coengage-{build_id}" in os.path.realpath(entry) for entry in os.scandir("/proc/self/fd"))
 
 
 async def start_servers(cluster, names, **options):
@@ -95,12 +102,39 @@ async def test_busy_server_keeps_no_third_image_when_a_load_precedes_an_unload(c
     await cluster.publish_graph("second", shard_count=1)
     server.host.replay_allowed.clear()
     publication = asyncio.create_task(cluster.publish_graph("third", shard_count=1))
-
-    def has_image(build_id):
-        return any(f"coengage-{build_id}" in os.path.realpath(entry) for entry in os.scandir("/proc/self/fd"))
-
     await wait_for(lambda: has_image("third") and not has_image("first"), "the first image to close")
     await cancel_task(publication)
+
+
+@pytest.mark.parametrize("is_unloaded", [False, True])
+async def test_rollback_reuses_the_previous_image(cluster, monkeypatch, is_unloaded):
+    servers = await start_servers(cluster, "ab")
+    await cluster.publish_graph("second")
+    monkeypatch.setattr(shard_loader, "create_image", Mock(side_effect=MemoryError))
+    for version in (3, 4):
+        if is_unloaded:
+            await wait_for(lambda: all(len(server.host.shards) == 1 for server in servers), "the unload")
+        await cluster.loop.publish_graph(cluster.loop.publication.previous.graph)
+        await wait_for_version(servers, version)
+    shard_loader.create_image.assert_not_called()
+
+
+@pytest.mark.parametrize("cause", ["timeout", "prefetch", "load"])
+async def test_standby_is_released(cluster, etcd, cause):
+    if cause == "timeout":
+        cluster.config = override_config(cluster.config, serving={"standby_duration": "1s"})
+    (server,) = await start_servers(cluster, "a", shard_count=1)
+    await cluster.publish_graph(cause, shard_count=1)
+    await cluster.publish_graph("current", shard_count=1)
+    await wait_for(lambda: server.host.shards.keys() == {3}, "the unload")
+    assert has_image(cause) or cause == "timeout"
+    graph = await cluster.store_graph("next", shard_count=1)
+    if cause == "prefetch":
+        await etcd.txn([], encode_manifest(await read_manifest(etcd, "next"), is_partial=True))
+    elif cause == "load":
+        server.host.replay_allowed.clear()
+        cluster.push_async_callback(cancel_task, asyncio.create_task(cluster.loop.publish_graph(graph)))
+    await wait_for(lambda: not has_image(cause), "the image to close")
 
 
 async def test_files_of_two_versions_are_kept(cluster):

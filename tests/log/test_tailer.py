@@ -218,3 +218,24 @@ async def test_running_server_replays_recent_events_that_a_wrong_majority_has_st
     async with run_consumer(tailer, log_offset=log_offset) as consumer:
         assert await consumer.wait_for_rows() == log.get_expected_rows()
     assert_times_since(consumer.times_ms, start_time)
+
+
+async def test_second_replay_ends_after_a_new_read_and_corrects_its_times(log, tailer, monkeypatch):
+    consumer, is_blocked, is_resumed = Consumer(tailer.subscribe(ALL_SLOTS, 0)), asyncio.Event(), asyncio.Event()
+
+    async def apply_chunk(chunk):
+        if consumer.subscription.caught_up.is_set():
+            is_blocked.set()
+            await is_resumed.wait()
+        await consumer.apply_chunk(chunk)
+
+    async with run_in_background(consumer.subscription.run(apply_chunk)):
+        await is_blocked.wait()
+        start_time = time.time()
+        monkeypatch.setattr(ClusterClock, "read_time", AsyncMock(return_value=ClusterTime(1, 1, 1)))
+        await log.append_events(5)
+        consumer.subscription.start_replay()
+        is_resumed.set()
+        await consumer.subscription.caught_up.wait()
+    assert sorted(consumer.rows) == log.get_expected_rows()
+    assert_times_since(consumer.times_ms, start_time)

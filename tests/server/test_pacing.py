@@ -6,7 +6,6 @@ import pytest
 
 from coengage.retrieval.memory import HUGE_PAGE_SIZE, map_aligned_file
 from coengage.server.pacing import BYTES_PER_CORE_SECOND, Pacer
-from coengage.server.shared_memory import SharedFile
 from tests.support.waiting import wait_until_async
 
 FILE_SIZE = 3 * HUGE_PAGE_SIZE
@@ -18,17 +17,27 @@ async def create_pacer(is_busy):
     return pacer
 
 
-@pytest.fixture
-def file(monkeypatch):
-    """A file of which a busy server frees one huge page during a test."""
+@pytest.fixture(autouse=True)
+def slow_release(monkeypatch):
+    """Without new allocations, a busy server frees one huge page during a test."""
     monkeypatch.setattr("coengage.server.pacing.MIN_RELEASE_BYTE_RATE", 1)
-    file = SharedFile("pacing-test")
+
+
+def create_file(pacer):
+    file = pacer.create_file("pacing-test")
     file.path.write_bytes(b"\1" * FILE_SIZE)
     return file
 
 
 def is_open(file):
     return "pacing-test" in os.path.realpath(file.path)
+
+
+async def wait_for_size(file, size):
+    async def has_shrunk():
+        return file.get_allocated_size() == size
+
+    await wait_until_async(has_shrunk, f"an allocated {size=}")
 
 
 @pytest.mark.parametrize("is_busy", [False, True])
@@ -39,8 +48,9 @@ async def test_only_a_busy_server_limits_its_downloads(is_busy):
     assert wait.cancel() == is_busy
 
 
-async def test_idle_server_frees_memory_at_once(file):
-    await (await create_pacer(is_busy=False)).release_memory(file)
+async def test_idle_server_frees_memory_at_once():
+    pacer = await create_pacer(is_busy=False)
+    pacer.release_memory(file := create_file(pacer))
 
     async def is_closed():
         return not is_open(file)
@@ -48,20 +58,34 @@ async def test_idle_server_frees_memory_at_once(file):
     await wait_until_async(is_closed, "the file to close")
 
 
-async def test_busy_server_frees_unmapped_memory_gradually_until_the_next_load(file):
-    pacer, memory = await create_pacer(is_busy=True), map_aligned_file(file.path, writable=False)
-    await pacer.release_memory(file)
+async def test_busy_server_frees_unmapped_memory_gradually():
+    file = create_file(pacer := await create_pacer(is_busy=True))
+    memory = map_aligned_file(file.path, writable=False)
+    pacer.release_memory(file)
     await asyncio.sleep(0.3)
     assert file.get_allocated_size() == FILE_SIZE
     assert memory.all()
     del memory
-
-    async def has_shrunk():
-        return file.get_allocated_size() == FILE_SIZE - HUGE_PAGE_SIZE
-
-    await wait_until_async(has_shrunk, "the first step")
+    await wait_for_size(file, FILE_SIZE - HUGE_PAGE_SIZE)
     assert is_open(file)
     with pytest.raises(BlockingIOError):
         map_aligned_file(file.path, writable=False)
     await pacer.finish_releases()
     assert not is_open(file)
+
+
+@pytest.mark.parametrize("steps", [["download"], ["copy"], ["download", "copy"]])
+async def test_busy_server_frees_as_much_as_the_next_load_allocates(steps):
+    file = create_file(pacer := await create_pacer(is_busy=True))
+    pacer.release_memory(file)
+    await wait_for_size(file, FILE_SIZE - HUGE_PAGE_SIZE)
+    next_file, size = pacer.create_file("next"), 3 * HUGE_PAGE_SIZE // 2
+    if "download" in steps:
+        await pacer.wait_for_bytes(size)
+    if "copy" in steps:  # It reuses the page cache of a download.
+        next_file.path.write_bytes(bytes(size))
+    await wait_for_size(file, FILE_SIZE - 2 * HUGE_PAGE_SIZE)
+    await asyncio.sleep(0.2)
+    assert file.get_allocated_size() == FILE_SIZE - 2 * HUGE_PAGE_SIZE
+    pacer.release_memory(next_file)
+    await pacer.finish_releases()

@@ -45,6 +45,9 @@ class RecordingHost:
     async def unload(self, version):
         del self.shards[version]
 
+    async def release_live_state(self, image_path):
+        pass
+
     def set_routes(self, routes):
         self.routes = routes
 

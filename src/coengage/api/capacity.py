@@ -31,7 +31,7 @@ class CapacityPlan:
     shard_count: int
     process_count: int  # Request processes per server.
     task_memory: int
-    server_memory_bytes: int  # Per server, during a version switch.
+    server_memory_bytes: int  # Per server, with two versions.
     worker_memory_bytes: int  # Per worker, without the page cache.
     serving_cores: float  # Busy cores of all server and storage processes.
     build_seconds: int

@@ -155,8 +155,12 @@ class Scenario:
 
     @property
     def server_memory_bytes(self) -> float:
-        """During a switch, when a server holds two versions and their live states."""
-        live_spans = self.replayed_seconds, self.replayed_seconds + self.workload.refresh_seconds
+        """At the end of a standby, when a server holds two versions and their live states."""
+        served_spans = (
+            min(_DEFAULTS.serving.standby_duration, self.workload.refresh_seconds),
+            self.workload.refresh_seconds,
+        )
+        live_spans = [self.replayed_seconds + seconds for seconds in served_spans]
         live_bytes = sum(replace(self, live_seconds=seconds).estimate("live_bytes") for seconds in live_spans)
         return 2 * self.shard_bytes + live_bytes + _PROCESS_BYTES * (1 + self.layout.process_count)
 

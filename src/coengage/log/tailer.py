@@ -100,15 +100,23 @@ class Subscription:
         self.applied_at = -math.inf  # The monotonic start time of the last read that was fully applied.
         self.caught_up = asyncio.Event()
         self._has_priority = False
+        self._replay_count = 0
         self._wait_for_segments, self._history = wait_for_segments, history
         self._window = Window(log_offset)
         self._event_reader, self._directive_reader = event_reader, directive_reader
         self._event_offset = self._directive_offset = 0  # Everything up to these offsets is applied.
         self._deletions = _NO_DIRECTIVES  # The applied deletions above `_event_offset`, newest first.
 
+    def start_replay(self) -> None:
+        """Treat the next read like the first one, after `apply` has blocked for long. It sets `caught_up` again."""
+        self.caught_up.clear()
+        self._has_priority = False
+        self._replay_count += 1
+
     async def run(self, apply: _Apply) -> NoReturn:
         """Pass the log to `apply` until cancelled. A failed read is repeated, because it may have met compaction."""
         while True:
+            replay_count = self._replay_count
             try:
                 if not self._event_offset:
                     self._window = await self._history.create_window(self._window.after_offset)
@@ -120,8 +128,9 @@ class Subscription:
                 logger.warning("cannot read the log", offset=self._event_offset, error=str(error))
             else:
                 self.applied_at = poll.started_at
-                self.caught_up.set()
-                self._has_priority |= time.monotonic() - poll.started_at < _PRIORITY_LAG
+                if replay_count == self._replay_count:
+                    self.caught_up.set()
+                    self._has_priority |= time.monotonic() - poll.started_at < _PRIORITY_LAG
 
     async def _apply_directives(self, catalog: Catalog, apply: _Apply) -> None:
         unapplied = Window(self._directive_offset)

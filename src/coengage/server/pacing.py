@@ -5,7 +5,6 @@ import os
 import time
 from collections.abc import Callable
 
-from coengage.core.tasks import cancel_tasks
 from coengage.retrieval.memory import HUGE_PAGE_SIZE
 from coengage.server.shared_memory import SharedFile
 
@@ -13,6 +12,7 @@ BUSY_RESPONSE_RATE = 1000.0  # Per second. Below this rate, background work runs
 BYTES_PER_CORE_SECOND = 15e6  # Of downloads.
 MIN_RELEASE_BYTE_RATE = 8e6
 _SAMPLE_INTERVAL = 0.25
+_RELEASE_INTERVAL = 0.05
 _BURST_SECONDS = 0.01
 
 
@@ -25,8 +25,10 @@ class Pacer:
         self._response_count, self._sampled_at = count_responses(), time.monotonic()
         self._is_busy = False
         self._due_time = 0.0
-        self._releases: set[asyncio.Task[None]] = set()
-        self._release_lock = asyncio.Lock()
+        self._used_files: set[SharedFile] = set()
+        self._released_files: dict[SharedFile, float] = {}  # With their bytes per second, oldest first.
+        self._release_task: asyncio.Task[None] | None = None
+        self._due_bytes = 0.0  # To be freed in the next step.
 
     def is_busy(self) -> bool:
         now = time.monotonic()
@@ -42,26 +44,46 @@ class Pacer:
 
     async def wait_for_bytes(self, byte_count: int) -> None:
         if self.is_busy():
+            self._due_bytes += byte_count
             now, seconds = time.monotonic(), byte_count / (BYTES_PER_CORE_SECOND * self._core_count)
             self._due_time = max(self._due_time, now - _BURST_SECONDS) + seconds
             await asyncio.sleep(self._due_time - now)
 
-    async def release_memory(self, file: SharedFile) -> None:
+    def create_file(self, name: str, size: int = 0) -> SharedFile:
+        self._used_files.add(file := SharedFile(name, size))
+        return file
+
+    def release_memory(self, file: SharedFile) -> None:
         """Start to free and close `file`. A virtual machine's network can stall while its host reclaims free memory."""
-        task = asyncio.create_task(self._release_gradually(file))
-        self._releases.add(task)
-        task.add_done_callback(self._releases.discard)
-        await asyncio.sleep(0)  # A task that is cancelled before it starts would not close the file.
+        self._used_files.remove(file)
+        self._released_files[file] = max(file.get_allocated_size() / self._max_release_seconds, MIN_RELEASE_BYTE_RATE)
+        if self._release_task is None or self._release_task.done():
+            self._release_task = asyncio.create_task(self._release_gradually())
 
     async def finish_releases(self) -> None:
-        await cancel_tasks(*self._releases)
+        await asyncio.gather(*map(self._close_file, list(self._released_files)))
 
-    async def _release_gradually(self, file: SharedFile) -> None:
-        try:
-            async with self._release_lock:
-                byte_rate = max(file.get_allocated_size() / self._max_release_seconds, MIN_RELEASE_BYTE_RATE)
-                while self.is_busy() and file.get_allocated_size():
-                    freed_size = file.shrink_unless_mapped(HUGE_PAGE_SIZE)
-                    await asyncio.sleep(_SAMPLE_INTERVAL if freed_size is None else freed_size / byte_rate)
-        finally:
-            await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, file.close))
+    async def _release_gradually(self) -> None:
+        """Free at the files' rates plus that of the downloads, and faster if the size of all files would grow."""
+        size_limit, self._due_bytes = self._get_total_size(), 0
+        while self._released_files and self.is_busy():
+            file, byte_rate = next(iter(self._released_files.items()))
+            self._due_bytes = max(self._due_bytes, self._get_total_size() - size_limit)
+            if not file.get_allocated_size():
+                await self._close_file(file)
+            elif self._due_bytes <= 0:
+                await asyncio.sleep(_RELEASE_INTERVAL)
+                self._due_bytes += byte_rate * _RELEASE_INTERVAL
+            else:
+                freed_size = file.shrink_unless_mapped(HUGE_PAGE_SIZE)
+                self._due_bytes -= freed_size or 0
+                await asyncio.sleep(_RELEASE_INTERVAL if freed_size is None else 0)
+        while self._released_files:  # Another file may be released meanwhile.
+            await self.finish_releases()
+
+    def _get_total_size(self) -> int:
+        return sum(file.get_allocated_size() for file in (*self._used_files, *self._released_files))
+
+    def _close_file(self, file: SharedFile) -> asyncio.Future[None]:
+        del self._released_files[file]
+        return asyncio.shield(asyncio.get_running_loop().run_in_executor(None, file.close))

@@ -23,6 +23,8 @@ class ServingConfig(Section):
     """Lag behind the log after which responses report a degraded pool."""
     live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20)
     """Upper bound on a server's live state per version, such as "8GiB". Most is allocated as events arrive."""
+    standby_duration: Duration = 900.0
+    """How long the previous version stays in memory, so that a rollback replays only the events since the switch."""
     max_batch_delay: Duration = 0.025
     """The longest time that a request waits for others to share its batch. An unloaded server doesn't wait."""
     max_connections: int = Field(default=10_000, ge=1)

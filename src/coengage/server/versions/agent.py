@@ -19,16 +19,15 @@ from coengage.controller.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_ac
 from coengage.controller.records import GraphSummary, Holding, Publication, ServerReport, Snapshot
 from coengage.controller.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record, read_manifest
 from coengage.core.config import Config
-from coengage.core.errors import CoengageError, CorruptFileError, UnavailableError
+from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.core.tasks import wait_for_event
-from coengage.retrieval.validation import validate_shard
 from coengage.server.pacing import Pacer
 from coengage.server.versions.files import VersionFiles
-from coengage.server.versions.image import create_image
 from coengage.server.versions.lease import VersionLease
 from coengage.server.versions.prefetch import Prefetcher
 from coengage.server.versions.routes import ShardRoute, update_routes
+from coengage.server.versions.shard_loader import LoadedShard, MalformedGraphError, ShardLoader
 from coengage.server.versions.state import ServingState, SharedServingState
 
 CONFIRM_TIMEOUT = 1.5  # Allows for one unresponsive etcd member.
@@ -46,17 +45,16 @@ class VersionHost(Protocol):
         """Map the shard's image, without needing a peer. Peers may then read graph rows."""
 
     async def replay(self, version: int) -> None:
-        """Rebuild the live state, and return when requests can be answered."""
+        """Bring the live state up to date, and return when requests can be answered."""
 
     async def unload(self, version: int) -> None:
-        """Release `version`, which may be partly loaded."""
+        """Release `version`, which may be partly loaded. Its live state remains for a later load of the same image."""
+
+    async def release_live_state(self, image_path: Path) -> None:
+        """Release the live state of an image that no version uses, if it has one."""
 
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         """Replace the routes of all versions."""
-
-
-class MalformedGraphError(CoengageError):
-    """The files are what the build wrote, so fetching them again can't help."""
 
 
 @dataclass
@@ -87,7 +85,8 @@ class VersionAgent:
         self._shared = shared
         self._pacer = pacer
         self._files = VersionFiles(directory, files)
-        self._prefetcher = Prefetcher(etcd, self._files, self._get_current_shard)
+        self._loader = ShardLoader(self._files, pacer, host.release_live_state, config.serving.standby_duration)
+        self._prefetcher = Prefetcher(etcd, self._files, self._get_current_shard, self._loader.release_standby)
         self._instance = uuid.uuid4().hex
         self._lease = VersionLease[asyncio.Future[bool]](self._instance)
         self._report = ServerReport(config.node.name, config.node.address)
@@ -110,6 +109,7 @@ class VersionAgent:
                 await self._poll_snapshots()
         finally:
             self._shared.write(ServingState())
+            await self._loader.release_standby()
 
     async def confirm(self) -> bool:
         """Return whether the shared state holds a version that was current at some time after this call."""
@@ -263,32 +263,34 @@ class VersionAgent:
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
 
     async def _load_version(self, held: _HeldVersion) -> None:
-        shard = held.holding.shard
-        manifest = await read_manifest(self._etcd, held.graph.build_id)
-        files = manifest.get_serving_files(shard)
-        await self._files.fetch_files(files, self._find_peers(held.graph, shard))
-        async with create_image(files, self._files.directory, self._pacer) as image_path:
-            try:
-                await asyncio.to_thread(validate_shard, manifest, shard, image_path)
-            except CorruptFileError as error:
-                raise MalformedGraphError(error) from error
-            await self._serve_version(held, manifest, image_path)
+        for other in list(self._held.values()):
+            if other is not held and other.graph == held.graph and other.unload_time is not None:
+                await asyncio.wait([other.task])  # It is about to become the standby.
+        manifest, shard = await read_manifest(self._etcd, held.graph.build_id), held.holding.shard
+        loaded = await self._loader.load_shard(manifest, shard, self._find_peers(held.graph, shard))
+        async with loaded.resources:
+            await self._serve_version(held, loaded)
 
-    async def _serve_version(self, held: _HeldVersion, manifest: Manifest, image_path: Path) -> None:
-        shard = held.holding.shard
-        restoration = asyncio.create_task(self._files.restore_files(manifest.get_serving_files(shard), image_path))
+    async def _serve_version(self, held: _HeldVersion, loaded: LoadedShard) -> None:
         try:
-            await self._host.load(held.version, manifest, shard, image_path)
+            await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
             self._set_holding(held, replace(held.holding, phase="mapped"))
             await held.all_shards_mapped.wait()
             await self._host.replay(held.version)
-            self._set_holding(held, Holding(shard, "ready"))
-            logger.info("version is ready", version=held.version, shard=shard)
-            await restoration
+            self._set_holding(held, Holding(loaded.shard, "ready"))
+            logger.info("version is ready", version=held.version, shard=loaded.shard)
+            await asyncio.shield(loaded.restoration)
         finally:
-            restoration.cancel()
+            was_ready = held.holding.phase == "ready"
             self._set_holding(held, replace(held.holding, phase="loading"))
             await self._host.unload(held.version)
+            if was_ready and self._should_keep_standby(held.graph):
+                await self._loader.keep_standby(loaded)
+
+    def _should_keep_standby(self, graph: GraphSummary) -> bool:
+        """Return whether `graph` is the target of a rollback, and no candidate needs its memory."""
+        previous, candidate = self._snapshot.publication.previous, self._snapshot.publication.candidate
+        return previous is not None and previous.graph == graph and (candidate is None or candidate.graph == graph)
 
     def _find_peers(self, graph: GraphSummary, shard: int) -> list[str]:
         """Return the addresses of the other servers that may have the files of `shard`."""

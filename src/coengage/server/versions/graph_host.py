@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from contextlib import AsyncExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 from coengage.core.config.serving import ServingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
-from coengage.log.tailer import LogTailer
+from coengage.core.tasks import cancel_tasks
+from coengage.log.tailer import LogTailer, Subscription
 from coengage.server.node_state import SteadyClock
 from coengage.server.pacing import Pacer
 from coengage.server.process_pool import ProcessPool
@@ -19,6 +20,14 @@ from coengage.server.versions.loaded_version import LoadedVersion, VersionLocati
 from coengage.server.versions.routes import ShardRoute
 
 _CATCH_UP_TIMEOUT = 30.0
+
+
+class _LiveFiles(NamedTuple):
+    """The live state of an image, which outlasts its version while the image is on standby."""
+
+    state: SharedFile
+    freshness: SharedFile
+    subscription: Subscription
 
 
 class GraphHost:
@@ -42,31 +51,36 @@ class GraphHost:
         self._tailer = tailer
         self._pacer = pacer
         self._tasks = tasks
-        self._feeds: dict[int, LiveFeed] = {}
-        self._cleanups: dict[int, AsyncExitStack] = {}
+        self._image_paths: dict[int, Path] = {}  # By version.
+        self._live_files: dict[Path, _LiveFiles] = {}
+        self._feeds: dict[Path, LiveFeed] = {}
+        self._feed_tasks: dict[Path, asyncio.Task[None]] = {}
 
     async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
-        cleanup = self._cleanups[version] = AsyncExitStack()
-        live_file, freshness_file = SharedFile(f"live-{version}"), SharedFile(f"freshness-{version}", 8)
-        cleanup.callback(freshness_file.close)
-        cleanup.push_async_callback(self._pacer.release_memory, live_file)
-        cleanup.push_async_callback(release_version, self._feeds, version)
-        cleanup.push_async_callback(release_version, self.versions, version)
-        cleanup.push_async_callback(self._pool.unload_version, version)
-        files = VersionLocation(version, manifest, shard, image_path, live_file.path, freshness_file.path)
-        # This process goes first, so that the request processes find the kernels in the disk cache.
-        writable = await open_version(files, self._config)
-        self._feeds[version] = await asyncio.to_thread(LiveFeed, writable, self._shards, self._clock)
+        if image_path not in self._live_files:
+            self._live_files[image_path] = _LiveFiles(
+                self._pacer.create_file(f"live-{manifest.build_id}"),
+                SharedFile(f"freshness-{manifest.build_id}", 8),
+                self._tailer.subscribe(get_shard_slots(shard, manifest.shard_count), manifest.log_offset),
+            )
+        live = self._live_files[image_path]
+        files = VersionLocation(version, manifest, shard, image_path, live.state.path, live.freshness.path)
+        if image_path not in self._feeds:
+            # This process goes first, so that the request processes find the kernels in the disk cache.
+            writable = await open_version(files, self._config)
+            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, self._shards, self._clock)
+        self._image_paths[version] = image_path
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._pool.load_version(files)
 
     async def replay(self, version: int) -> None:
-        loaded = self.versions[version]
-        slots = get_shard_slots(loaded.shard, loaded.manifest.shard_count)
-        subscription = self._tailer.subscribe(slots, loaded.manifest.log_offset)
-        task = self._tasks.create_task(subscription.run(self._feeds[version].apply_chunk))
-        self._cleanups[version].callback(task.cancel)
-        await subscription.caught_up.wait()
+        loaded, image_path = self.versions[version], self._image_paths[version]
+        live, feed = self._live_files[image_path], self._feeds[image_path]
+        live.subscription.start_replay()
+        feed.resume(version)
+        if image_path not in self._feed_tasks:
+            self._feed_tasks[image_path] = self._tasks.create_task(live.subscription.run(feed.apply_chunk))
+        await live.subscription.caught_up.wait()
         await self._pool.warm_version(version)
         # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
@@ -74,8 +88,16 @@ class GraphHost:
             await asyncio.sleep(0.02)
 
     async def unload(self, version: int) -> None:
-        if cleanup := self._cleanups.pop(version, None):
-            await cleanup.aclose()
+        if image_path := self._image_paths.pop(version, None):
+            self._feeds[image_path].pause()
+            await asyncio.gather(self._pool.unload_version(version), release_version(self.versions, version))
+
+    async def release_live_state(self, image_path: Path) -> None:
+        if live := self._live_files.pop(image_path, None):
+            live.freshness.close()
+            self._pacer.release_memory(live.state)
+            await cancel_tasks(self._feed_tasks.pop(image_path, None))
+            await release_version(self._feeds, image_path)
 
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)

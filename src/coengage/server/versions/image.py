@@ -26,18 +26,19 @@ _SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW  # Truncation is the only way to
 @contextlib.asynccontextmanager
 async def create_image(files: Sequence[FileReference], directory: Path, pacer: Pacer) -> AsyncIterator[Path]:
     """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
-    await pacer.finish_releases()  # So the server never needs memory for a third version.
     size = compute_image_offsets(files)[-1]
+    if size > psutil.virtual_memory().available:
+        await pacer.finish_releases()
     if size > (available_size := psutil.virtual_memory().available):
         raise UnavailableError(f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available")
-    image = SharedFile(Path(files[0].name).parts[0], size)
+    image = pacer.create_file(Path(files[0].name).parts[0], size)
     copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
     try:
         await asyncio.shield(copy)
         yield image.path
     finally:
         await asyncio.gather(copy, return_exceptions=True)  # Its threads must not write to a reused descriptor.
-        await pacer.release_memory(image)
+        pacer.release_memory(image)
 
 
 def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path, thread_count: int) -> None:

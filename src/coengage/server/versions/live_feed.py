@@ -39,8 +39,21 @@ class LiveFeed:
         self._clock = clock
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
+        self._version = loaded.version
+        self._is_active = asyncio.Event()
+        self._is_active.set()
+
+    def pause(self) -> None:
+        """Block the next call of `apply_chunk`, and the retries of the current one."""
+        self._is_active.clear()
+
+    def resume(self, version: int) -> None:
+        """Continue with reads from the peers of `version`, which must have the same graph."""
+        self._version = version
+        self._is_active.set()
 
     async def apply_chunk(self, chunk: LogChunk) -> None:
+        await self._is_active.wait()
         if chunk.directives.num_rows:
             await self._run_until_applied(lambda: self._writer.apply_directives(chunk.directives), is_inline=False)
         if chunk.events.num_rows:
@@ -58,8 +71,9 @@ class LiveFeed:
             try:
                 return await self._run_exchange(create_exchange(), is_inline)
             except UnavailableError as error:
-                _logger.warning("cannot apply the log", version=self._loaded.version, error=str(error))
+                _logger.warning("cannot apply the log", version=self._version, error=str(error))
                 await asyncio.sleep(_RETRY_DELAY)
+                await self._is_active.wait()
 
     async def _run_exchange(self, exchange: Exchange[None], is_inline: bool) -> None:
         replies = None
@@ -67,4 +81,4 @@ class LiveFeed:
             advance = functools.partial(_advance_exchange, exchange, replies)
             if (messages := advance() if is_inline else await asyncio.to_thread(advance)) is None:
                 return
-            replies, _ = await self._shards.read_shards(self._loaded.version, GRAPH_READ, messages)
+            replies, _ = await self._shards.read_shards(self._version, GRAPH_READ, messages)

@@ -6,12 +6,14 @@ import math
 import time
 import weakref
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from coengage.core.config.serving import ServingConfig
 from coengage.core.manifest import Manifest
 from coengage.retrieval.engine import Engine
 from coengage.server.shared_memory import map_shared_file
+
+Key = TypeVar("Key")
 
 _COLLECTION_DELAY = 10.0  # Longer than any request.
 
@@ -64,10 +66,10 @@ async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedV
     return loaded
 
 
-async def release_version(versions: dict[int, Any], version: int) -> None:
-    """Remove `version`, and unmap it off the event loop unless a request still uses it."""
-    if version in versions:
-        references = [versions.pop(version)]
+async def release_version(versions: dict[Key, Any], key: Key) -> None:
+    """Remove the entry of `key`, and unmap it off the event loop unless a request still uses it."""
+    if key in versions:
+        references = [versions.pop(key)]
         asyncio.get_running_loop().call_later(_COLLECTION_DELAY, _collect_if_alive, weakref.ref(references[0]))
         await asyncio.to_thread(references.clear)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import zlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 import structlog
@@ -20,8 +20,15 @@ logger = structlog.get_logger(__name__)
 class Prefetcher:
     """Only an optimization: publication verifies every file, and downloads what is missing."""
 
-    def __init__(self, etcd: EtcdClient, files: VersionFiles, get_shard: Callable[[], int | None]) -> None:
+    def __init__(
+        self,
+        etcd: EtcdClient,
+        files: VersionFiles,
+        get_shard: Callable[[], int | None],
+        release_standby: Callable[[], Awaitable[None]],
+    ) -> None:
         self._etcd, self._files, self._get_shard = etcd, files, get_shard
+        self._release_standby = release_standby
         self._build_ids: dict[str, str] = {}  # By the name of each partial manifest that was read.
 
     def get_build_ids(self) -> set[str]:
@@ -45,4 +52,5 @@ class Prefetcher:
             manifest = await read_manifest(self._etcd, name)
             self._build_ids[name] = manifest.build_id
             if shard < manifest.shard_count:
+                await self._release_standby()  # The downloads' page cache then reuses its memory.
                 await self._files.fetch_files(manifest.get_serving_files(shard), [])
