@@ -57,8 +57,10 @@ def main():
     parser.add_argument("--nodes", type=int, default=1_000_000)
     parser.add_argument("--builds", type=int, default=3)
     parser.add_argument("--idle-seconds", type=float, default=10)
+    parser.add_argument("--exportable-versions", type=int, default=2)
     arguments = parser.parse_args()
     config = {"node": {"threads": max(len(os.sched_getaffinity(0)) // 4, 1)}, "serving": {"processes": 1}}
+    config["build"] = {"exportable_versions": arguments.exportable_versions}
     with tempfile.TemporaryDirectory() as directory:
         log_directory = Path(directory, "log")
         run_cli("generate", "--output-directory", log_directory, f"--nodes={arguments.nodes}").check_returncode()

@@ -8,6 +8,7 @@ import pytest
 from coengage.cluster.etcd import Compare
 from coengage.controller.store import LEADER_KEY
 from coengage.controller.worker_cleanup import WorkerCleanup
+from coengage.core.errors import UnavailableError
 from coengage.core.files import describe_file
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 
@@ -43,15 +44,15 @@ async def test_only_the_leader_deletes_and_only_files_that_no_manifest_or_runnin
     for name in "running/part", "interrupted/part", "current/downloaded-copy":
         await write_file(cluster, name)
     deposed = replace(cluster.leadership, fence=Compare(LEADER_KEY, "create_revision", "==", 0))
-    await WorkerCleanup(deposed, cluster.files, cluster.loop).delete_unused_files([cluster.worker], "running")
+    await WorkerCleanup(deposed, cluster.files, cluster.loop, 2).delete_unused_files([cluster.worker], "running")
     assert len(await list_names(cluster)) == len(expected) + 2
-    cleanup = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop)
+    cleanup = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2)
     await cleanup.delete_unused_files([cluster.worker], "running")
     assert await list_names(cluster) == expected
 
 
 async def test_full_disk_loses_export_files_oldest_first_and_never_serving_files(cluster):
-    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop), await list_names(cluster)
+    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2), await list_names(cluster)
     await cleanup.delete_unused_files([cluster.worker], None)
     for free_bytes, deleted in (500, set()), (499, {"previous/edges"}), (0, {"current/edges"}), (0, set()):
         await cleanup.evict_export_files({cluster.worker: free_bytes})
@@ -61,7 +62,7 @@ async def test_full_disk_loses_export_files_oldest_first_and_never_serving_files
 
 @pytest.fixture
 async def mirrored_workers(cluster):
-    """Return a factory of cleanups, and the export files of the current version that each of two mock workers holds."""
+    """Return a cleanup, and the export files of the current version that each of two mock workers holds."""
     files = [
         replace(describe_file(f"mirrored/{index}", CHUNKS), addresses=addresses)
         for index, addresses in enumerate([("a", "b"), ("b", "a")] * 2)
@@ -69,37 +70,52 @@ async def mirrored_workers(cluster):
     update = {"export_files": files}
     await cluster.publish_graph("mirrored", shard_count=1, edit_manifest=lambda value: value.model_copy(update=update))
     disks = {worker: {file.name for file in files} for worker in "ab"}
+
+    def list_files(worker):
+        if worker not in disks:
+            raise UnavailableError("timeout")
+        return disks[worker]
+
     client = mock.AsyncMock()
-    client.list_files.side_effect = disks.get
+    client.list_files.side_effect = list_files
     client.delete.side_effect = lambda worker, names: disks[worker].difference_update(names)
-
-    async def create_cleanup():
-        cleanup = WorkerCleanup(cluster.leadership, client, cluster.loop)
-        await cleanup.delete_unused_files(disks, None)
-        return cleanup
-
-    return create_cleanup, disks
+    return WorkerCleanup(cluster.leadership, client, cluster.loop, 2), disks
 
 
-async def test_full_disks_keep_one_copy_of_each_current_export_file_while_that_frees_enough(mirrored_workers):
-    create_cleanup, disks = mirrored_workers
-    cleanup = await create_cleanup()
-    await cleanup.evict_export_files({"a": 0, "b": 0})
-    assert disks == {"a": {"mirrored/0", "mirrored/2"}, "b": {"mirrored/1", "mirrored/3"}}
+@pytest.mark.parametrize("running_build_id", ["running", None])
+async def test_export_files_keep_two_copies_until_a_newer_build_exists(cluster, mirrored_workers, running_build_id):
+    cleanup, disks = mirrored_workers
+    await cleanup.delete_unused_files(disks, None)
+    assert list(map(len, disks.values())) == [4, 4]
+    if not running_build_id:
+        await publish_graph(cluster, "newer")
+    for _ in range(2):
+        await cleanup.delete_unused_files(disks, running_build_id)
+        assert disks == {"a": {"mirrored/0", "mirrored/2"}, "b": {"mirrored/1", "mirrored/3"}}
     await cleanup.evict_export_files({"a": 0, "b": 2000})
     assert disks == {"a": set(), "b": {"mirrored/1", "mirrored/3"}}
 
 
-async def test_new_leader_keeps_a_second_copy_whose_first_copy_is_gone(mirrored_workers):
-    create_cleanup, disks = mirrored_workers
-    disks["a"].remove("mirrored/0")
-    await (await create_cleanup()).evict_export_files({"a": 2000, "b": 0})
-    assert disks == {"a": {"mirrored/1", "mirrored/2", "mirrored/3"}, "b": {"mirrored/0"}}
+async def test_second_copy_stays_if_the_first_is_gone_or_unreachable(mirrored_workers):
+    cleanup, disks = mirrored_workers
+    names = disks.pop("a")
+    await cleanup.delete_unused_files(["a", "b"], "running")
+    assert disks == {"b": names}
+    disks["a"] = names - {"mirrored/0"}
+    await cleanup.delete_unused_files(disks, "running")
+    assert disks == {"a": {"mirrored/2"}, "b": {"mirrored/0", "mirrored/1", "mirrored/3"}}
+
+
+@pytest.mark.parametrize(("count", "deleted"), [(1, {"previous/edges"}), (0, {"previous/edges", "current/edges"})])
+async def test_only_exportable_versions_keep_export_files(cluster, count, deleted):
+    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, count), await list_names(cluster)
+    await cleanup.delete_unused_files([cluster.worker], None)
+    assert await list_names(cluster) == names - deleted
 
 
 async def test_export_files_of_the_version_that_a_rollback_restored_are_deleted_last(cluster):
     await cluster.loop.publish_graph(cluster.loop.publication.previous.graph)
-    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop), await list_names(cluster)
+    cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2), await list_names(cluster)
     await cleanup.delete_unused_files([cluster.worker], None)
     await cleanup.evict_export_files({cluster.worker: 0})
     assert await list_names(cluster) == names - {"current/edges"}

@@ -64,7 +64,9 @@ class BuildRunner:
         self._etcd = leadership.etcd
         self._scheduler = scheduler
         self._publication_loop = publication_loop
-        self._cleanup = WorkerCleanup(leadership, scheduler.exchange.client, publication_loop)
+        self._cleanup = WorkerCleanup(
+            leadership, scheduler.exchange.client, publication_loop, config.build.exportable_versions
+        )
 
     async def run_build(self, reason: str, request_id: int) -> None:
         """Build and publish a graph, and record the outcome in `status`."""
@@ -155,7 +157,7 @@ class BuildRunner:
             budget_scale=budget.scale,
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
-        clean_workers = await self._prepare_workers()
+        clean_workers = await self._prepare_workers(attempt_id)
         executor = DaskExecutor(self._scheduler, attempt_id, lambda stage: record_stage(stage))
         task = asyncio.create_task(executor.run_build(build))
         disk_monitor = asyncio.create_task(self._monitor_disks(attempt_id, clean_workers))
@@ -180,14 +182,14 @@ class BuildRunner:
             self._tuning = CachedTuning(manifest.ranking, cut.row_count, cut.cut_time_ms)
         return manifest
 
-    async def _prepare_workers(self) -> set[str]:
-        """Delete the files of interrupted builds before the next one writes. Return the cleaned workers."""
+    async def _prepare_workers(self, build_id: str) -> set[str]:
+        """Delete the files of interrupted builds before `build_id` writes. Return the cleaned workers."""
         await self._scheduler.wait_for_workers()
         free_bytes = self._scheduler.get_metric("free_disk_bytes")
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(DISK_CHECK_INTERVAL):
                 await self._cleanup.delete_unused_manifests()
-                await self._cleanup.delete_unused_files(free_bytes, None)
+                await self._cleanup.delete_unused_files(free_bytes, build_id)
                 if self.status.failure_count:  # A full disk can fail a build before its first disk check.
                     await self._cleanup.evict_export_files(free_bytes)
                 return set(free_bytes)
@@ -202,7 +204,7 @@ class BuildRunner:
             with contextlib.suppress(UnavailableError):
                 await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in clean_workers})
                 if new_workers := free_bytes.keys() - clean_workers:
-                    await self._cleanup.delete_unused_files(new_workers, build_id)
+                    await self._cleanup.delete_unused_files(free_bytes, build_id)
                     clean_workers |= new_workers
 
     async def _announce_files(self, partial_manifest: Manifest) -> None:

@@ -1,11 +1,10 @@
-"""Removes the manifests and worker files that no version needs, and export files from nearly full disks."""
+"""Removes the manifests and worker files that no version needs, and limits the space that export files take."""
 
 import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
-from enum import Enum
-from itertools import product
+from itertools import compress
 from typing import NamedTuple
 
 import structlog
@@ -25,14 +24,6 @@ _MIN_FREE_SHARE = 0.5
 logger = structlog.get_logger(__name__)
 
 
-class _CopyKind(Enum):
-    """In the order of eviction. Second copies come first, so that all workers free an equal share."""
-
-    SECOND = "second"
-    REDUNDANT_FIRST = "redundant first"
-    LAST = "last"
-
-
 class _BuildFiles(NamedTuple):
     """A published build's files, by worker and name."""
 
@@ -40,30 +31,29 @@ class _BuildFiles(NamedTuple):
     export: dict[str, dict[str, FileReference]]
     absent_names: dict[str, set[str]]  # The export files that each worker no longer has.
 
-    def select_copies(self, worker: str, kind: _CopyKind, responsive_workers: Collection[str]) -> list[FileReference]:
-        """Return the copies of `kind` that `worker` holds, and that only exports read."""
+    def get_export_names(self, worker: str) -> set[str]:
+        """Return the files that `worker` holds, and that only exports read."""
+        return self.export[worker].keys() - self.serving[worker].keys() - self.absent_names[worker]
 
-        def classify_copy(file: FileReference) -> _CopyKind:
-            holders = [
-                address
-                for address in file.addresses
-                if address in responsive_workers and file.name not in self.absent_names[address]
-            ]
-            if len(holders) == 1:
-                return _CopyKind.LAST
-            return _CopyKind.REDUNDANT_FIRST if holders[0] == worker else _CopyKind.SECOND
+    def select_second_copies(self, worker: str, listed_workers: Collection[str]) -> set[str]:
+        """Return the export names of `worker` whose first remaining copy is on another of `listed_workers`."""
 
-        files = self.export[worker]
-        names = files.keys() - self.serving[worker].keys() - self.absent_names[worker]
-        return [files[name] for name in names if classify_copy(files[name]) == kind]
+        def find_first_holder(name: str) -> str:
+            addresses = filter(listed_workers.__contains__, self.export[worker][name].addresses)
+            return next(address for address in addresses if name not in self.absent_names[address])
+
+        return {name for name in self.get_export_names(worker) if find_first_holder(name) != worker}
 
 
 class WorkerCleanup:
-    def __init__(self, leadership: Leadership, client: FileClient, publication_loop: PublicationLoop) -> None:
+    def __init__(
+        self, leadership: Leadership, client: FileClient, publication_loop: PublicationLoop, exportable_versions: int
+    ) -> None:
+        self._exportable_versions = exportable_versions
         self._leadership = leadership
         self._client = client
         self._publication_loop = publication_loop
-        self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need.
+        self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need, the current one first.
 
     async def delete_unused_manifests(self) -> None:
         """Call this only between builds."""
@@ -75,6 +65,7 @@ class WorkerCleanup:
     async def delete_unused_files(self, workers: Collection[str], running_build_id: str | None) -> None:
         """Remove all but the files of `running_build_id` and the copies that the versions' manifests list.
 
+        Only the newest build, running or published, keeps two copies of its export files.
         The caller must cancel this before it starts another build.
         """
         graphs = [record.graph for record in self._publication_loop.publication.get_records()]
@@ -82,30 +73,32 @@ class WorkerCleanup:
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)
             for graph in graphs
         }
-        await asyncio.gather(*(self._clean_worker(worker, running_build_id) for worker in workers))
+        results = await asyncio.gather(*(self._clean_worker(worker, running_build_id) for worker in workers))
+        listed_workers = set(compress(workers, results))
+        for index, build in enumerate(self._builds.values()):
+            if index >= self._exportable_versions:
+                await self._delete_copies(build, {worker: build.get_export_names(worker) for worker in listed_workers})
+            elif index or running_build_id:
+                names = {worker: build.select_second_copies(worker, listed_workers) for worker in listed_workers}
+                await self._delete_copies(build, names)
 
     async def evict_export_files(self, free_bytes: Mapping[str, int]) -> None:
-        """Delete export files on the workers with few `free_bytes`, so that the running build can finish."""
+        """Delete last copies on the workers with few `free_bytes`, so that the running build can finish."""
         missing_bytes = {worker: self._get_min_free_bytes(worker) - count for worker, count in free_bytes.items()}
+        for build_id, build in reversed(self._builds.items()):
+            names = {worker: build.get_export_names(worker) for worker, count in missing_bytes.items() if count > 0}
+            for worker in filter(names.get, names):
+                logger.warning("deleting export files", build_id=build_id, worker=worker)
+                missing_bytes[worker] -= sum(build.export[worker][name].size for name in names[worker])
+            await self._delete_copies(build, names)
 
-        async def evict_files(build: _BuildFiles, worker: str, files: list[FileReference]) -> None:
-            names = [file.name for file in files]
-            missing_bytes[worker] -= sum(file.size for file in files)
-            try:
-                await self._delete_files(worker, names)
-            except UnavailableError:
-                build.absent_names[worker].difference_update(names)
+    async def _delete_copies(self, build: _BuildFiles, names: Mapping[str, set[str]]) -> None:
+        async def delete_on_worker(worker: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                await self._delete_files(worker, names[worker])
+                build.absent_names[worker] |= names[worker]
 
-        current = self._publication_loop.publication.current
-        current_id = current.graph.build_id if current else None
-        for build_id, kind in product(sorted(self._builds, key=lambda name: name == current_id), _CopyKind):
-            build, evictions = self._builds[build_id], []
-            for worker, byte_count in missing_bytes.items():
-                if byte_count > 0 and (files := build.select_copies(worker, kind, free_bytes)):
-                    logger.warning("deleting export files", build_id=build_id, worker=worker, copies=kind.value)
-                    build.absent_names[worker].update(file.name for file in files)
-                    evictions.append(evict_files(build, worker, files))
-            await asyncio.gather(*evictions)
+        await asyncio.gather(*map(delete_on_worker, names))
 
     def _get_min_free_bytes(self, worker: str) -> float:
         sizes = (sum(file.size for file in build.export[worker].values()) for build in self._builds.values())
@@ -116,7 +109,8 @@ class WorkerCleanup:
         serving, export = map(_group_by_worker, (manifest.serving_files, manifest.export_files))
         return _BuildFiles(serving, export, defaultdict(set))
 
-    async def _clean_worker(self, worker: str, running_build_id: str | None) -> None:
+    async def _clean_worker(self, worker: str, running_build_id: str | None) -> bool:
+        """Return whether `worker` answered."""
         with contextlib.suppress(UnavailableError):
             names = set(await self._client.list_files(worker))
             unused_builds = set(map(_get_build_id, names)) - {*self._builds, running_build_id}
@@ -126,6 +120,8 @@ class WorkerCleanup:
             # Downloaded copies, outputs of duplicate attempts, and deletions that the worker missed.
             unlisted_names = [name for name in names if _get_build_id(name) in self._builds]
             await self._delete_files(worker, unlisted_names, unused_builds)
+            return True
+        return False
 
     async def _delete_files(self, worker: str, names: Collection[str], build_ids: Collection[str] = ()) -> None:
         # The workers don't check the fence, so an empty write checks it for them.

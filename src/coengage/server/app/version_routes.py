@@ -94,6 +94,6 @@ def add_version_routes(app: FastAPI, context: ServerContext) -> None:
             raise HTTPException(
                 410,
                 f"none of the workers {', '.join(exported_files[name].addresses)} returned {name}. A worker deletes "
-                "export files when its disk is nearly full: check that they run and have free space, then run "
-                "`coengage build` and export again",
+                "export files when its disk is nearly full, or beyond build.exportable_versions: check that they run "
+                "and have free space, then run `coengage build` and export again",
             ) from error
