@@ -82,6 +82,19 @@ def start_node(node, namespace):
         node.start()
 
 
+def start_storage_nodes(stack, directory, namespaces):
+    write_credentials(directory / "secrets", HOSTS)
+    cluster = {"storage_nodes": [f"{host}:11000" for host in HOSTS], "bootstrap_until": "9999-01-01T00:00Z"}
+    config = parse_config({"cluster": cluster, "security": {"secrets_directory": str(directory / "secrets")}})
+    nodes = []
+    for index, host in enumerate(HOSTS):
+        node = {"name": f"storage-{index}", "host": host, "port": 11000, "data_directory": directory / str(index)}
+        nodes.append(NodeProcess("storage", override_config(config, node=node), directory))
+        start_node(nodes[-1], namespaces[index])
+        stack.callback(nodes[-1].kill)
+    return config, nodes
+
+
 async def run_server(config, slots, batches, send_times, latencies, lags):
     async def send_batch(batch, send_time):
         try:
@@ -219,15 +232,7 @@ def main(phase_names, rate, shards, megabytes_per_second, round_trip, gigabytes,
         if log_directory:
             (directory / "logs").symlink_to(log_directory)
         namespaces = create_network(stack, directory, megabytes_per_second * 1e6, round_trip)
-        write_credentials(directory / "secrets", HOSTS)
-        cluster = {"storage_nodes": [f"{host}:11000" for host in HOSTS], "bootstrap_until": "9999-01-01T00:00Z"}
-        config = parse_config({"cluster": cluster, "security": {"secrets_directory": str(directory / "secrets")}})
-        nodes = []
-        for index, host in enumerate(HOSTS):
-            node = {"name": f"storage-{index}", "host": host, "port": 11000, "data_directory": directory / str(index)}
-            nodes.append(NodeProcess("storage", override_config(config, node=node), directory))
-            start_node(nodes[-1], namespaces[index])
-            stack.callback(nodes[-1].kill)
+        config, nodes = start_storage_nodes(stack, directory, namespaces)
         context = multiprocessing.get_context("fork")
         pool = stack.enter_context(ProcessPoolExecutor(SERVER_PROCESSES + READER_PROCESSES, context))
         start_time = time.monotonic() + 10

@@ -11,10 +11,20 @@ import pytest
 from coengage.build.progress import BuildError
 from coengage.cli.node_files import override_config
 from coengage.cluster.etcd import Delete, EtcdClient, Put
+from coengage.cluster.shared_keys import PUBLICATION_KEY
 from coengage.controller import publisher
 from coengage.controller.build_runner import check_manifest
+from coengage.controller.commands import read_status
 from coengage.controller.leadership import LeadershipLostError, acquire_leadership
-from coengage.controller.store import encode_manifest, read_manifest
+from coengage.controller.records import Publication, ServerReport, Snapshot
+from coengage.controller.store import (
+    MARK_CHANGED,
+    REPORTS_PREFIX,
+    SnapshotReader,
+    encode_manifest,
+    encode_record,
+    read_manifest,
+)
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.server.versions import agent as version_agent
@@ -23,7 +33,7 @@ from coengage.server.versions import lease as version_lease
 from coengage.server.versions import shard_loader
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
-from tests.support.waiting import wait_until
+from tests.support.waiting import wait_until, wait_until_async
 
 
 @pytest.fixture
@@ -297,6 +307,40 @@ async def test_controller_with_its_clock_ahead_does_not_age_the_graph(cluster, m
     cluster.start_server("a")
     await cluster.loop.publish_graph(graph)
     assert cluster.loop.publication.ages["first"] < 100
+
+
+async def test_confirmations_during_a_switch_skip_the_reports(cluster, etcd_config, monkeypatch):
+    monkeypatch.setattr(version_agent, "SWITCH_REPORT_INTERVAL", 600)
+    async with EtcdClient(etcd_config) as client:
+        server = cluster.start_server("a", client)
+        await wait_for_version([server], await cluster.publish_graph("first", shard_count=1))
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster.loop.publisher, "_have_leases_ended", lambda version: False)
+            publication = asyncio.create_task(cluster.publish_graph("second", shard_count=1))
+
+            async def has_acknowledged():
+                return (await read_status(cluster.etcd)).servers[0].acknowledged_version == 2
+
+            await wait_until_async(has_acknowledged, "the acknowledgement")
+            patch.setattr(client, "txn", Mock(wraps=client.txn))  # Reports are read and written in transactions.
+            for _ in range(3):
+                assert await server.agent.confirm()
+                assert server.shared.read().version == 1 and not server.shared.read().has_lease()
+            client.txn.assert_not_called()
+        assert await publication == 2 and await server.agent.confirm() and server.shared.read().version == 2
+        await cancel_task(server.task)
+
+
+async def test_read_of_the_publication_returns_no_evicted_report(etcd):
+    reader, report_key = SnapshotReader(etcd, timeout=30), REPORTS_PREFIX + "instance"
+    await etcd.txn([], [Put(report_key, encode_record(ServerReport("a", ""))), MARK_CHANGED])
+    reports = (await reader.read_snapshot()).reports
+    for eviction_count in (0, 1):
+        publication = Publication(last_version=1, eviction_count=eviction_count)
+        writes = [Put(PUBLICATION_KEY, encode_record(publication)), *[Delete(report_key)] * eviction_count]
+        revision = (await etcd.txn([], writes)).revision
+        assert await reader.read_publication() == Snapshot(publication, revision, {} if eviction_count else reports)
+    assert reports
 
 
 async def test_deposed_leader_cannot_write(etcd):

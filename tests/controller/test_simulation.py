@@ -32,6 +32,7 @@ MUTATIONS = {
         "waiters = self.waiters = []",
         "backward",
     ),
+    "release later waiters only with a lease": (version_lease, "now < self.deadline", "True", "backward"),
     "serve only when ready": (version_lease, ' and holding.phase == "ready"', "", "unready"),
 }
 

@@ -109,7 +109,7 @@ class Simulation:
             waiters = server.lease.start_read(self.read_clock(server))
             if snapshot := (yield lambda: self.snapshot):
                 server.lease.finish_read(snapshot)
-                for min_version in waiters:
+                for min_version in waiters + server.lease.take_leased_waiters(self.read_clock(server)):
                     self.check_response(server, min_version, "confirmed responses")
                 for record in (snapshot.publication.current, snapshot.publication.candidate):
                     if record and server.name in record.assignments:

@@ -2,6 +2,7 @@
 
 import uuid
 import zlib
+from dataclasses import replace
 from typing import TypeVar
 
 import msgspec
@@ -86,6 +87,17 @@ class SnapshotReader:
         # During a switch, changes are likely and requests wait for this read, so it takes one round trip.
         if self.snapshot.publication.switching or await self._has_changed():
             await self._read_changes(self._revision)
+        return self.snapshot
+
+    async def read_publication(self) -> Snapshot:
+        """Return the current publication with the reports of the last snapshot. None of those has been deleted."""
+        result = await self._etcd.range(PUBLICATION_KEY, timeout=self._timeout)
+        if (revision := get_mod_revision(result)) != self.snapshot.publication_revision:
+            publication = decode_optional(result, Publication) or Publication()
+            if publication.eviction_count == self.snapshot.publication.eviction_count:
+                self.snapshot = replace(self.snapshot, publication=publication, publication_revision=revision)
+            else:
+                await self._read_changes(0)
         return self.snapshot
 
     async def _has_changed(self) -> bool:

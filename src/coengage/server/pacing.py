@@ -58,10 +58,17 @@ class Pacer:
         self._used_files.remove(file)
         self._released_files[file] = max(file.get_allocated_size() / self._max_release_seconds, MIN_RELEASE_BYTE_RATE)
         if self._release_task is None or self._release_task.done():
-            self._release_task = asyncio.create_task(self._release_gradually())
+            self._release_task = asyncio.create_task(self._release_files())
 
     async def finish_releases(self) -> None:
         await asyncio.gather(*map(self._close_file, list(self._released_files)))
+
+    async def _release_files(self) -> None:
+        try:
+            await self._release_gradually()
+        finally:
+            while self._released_files:  # Another file may be released meanwhile.
+                await self.finish_releases()
 
     async def _release_gradually(self) -> None:
         """Free at the files' rates plus that of the downloads, and faster if the size of all files would grow."""
@@ -78,8 +85,6 @@ class Pacer:
                 freed_size = file.shrink_unless_mapped(HUGE_PAGE_SIZE)
                 self._due_bytes -= freed_size or 0
                 await asyncio.sleep(_RELEASE_INTERVAL if freed_size is None else 0)
-        while self._released_files:  # Another file may be released meanwhile.
-            await self.finish_releases()
 
     def _get_total_size(self) -> int:
         return sum(file.get_allocated_size() for file in (*self._used_files, *self._released_files))

@@ -31,6 +31,7 @@ from coengage.server.versions.shard_loader import LoadedShard, MalformedGraphErr
 from coengage.server.versions.state import ServingState, SharedServingState
 
 CONFIRM_TIMEOUT = 1.5  # Allows for one unresponsive etcd member.
+SWITCH_REPORT_INTERVAL = 0.5  # During a switch, the reports are read this rarely, because requests wait for each read.
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
 MIN_RETRY_DELAY = 0.25
 MAX_RETRY_DELAY = 4.0
@@ -132,8 +133,11 @@ class VersionAgent:
         while True:
             self._read_requested.clear()
             waiters = self._lease.start_read(read_clock())
+            skips_reports = (
+                self._snapshot.publication.switching and read_clock() - self._changed_at < SWITCH_REPORT_INTERVAL
+            )
             try:
-                snapshot = await reader.read_snapshot()
+                snapshot = await (reader.read_publication() if skips_reports else reader.read_snapshot())
                 self._cut_times = await estimate_cut_times(self._cut_times, snapshot.publication, self._clock)
             except UnavailableError as error:
                 if self._is_connected:
@@ -144,6 +148,9 @@ class VersionAgent:
                 if not waiters:
                     await self._wait_for_switch_time(snapshot.publication)
                 self._apply_snapshot(snapshot)
+                if not skips_reports and snapshot.reports.get(self._instance) != self._report:
+                    self._report_outdated.set()
+                waiters += self._lease.take_leased_waiters(read_clock())
             for waiter in waiters:
                 waiter.set_result(self._is_connected and self._shared.read().version > 0)
             await wait_for_event(self._read_requested, self._get_poll_interval())
@@ -189,8 +196,9 @@ class VersionAgent:
             cut_clock_time = self._cut_times[graph.build_id]
             state = ServingState(version, self._lease.deadline, cut_clock_time, graph.cut_time_ms / 1000)
         self._shared.write(state)
-        self._report = replace(self._report, holdings=holdings, acknowledged_version=self._lease.acknowledged_version)
-        if self._snapshot.reports.get(self._instance) != self._report:
+        report = replace(self._report, holdings=holdings, acknowledged_version=self._lease.acknowledged_version)
+        if report != self._report:
+            self._report = report
             self._report_outdated.set()
 
     async def _write_reports(self) -> None:

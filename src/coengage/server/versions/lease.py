@@ -41,6 +41,12 @@ class VersionLease(Generic[Waiter]):
         if publication.switching and publication.candidate:
             self.acknowledged_version = publication.candidate.version
 
+    def take_leased_waiters(self, now: float) -> list[Waiter]:
+        """Return the waiters that need no further read, because the last one has granted a lease that still lasts."""
+        leased = self.waiters[:] if now < self.deadline else []
+        del self.waiters[: len(leased)]
+        return leased
+
     def get_serving_version(self, holdings: Mapping[int, Holding]) -> int:
         """Return the version to answer from, or 0 if the current version is not ready in `holdings`."""
         holding = holdings.get(self._current_version)
