@@ -1,6 +1,7 @@
 """The CPU of ingest, tailing and coordination at modest event rates, on a cluster that gets no requests."""
 
 import time
+import tomllib
 from pathlib import Path
 
 import click
@@ -44,8 +45,9 @@ async def count_commits(config):
 @click.option("--batch-size", default=2000)
 @click.option("--shards", default=8)
 @click.option("--directory", type=Path, help="Keeps the cluster for later runs.")
-def main(rates, seconds, batch_size, shards, directory):
-    population, config = Population(200_000), {"ranking": {"tune": False}}
+@click.option("--config", "config_text", default="", help="TOML, such as 'log.commit_interval = 0.1'.")
+def main(rates, seconds, batch_size, shards, directory, config_text):
+    population, config = Population(200_000), {"ranking": {"tune": False}} | tomllib.loads(config_text)
     with start_loaded_cluster(population, config, 1, directory, shards=shards, replicas=1) as (cluster, _):
         for rate in rates:
             send_events(cluster, population, rate, 10, batch_size)

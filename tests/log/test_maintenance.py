@@ -129,14 +129,18 @@ async def test_backfill_without_a_controller_is_refused_until_one_has_merged(log
 async def test_full_catalog_refuses_events_but_not_deletions_without_a_controller(log, monkeypatch):
     monkeypatch.setattr(backpressure, "MAX_SEGMENT_COUNT", 3)
     monkeypatch.setattr(backpressure, "COUNT_INTERVAL", 0.01)
-    async with LogWriter(log.config, log.etcd, log.files) as log.writer, asyncio.timeout(60):
-        with pytest.raises(UnavailableError, match=r"log\.retention"):
-            while True:
-                await log.append_events(10)
-        with pytest.raises(UnavailableError, match=r"log\.retention"):
-            await log.append_events(10, backfill=True)
+
+    async def has_counted_segments():
+        return log.writer._backpressure._segment_count == 3
+
+    async with LogWriter(log.config, log.etcd, log.files) as log.writer:
+        for _ in range(3):
+            await log.append_events(10)
+        await wait_until_async(has_counted_segments, "the writer's count of the segments")
+        for backfill in (True, False):
+            with pytest.raises(UnavailableError, match=r"log\.retention"):
+                await log.append_events(10, backfill=backfill)
         await log.delete_user("user-1")
-    assert len((await read_catalog(log.etcd)).event_segments) >= 3
     assert await log.read_all_rows() == log.get_expected_rows()
 
 

@@ -16,7 +16,7 @@ class BuildConfig(Section):
     """The encoder class, as "module:Class"."""
     task_memory: ByteSize = Field(default=ByteSize(2 << 30), ge=1 << 20)
     """Memory that one build task may use, such as "2GiB". A worker runs one task per thread."""
-    # 0 saves workers about half of their peak disk space, but disables a feature. See journal/disk-use.md.
+    # Set 0 if nobody exports: workers then need a third less disk space. See journal/disk-use.md.
     exportable_versions: int = Field(default=2, ge=0, le=2)
     """Versions whose export files workers keep. With 1, a publication or rollback breaks exports; 0 disables them."""
     freshness_deadline: Duration = 4 * 3600.0
