@@ -14,14 +14,14 @@ import uvloop
 from benchmarks.faults import create_isolated_deployment
 from benchmarks.host_faults import partition_from_storage, start_with_clock_ahead
 from tests.faults.checker import check_history
-from tests.faults.cluster_faults import fork_log, restart_from_old_majority, start_server_alone
+from tests.faults.cluster_faults import fork_log, fork_log_and_roll_back, restart_from_old_majority, start_server_alone
 from tests.faults.history import read_history
 from tests.faults.scenario import Step, run_scenario
-from tests.faults.workload import BusyWorkload, Workload
+from tests.faults.workload import BusyWorkload, FixedVersionWorkload, Workload
 
 
 class Mutation(NamedTuple):
-    check_name: str  # The check that must fail.
+    check_name: str | None  # The check that must fail. None: all must pass.
     file_name: str
     original: str
     replacement: str
@@ -34,6 +34,7 @@ class Mutation(NamedTuple):
 CONTROLLERS = (("controller-0", "controller-1"),)
 EACH_SERVER = tuple((f"server-{index}",) for index in range(4))
 STORAGE_NODE = (("storage-0",),)
+ROLLBACK_AFTER_SALVAGE = ("flag", fork_log_and_roll_back, STORAGE_NODE, FixedVersionWorkload)
 MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
@@ -96,6 +97,15 @@ MUTATIONS = {
         fault=fork_log,
         node_groups=STORAGE_NODE,
     ),
+    "correct_rollback": Mutation(None, "__init__.py", "", "", *ROLLBACK_AFTER_SALVAGE),
+    "loss_until_salvage": Mutation(  # Only the graph that the rollback restores lacks the last commit before its cut.
+        "saved_events",
+        "log/cut.py",
+        "(catalog.event_segments)",
+        "(catalog.event_segments)[: None if not published_log_offset "
+        "or (await etcd.range('/controller/salvaged-publications/', prefix=True)).items else -1]",
+        *ROLLBACK_AFTER_SALVAGE,
+    ),
     "no_saved_revision": Mutation(
         "offsets",
         "cluster/etcd_witness.py",
@@ -142,7 +152,7 @@ def main(names):
                 violation_counts = pool.submit(count_violations, Path(directory, name), mutation).result()
             path.write_text(source)
             print(name, violation_counts, flush=True)
-            assert mutation.check_name in violation_counts, f"the checker missed mutation {name}"
+            assert mutation.check_name in (violation_counts or [None]), f"{name} must fail {mutation.check_name=}"
 
 
 if __name__ == "__main__":

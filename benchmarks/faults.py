@@ -25,10 +25,11 @@ from benchmarks.host_faults import (
 )
 from coengage.core.config import parse_config
 from coengage.server.pacing import BUSY_RESPONSE_RATE
-from tests.faults.checker import READ_KINDS, check_history, find_fork_periods, get_statuses
+from tests.faults.checker import READ_KINDS, check_history, get_statuses
 from tests.faults.cluster_faults import fork_log, restart_from_old_majority, start_server_alone
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
+from tests.faults.forks import select_forks
 from tests.faults.history import read_history, select_successes
 from tests.faults.process_faults import (
     PROCESS_FAULTS,
@@ -50,9 +51,9 @@ DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness lim
 STORAGE_DURATIONS = (*DURATIONS, 27, 40)  # Without a majority, a node stops etcd after 25 s.
 
 
-def create_isolated_deployment(directory, config_name):
+def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS):
     hosts = map(get_host, itertools.count())
-    hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in NODE_COUNTS.items()}
+    hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in node_counts.items()}
     deployment = Deployment(directory.resolve(), hosts_by_option, 8400, config_name)
     isolate_nodes(deployment.nodes)
     return deployment
@@ -151,7 +152,7 @@ def report_history(history_path):
         faults=len(faults),
         faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
         busy_share=compute_busy_share(history),
-        unchecked_fork_seconds=round(sum(end - start for start, end in find_fork_periods(history))),
+        unchecked_fork_seconds=round(sum(fork.end - fork.start for fork in select_forks(history))),
         ingest_gap_seconds=compute_ingest_gaps(history),
         server_failover=summarize_failover(history),
     )

@@ -8,7 +8,7 @@ import itertools
 import math
 from typing import NamedTuple
 
-from tests.faults import dataset
+from tests.faults import dataset, forks
 from tests.faults.history import group_by_key, select_successes
 
 _RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "hideable", "deleted_user")
@@ -347,23 +347,44 @@ CHECKS = (
     *(check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
     *(check_readiness, check_library_retries),
 )
+_CUT_CHECKS = (check_saved_events, check_version_tags)  # They compare the offsets of writes with a version's cut.
 
 
-def find_fork_periods(history):
-    """A fork suspends the guarantees until a version has read the salvaged writes, which ends that fault."""
-    return [(fault.start, fault.end) for fault in select_successes(history, "fault") if "fork_log" in fault.key]
+def _get_version(operation):
+    return (operation.result or {}).get("version")
+
+
+def _check_versions(check, history, versions):
+    return [outcome for outcome in check(history) if _get_version(outcome[0]) in versions]
+
+
+def _find_restored_histories(history):
+    """Yield the versions that restore a graph from before a salvage, and the history of that graph, if one fits."""
+    statuses, writes = get_statuses(history), select_successes(history, *WRITE_KINDS)
+    for fork in forks.select_forks(history):
+        if versions := forks.find_restored_versions(statuses, fork):
+            relevant = [entry for entry in history if entry.kind not in READ_KINDS or _get_version(entry) in versions]
+            for candidate in forks.generate_salvaged_histories(relevant, writes, statuses, fork):
+                if all(
+                    is_valid for check in _CUT_CHECKS for _, is_valid in _check_versions(check, candidate, versions)
+                ):
+                    yield versions, candidate
+                    break
 
 
 def check_history(history, checks=CHECKS):
     """Return a Verdict for each check, by name."""
-    verdicts, fork_periods = {}, find_fork_periods(history)
+    verdicts, fork_faults = {}, forks.select_forks(history)
+    restored_histories = list(_find_restored_histories(history))
     for check in checks:
+        outcomes = check(history)
+        for versions, restored_history in restored_histories if check in _CUT_CHECKS else ():
+            outcomes = [outcome for outcome in outcomes if _get_version(outcome[0]) not in versions]
+            outcomes += _check_versions(check, restored_history, versions)
         outcomes = [
             (operation, is_valid)
-            for operation, is_valid in check(history)
-            if not any(
-                start_time < operation.end and operation.start < end_time for start_time, end_time in fork_periods
-            )
+            for operation, is_valid in outcomes
+            if not any(fork.start < operation.end and operation.start < fork.end for fork in fork_faults)
         ]
         violations = [operation for operation, is_valid in outcomes if not is_valid]
         verdicts[check.__name__.removeprefix("check_")] = Verdict(len(outcomes), violations)

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 
 from coengage import AsyncClient
+from tests.faults.forks import ABSENCE_SECONDS
 from tests.faults.process_faults import erase_disk, kill_node, restore_snapshot, save_snapshot
 from tests.faults.scenario import RECOVERY_TIMEOUT, wait_for_recovery
 from tests.faults.workload import BUILD_TIMEOUT
 
 _LAG_SECONDS = 6
-_ABSENCE_SECONDS = 55  # The other storage nodes start, wait 30 s for the absent one, and then accept writes.
 _START_SECONDS = 10
 
 
@@ -30,7 +30,7 @@ async def _restart_from_old_majority(node, generator, stop_server):
             for role, fault in (("server", stop_server), ("controller", kill_node), ("worker", kill_node)):
                 for peer in deployment.get_nodes(role):
                     await restarts.enter_async_context(fault(peer, generator))
-        await asyncio.sleep(_ABSENCE_SECONDS)
+        await asyncio.sleep(ABSENCE_SECONDS)
         yield
 
 
@@ -39,12 +39,12 @@ def restart_from_old_majority(node, generator):
     return _restart_from_old_majority(node, generator, kill_node)
 
 
-async def _build_version(deployment):
+async def _call_client(deployment, method):
     async with (
         asyncio.timeout(BUILD_TIMEOUT),
         AsyncClient(deployment.endpoints, api_key=deployment.api_key, timeout=RECOVERY_TIMEOUT) as client,
     ):
-        await client.build()
+        await method(client)
 
 
 @contextlib.asynccontextmanager
@@ -57,8 +57,18 @@ async def fork_log(node, generator):
         for peer in node.deployment.get_nodes("storage"):
             while any(peer.data_directory.glob("salvage/*.history")):
                 await asyncio.sleep(0.1)
-    await _build_version(node.deployment)  # The workload may be waiting for a build request, which is not salvaged.
+    # The workload may be waiting for a build request, which is not salvaged.
+    await _call_client(node.deployment, AsyncClient.build)
     await asyncio.sleep(1)  # Until a server reads the publication, it answers the library from the previous version.
+
+
+@contextlib.asynccontextmanager
+async def fork_log_and_roll_back(node, generator):
+    """Restore a graph that lacks the salvaged events, provided that the workload requests no builds."""
+    async with fork_log(node, generator):
+        yield
+        await _call_client(node.deployment, AsyncClient.build)
+    await _call_client(node.deployment, AsyncClient.rollback)
 
 
 @contextlib.asynccontextmanager

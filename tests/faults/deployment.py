@@ -14,6 +14,7 @@ from tests.faults.dataset import CONFIGS
 
 _COMMAND = [sys.executable, "-m", "coengage"]
 _RESTART_DELAY = 1
+_STOP_TIMEOUT = 90  # systemd's default.
 
 
 class Node:
@@ -23,16 +24,24 @@ class Node:
         self.config = load_config(config_path)
         self.host, self.data_directory = self.config.node.host, self.config.node.data_directory
         self.command = [*_COMMAND, "node", self.role, "--config", config_path, "--supervised"]
-        self.process = None
+        self.process = self.environment = None
         self._log_path = log_directory / f"{self.name}.log"
 
     def start_process(self):
         with self._log_path.open("ab") as log:
-            self.process = subprocess.Popen(self.command, stdin=subprocess.PIPE, stderr=log, start_new_session=True)
+            self.process = subprocess.Popen(
+                self.command, stdin=subprocess.PIPE, stderr=log, env=self.environment, start_new_session=True
+            )
 
     def send_signal(self, signal_number):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.process.pid, signal_number)
+
+    async def terminate_process(self):
+        process, self.process = self.process, None
+        process.terminate()
+        with process:
+            await asyncio.to_thread(process.wait, _STOP_TIMEOUT)
 
     def kill_process(self):
         if self.process:

@@ -109,6 +109,9 @@ def _delete_file(file, _size, _generator):
     Path(file.name).unlink()
 
 
+FILE_DAMAGES = (_overwrite_random_bytes, _truncate_file, _delete_file)
+
+
 def _damage_files(directory, damage_file, generator):
     """Damage half of the files, and keep their modification times."""
     paths = sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)

@@ -54,12 +54,16 @@ async def wait_for_recovery(deployment):
                         if _is_healthy(await response.json(), len(deployment.nodes)):
                             break
                 await asyncio.sleep(0.25)
-        for node in deployment.get_nodes("storage"):  # Only a voting member answers a linearizable read.
-            async with EtcdClient(node.config, [node.config.node.address]) as member:
-                while True:
-                    with contextlib.suppress(UnavailableError):
-                        await member.get("/")
-                        break
+        await wait_for_members(deployment)
+
+
+async def wait_for_members(deployment):
+    for node in deployment.get_nodes("storage"):  # Only a voting member answers a linearizable read.
+        async with EtcdClient(node.config, [node.config.node.address]) as member:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    await member.get("/")
+                    break
 
 
 async def run_scenario(deployment, steps, history_path, seed, create_workload=Workload):

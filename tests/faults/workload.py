@@ -226,6 +226,13 @@ class Workload:
                     await self._build_version()  # The version may have been refused as stale.
 
 
+class FixedVersionWorkload(Workload):
+    """Requests only the first and the last build."""
+
+    async def _change_version(self, _index):
+        await asyncio.sleep(_RETRY_DELAY)
+
+
 class BusyWorkload(Workload):
     """Adds 2,400 requests/s per server. Above 1,000, a server defers a switch and frees old versions gradually."""
 
