@@ -56,8 +56,9 @@ async def client(cluster):
 async def test_node_catches_up_before_it_answers(cluster, client, fault):
     if fault == "old":
         save_disk(cluster, 0)
-    await client.put("/key", b"new value", timeout=30)
-    assert await read_values(cluster, [0]) == [b"new value"]
+    revision = await client.put("/key", b"new value", timeout=30)
+    async with connect_to_member(cluster, 0) as member:  # A physical compaction flushes the database file.
+        await member.call("kv/compaction", {"revision": revision, "physical": True}, "write")
     cluster.wait_for_checkpoint(0, b"")
     (cluster.get_data_directory(0) / "etcd/member/checkpoint").unlink()  # The node writes a new one.
     cluster.wait_for_checkpoint(0, b"new value")
@@ -83,9 +84,11 @@ async def test_old_disk_forms_no_quorum_with_a_lagging_node(cluster, client, tmp
     await prepare_old_majority(cluster, client)
     server_config = override_config(cluster.config, node={"data_directory": tmp_path})
     await RevisionWitness(server_config, client, "server").update_record()
+    initial_count = cluster.nodes[0].log_path.read_text().count("a disk is old")
     cluster.start_node(0)
     cluster.start_node(2)
-    initial_count = cluster.nodes[0].log_path.read_text().count("a disk is old")
+    cluster.wait_until_listening(0)
+    cluster.wait_until_listening(2)
     async with EtcdClient(server_config) as restarted_client:
         RevisionWitness(server_config, restarted_client, "server")
         with pytest.raises(UnavailableError):
@@ -162,9 +165,10 @@ async def test_running_member_replaces_damaged_files_and_keeps_intact_ones(tmp_p
             for _ in range(70):  # Makes etcd write a snapshot.
                 await asyncio.gather(*(client.delete("/absent", timeout=30) for _ in range(16)))
             await client.put("/key", b"new value", timeout=30)
-        faults = [("wal/*.wal", False), ("wal/*.wal", True), ("snap/db*", True)]  # A literal pattern skips the link.
+        # `glob` skips the database link unless the pattern has a wildcard.
+        faults = [("wal/*.wal", False), ("wal/*.wal", True), ("snap/db*", True), ("wal/*.wal", True)]
         for index, fault in enumerate(faults):
-            damage_files(cluster.get_data_directory(index), *fault)
+            damage_files(cluster.get_data_directory(index % 3), *fault)
             wait_until(lambda index=index: count_log_entries("votes again") > index, f"the repair of {fault}", 90)
             cluster.wait_until_ready()
         lines = [line for node in cluster.nodes for line in node.log_path.read_text().splitlines()]

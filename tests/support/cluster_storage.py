@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 
 import pytest
 
@@ -64,6 +65,14 @@ class StorageCluster:
 
     def resume_node(self, index):
         self.nodes[index].signal_group(signal.SIGCONT)
+
+    def wait_until_listening(self, index):
+        def is_listening():
+            with socket.socket() as connection:
+                return connection.connect_ex((node.host, node.port)) == 0
+
+        node = self.nodes[index].config.node
+        wait_until(is_listening, f"the port of {node.name}", 60)
 
     def wait_for_checkpoint(self, index, value):
         path = self.get_data_directory(index) / "etcd/member/checkpoint"

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import hashlib
 import itertools
 import random
 import time
@@ -26,7 +25,6 @@ from coengage.cluster.etcd_messages import (
     Range,
     RangeResult,
     TxnResult,
-    decode_database_chunk,
     decode_range,
     decode_revision,
     decode_txn,
@@ -57,7 +55,6 @@ _UNHEDGED_TIMEOUT = 2.0
 _STALLED_READ_SECONDS, _READ_STALL_DURATION = 1.2, 7.5
 _EMPTY_WRITE = Delete("/absent")
 _REPORT_INTERVAL = 1.0
-_DIGEST_BYTES = 32
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
 _REFUSAL_CODES = (3, 5, 9, 11)
@@ -178,20 +175,6 @@ class EtcdClient:
     async def revoke_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> None:
         with contextlib.suppress(LeaseExpiredError):
             await self.call("lease/revoke", {"ID": str(lease)}, "idempotent_write", timeout)
-
-    async def download_database(self) -> memoryview:
-        """Return a consistent copy of the first member's database file."""
-        content = bytearray()
-        try:
-            async with self._session.post(f"{self._urls[0]}/v3/maintenance/snapshot", data=b"{}") as response:
-                async for line in response.content:
-                    content += decode_database_chunk(line)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"cannot download etcd's database: {error!r}") from error
-        database, digest = memoryview(content)[:-_DIGEST_BYTES], content[-_DIGEST_BYTES:]
-        if (await asyncio.to_thread(hashlib.sha256, database)).digest() != digest:
-            raise UnavailableError(f"the download of etcd's database fails its checksum after {len(content)} bytes")
-        return database
 
     async def discard_lost_revisions(self) -> bool:
         """Return whether etcd's revision has fallen below one that this client has seen, and forget that one."""

@@ -7,7 +7,6 @@ replays its write-ahead log from there. See journal/etcd-database.md.
 import asyncio
 import contextlib
 import os
-import re
 import shutil
 import time
 from pathlib import Path
@@ -16,15 +15,13 @@ from typing import BinaryIO, Literal, NamedTuple
 import msgspec
 import structlog
 
-from coengage.cluster.etcd import EtcdClient
+from coengage.cluster.etcd_bbolt import copy_live_database, find_applied_index
 from coengage.cluster.etcd_wal import RaftSnapshot, list_snapshot_files, read_newest_snapshot, remove_log_prefix
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, sync_directory, write_atomically
 from coengage.core.rows import Buffer
 
 _CHECKSUM_BYTES = 16
-# A database page stores each key before its value. Unused pages hold earlier values.
-_APPLIED_INDEX_PATTERN = re.compile(rb"consistent_index(\0{3}.{5})", re.DOTALL)
 
 logger = structlog.get_logger(__name__)
 
@@ -67,29 +64,27 @@ class EtcdDatabase:
             checkpoint = self._read_checkpoint()
             self.snapshot, self._size = checkpoint.snapshot, len(checkpoint.database)
             self._reset_snapshot_directory()
-            file = os.fdopen(os.memfd_create("etcd-database"), "wb")
-            file.write(checkpoint.database)
-            file.flush()
+            self._memory_file = os.fdopen(os.memfd_create("etcd-database"), "wb")
+            self._memory_file.write(checkpoint.database)
+            self._memory_file.flush()
         except OSError as error:
             raise CorruptFileError(f"cannot load etcd's checkpoint: {error}") from error
-        return file
+        return self._memory_file
 
-    def link_memory_file(self, descriptor: int) -> None:
+    def link_memory_file(self) -> None:
         """Call this in etcd's process. The link resolves only there, so no other program writes through it."""
-        self._path.symlink_to(f"/proc/self/task/{os.getpid()}/fd/{descriptor}")
+        self._path.symlink_to(f"/proc/self/task/{os.getpid()}/fd/{self._memory_file.fileno()}")
 
     def remove_link(self) -> None:
         if self._path.is_symlink():
             self._path.unlink(missing_ok=True)
 
     def read_applied_index(self) -> int:
-        """Return an upper bound of the last entry that the stored database has applied."""
         with contextlib.suppress(OSError):
-            content = (self._path if self.is_on_disk() else self._checkpoint_path).read_bytes()
-            return max(map(int.from_bytes, _APPLIED_INDEX_PATTERN.findall(content)), default=0)
+            return find_applied_index((self._path if self.is_on_disk() else self._checkpoint_path).read_bytes())
         return 0
 
-    async def maintain_checkpoint(self, own_member: EtcdClient) -> None:
+    async def maintain_checkpoint(self) -> None:
         """Replace the checkpoint when it is damaged or old."""
         due_time = 0.0
         while True:
@@ -97,22 +92,24 @@ class EtcdDatabase:
                 is_old = any(position > self.snapshot.position for position in list_snapshot_files(self._directory))
                 if is_old and time.monotonic() > due_time:
                     due_time = time.monotonic() + _WRITE_SCHEDULE.get_interval(self._size)
-                    await self._save_running_database(own_member)
+                    await self._replace_checkpoint()
                 elif not await asyncio.to_thread(self._is_intact):
-                    await self._save_running_database(own_member)
+                    await self._replace_checkpoint()
             except (UnavailableError, OSError) as error:
                 logger.warning("cannot write etcd's checkpoint", cause=str(error))
             await asyncio.sleep(_CHECK_SCHEDULE.get_interval(self._size))
 
-    async def _save_running_database(self, own_member: EtcdClient) -> None:
-        # The database can lag behind a snapshot that is arriving from the leader, whose file then takes precedence.
-        snapshot = max(self.snapshot, await asyncio.to_thread(read_newest_snapshot, self._directory))
-        database = await own_member.download_database()
-        write = asyncio.create_task(asyncio.to_thread(self._write_checkpoint, snapshot, database))
+    async def _replace_checkpoint(self) -> None:
+        def save_database() -> None:
+            # The memory file lags behind a snapshot from the leader, whose own database then takes precedence.
+            snapshot = max(self.snapshot, read_newest_snapshot(self._directory))
+            self._write_checkpoint(snapshot, copy_live_database(self._memory_file.fileno()))
+
+        task = asyncio.create_task(asyncio.to_thread(save_database))
         try:
-            await asyncio.shield(write)
+            await asyncio.shield(task)
         finally:
-            await asyncio.wait([write])  # After a cancellation, the directory may be reset for another member.
+            await asyncio.wait([task])  # After a cancellation, the directory may be reset for another member.
 
     def _convert_database_file(self) -> None:
         """Make a database file that etcd wrote the checkpoint. The log may lack the entries that lead to it."""

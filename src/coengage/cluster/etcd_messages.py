@@ -7,8 +7,6 @@ import base64
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
-import msgspec
-
 Message: TypeAlias = dict[str, Any]
 
 _COMPARE_TARGETS = {"create_revision": "CREATE", "mod_revision": "MOD"}
@@ -110,18 +108,6 @@ class TxnResult:
     succeeded: bool
     revision: int
     ranges: list[RangeResult]  # One per Range of the executed branch.
-
-
-class _DatabaseChunk(msgspec.Struct):
-    blob: bytes  # If etcd cannot open its database, it sends chunks without this field forever.
-
-
-class _DatabaseResponse(msgspec.Struct):
-    result: _DatabaseChunk
-
-
-def decode_database_chunk(line: bytes) -> bytes:
-    return msgspec.json.decode(line, type=_DatabaseResponse).result.blob
 
 
 def decode_revision(response: Message) -> int:

@@ -116,7 +116,7 @@ async def run_etcd(
 
     def prepare_child() -> None:
         prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        database.link_memory_file(memory_file.fileno())
+        database.link_memory_file()
 
     with await asyncio.to_thread(database.load_checkpoint) as memory_file:
         process = await asyncio.create_subprocess_exec(
@@ -127,13 +127,13 @@ async def run_etcd(
             pass_fds=[memory_file.fileno()],
             preexec_fn=prepare_child,
         )
-    try:
-        yield process
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.terminate()  # A leader transfers its leadership, which avoids an election timeout.
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(process.wait(), 1)
-            process.kill()
-        await process.wait()
-        database.remove_link()
+        try:
+            yield process
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.terminate()  # A leader transfers its leadership, which avoids an election timeout.
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(process.wait(), 1)
+                process.kill()
+            await process.wait()
+            database.remove_link()

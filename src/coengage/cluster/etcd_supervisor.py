@@ -95,7 +95,7 @@ class EtcdSupervisor:
     async def _maintain_database(self, own_member: EtcdClient) -> None:
         await self._is_current.wait()
         async with create_task_group() as tasks:
-            tasks.create_task(self._database.maintain_checkpoint(own_member))
+            tasks.create_task(self._database.maintain_checkpoint())
             await asyncio.sleep(_COMPARISON_DELAY)
             while not self._is_database_confirmed:
                 await self._compare_database(own_member)

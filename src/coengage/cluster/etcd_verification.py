@@ -44,7 +44,7 @@ class LogVerifier:
         try:
             paths = list_log_files(self._directory)
             self._prefixes = {path: _extend_prefix(path, self._prefixes.get(path, _VerifiedPrefix())) for path in paths}
-            (self._directory / "member/snap/db").lstat()  # etcd opens it to send a snapshot or a checkpoint.
+            (self._directory / "member/snap/db").lstat()  # etcd opens it to send its database to another member.
         except (OSError, CorruptFileError) as error:
             return str(error)
         cursors = [prefix.cursor for prefix in self._prefixes.values()]
