@@ -23,7 +23,7 @@ def test_query_and_body_have_the_same_options():
     assert query.to_request() == Request(b"007", 5, 5, False)
     values = {"user_id": 2**64 - 1, "sources": ["u2u2i"], "seed_items": [-1, "é"], "exclude_items": ["a"]}
     request = parse_body(json.dumps(values).encode(), RecommendationBody).to_request()
-    assert request == Request(b"18446744073709551615", 200, 2, True, [b"-1", "é".encode()], [b"a"])
+    assert request == Request(b"18446744073709551615", 200, 2, True, (b"-1", "é".encode()), (b"a",))
 
 
 @pytest.mark.parametrize(

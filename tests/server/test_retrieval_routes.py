@@ -71,6 +71,26 @@ def test_each_pipelined_request_gets_its_own_response(server, compute_expected):
                     assert connection.read_response().decode_json() == document
 
 
+def test_consecutive_post_requests_share_no_parameters(server, compute_expected):
+    item_ids = compute_expected([Request(b"user-1")])[0]["items"][:3]
+    cases = [
+        ({"user_id": "user-1", "count": 5}, Request(b"user-1", 5)),
+        ({"user_id": "user-22", "count": 100}, Request(b"user-22", 100)),
+        (
+            {"user_id": "user-1", "exclude_items": item_ids},
+            Request(b"user-1", exclude_items=[*map(str.encode, item_ids)]),
+        ),
+        ({"user_id": "user-1", "exclude_seen": False}, Request(b"user-1", exclude_seen=False)),
+        ({"user_id": 7}, Request(b"7")),
+    ]
+    for first_case in range(len(cases)):
+        with HttpSocket(server.port) as connection:
+            for body, request in cases[first_case:]:
+                for _ in range(3):
+                    response = connection.send_request("/v1/recommendations", "POST", json.dumps(body).encode())
+                    assert [response.decode_json()] == compute_expected([request])
+
+
 def test_responses_stay_intact_when_the_socket_buffer_fills(server, compute_expected):
     users = [f"user-{number % 50}" for number in range(1200)]
     encoded = [encode_request(f"/v1/recommendations?count=1000&user_id={user}") for user in users]

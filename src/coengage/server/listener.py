@@ -42,6 +42,8 @@ def open_listener(host: str, port: int, process_count: int, stack: contextlib.As
         listener = stack.enter_context(socket.create_server((host, port), backlog=_BACKLOG))
     except OSError as error:
         raise CoengageError(f"cannot listen on {host}:{port}: {error}") from error
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Accepted sockets inherit both options.
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
     inboxes = []
     for _ in range(process_count):
         reader, writer = map(stack.enter_context, socket.socketpair(type=socket.SOCK_DGRAM))
@@ -118,8 +120,6 @@ class Acceptor:
 
     async def _serve_connection(self, connection: socket.socket) -> None:
         try:
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
             await self._serve(connection)
         except OSError:  # The client disconnected or failed the TLS handshake.
             connection.close()

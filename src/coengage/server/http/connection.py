@@ -200,7 +200,8 @@ class HttpConnection(asyncio.Protocol):
     def learn_template(self, http_request: HttpRequest, request: Request, min_version: int | None) -> None:
         """Expect more requests like this valid one. The attempts back off exponentially while none matches."""
         self._parsed_count += 1
-        is_due = self._template is None and self._parsed_count.bit_count() == 1
+        has_item_lists = request.seed_items or request.exclude_items
+        is_due = self._template is None and self._parsed_count.bit_count() == 1 and not has_item_lists
         if is_due and 0 <= self._descriptor < DESCRIPTOR_LIMIT and (pattern := create_pattern(http_request)):
             self._template = get_template(pattern, request._replace(user_id=b""), min_version)
 

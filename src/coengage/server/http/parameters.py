@@ -9,6 +9,7 @@ from msgspec import Meta
 from coengage.core.errors import InvalidInputError
 from coengage.core.events import MAX_ID_BYTES
 from coengage.retrieval.requests import (
+    ALL_SOURCES,
     DEFAULT_COUNT,
     MAX_COUNT,
     MAX_EXCLUDE_ITEMS,
@@ -42,6 +43,13 @@ def encode_id(node_id: str | int, field: str) -> bytes:
     return encoded
 
 
+def encode_ids(node_ids: tuple[str | int, ...], field: str) -> tuple[bytes, ...]:
+    """`node_ids` have passed the validation of NodeId, which suffices for an ASCII string."""
+    return tuple(
+        [value.encode() if type(value) is str and value.isascii() else encode_id(value, field) for value in node_ids]
+    )
+
+
 class ListOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     count: Annotated[int, Meta(ge=1, le=MAX_COUNT, description="The number of results.")] = DEFAULT_COUNT
     min_version: Annotated[int, Meta(ge=0, description="The lowest acceptable graph version.")] | None = None
@@ -59,9 +67,10 @@ class RecommendationOptions(ListOptions, kw_only=True):
     sources: SourceText | SourceList = _ALL_SOURCE_NAMES
     exclude_seen: Annotated[bool, Meta(description="Whether to omit the items that the user engaged with.")] = True
 
-    def create_request(self, user_id: str | int | None) -> Request:
+    def create_request(self, user_id: str | int | None, *item_lists: tuple[bytes, ...]) -> Request:
         encoded_id = b"" if user_id is None else encode_id(user_id, "user_id")
-        return Request(encoded_id, self.count, parse_sources(self.sources), self.exclude_seen)
+        sources = ALL_SOURCES if self.sources == _ALL_SOURCE_NAMES else parse_sources(self.sources)
+        return Request(encoded_id, self.count, sources, self.exclude_seen, *item_lists)
 
 
 class RecommendationQuery(RecommendationOptions, kw_only=True):
@@ -84,10 +93,8 @@ class RecommendationBody(RecommendationOptions, kw_only=True):
     def to_request(self) -> Request:
         if self.user_id is None and not self.seed_items:
             raise InvalidInputError("invalid request body: user_id is required unless seed_items is given")
-        return self.create_request(self.user_id)._replace(
-            seed_items=[encode_id(item_id, "an ID in seed_items") for item_id in self.seed_items],
-            exclude_items=[encode_id(item_id, "an ID in exclude_items") for item_id in self.exclude_items],
-        )
+        seed_items = encode_ids(self.seed_items, "an ID in seed_items")
+        return self.create_request(self.user_id, seed_items, encode_ids(self.exclude_items, "an ID in exclude_items"))
 
 
 def parse_query(query: bytes, parameter_type: type[Parameters]) -> Parameters:

@@ -18,7 +18,18 @@ from coengage.core.intrinsics import (
     view_struct,
 )
 from coengage.retrieval.memory import define_struct
-from coengage.server.http.request_pattern import HEADER_VALUE_MARKER, MAX_MATCH_BYTES, USER_ID_MARKER
+from coengage.retrieval.requests import MAX_COUNT
+from coengage.server.http.request_pattern import (
+    BODY_START_MARKER,
+    CONTENT_LENGTH_MARKER,
+    COUNT_MARKER,
+    HEADER_VALUE_MARKER,
+    INTEGER_ID_MARKER,
+    MARKER_COUNT,
+    MAX_MATCH_BYTES,
+    QUERY_ID_MARKER,
+    STRING_ID_MARKER,
+)
 from coengage.server.http.request_queue import QUEUED_REQUEST, RECORD_SIZE, USER_ID_END, USER_ID_OFFSET
 from coengage.server.system_calls import EVENT_SIZE, SEND_FLAGS, epoll_wait, recv, send, writev
 
@@ -44,7 +55,8 @@ _SOCKET_SIZE = SOCKET.itemsize
 _MAX_VECTOR_COUNT = 1024  # IOV_MAX
 _LOW_BITS = 0x0101010101010101
 _READABLE = select.EPOLLIN
-_SPACE, _HASH, _PERCENT, _AMPERSAND, _PLUS, _TILDE, _DIGIT_ZERO, _LETTER_A = b" #%&+~0a"
+_SPACE, _QUOTE, _HASH, _PERCENT, _AMPERSAND, _PLUS, _BACKSLASH, _TILDE, _DIGIT_ZERO, _LETTER_A = b' "#%&+\\~0a'
+_MAX_DIGIT_COUNT = 19  # Any such number is a valid ID.
 
 
 @compile_inline
@@ -55,7 +67,7 @@ def _decode_hex_digit(character: int) -> int:
 
 
 @compile_helper
-def _decode_user_id(cursor: int, end: int, record_address: int) -> int:
+def _decode_query_id(cursor: int, end: int, record_address: int) -> int:
     """Percent-decode an ASCII ID into the record. Return the address after it, or 0 if Python must parse it."""
     length = 0
     while cursor + 2 < end:
@@ -79,32 +91,69 @@ def _decode_user_id(cursor: int, end: int, record_address: int) -> int:
 
 
 @compile_inline
+def _copy_user_id(start: int, end: int, record_address: int) -> int:
+    """Return `end`, or 0 if the ID's length is out of range."""
+    if not 0 < end - start <= MAX_ID_BYTES:
+        return 0
+    copy_bytes(record_address + USER_ID_OFFSET, start, end - start)
+    view_struct(record_address, QUEUED_REQUEST).user_id_length = end - start
+    return end
+
+
+@compile_inline
+def _skip_text(cursor: int, end: int, is_json_string: bool) -> int:
+    while cursor < end and _SPACE <= load_u8(cursor) <= _TILDE:
+        if is_json_string and load_u8(cursor) in (_QUOTE, _BACKSLASH):
+            break
+        cursor += 1
+    return cursor
+
+
+@compile_inline
+def _parse_number(start: int, end: int) -> tuple[int, int]:
+    """Return the address after a number without leading zeros, or 0, and its value up to RECEIVE_BYTES."""
+    cursor, value = start, 0
+    while cursor < min(end, start + _MAX_DIGIT_COUNT) and 0 <= load_u8(cursor) - _DIGIT_ZERO < 10:
+        cursor, value = cursor + 1, min(10 * value + load_u8(cursor) - _DIGIT_ZERO, RECEIVE_BYTES)
+        if value == 0:
+            break
+    return cursor * (cursor > start), value
+
+
+@compile_inline
 def _is_literal_match(pattern_word: int, word: int) -> bool:
-    """Return whether 8 bytes are equal, and none of them is a marker, which is a byte below 2."""
-    return (pattern_word == word) & ((word - 2 * _LOW_BITS) & ~word & (_LOW_BITS << 7) == 0)
+    """Return whether 8 bytes are equal, and none of them is a marker."""
+    return (pattern_word == word) & ((word - MARKER_COUNT * _LOW_BITS) & ~word & (_LOW_BITS << 7) == 0)
 
 
 @compile_helper
 def _match_request(pattern: int, pattern_end: int, cursor: int, end: int, record_address: int) -> int:
     """Return the address after the request at `cursor`, or 0 if it is incomplete or differs from the pattern."""
-    while pattern < pattern_end:
+    content_length = body_start = 0
+    while pattern < pattern_end and cursor:
         if pattern + 8 <= pattern_end and cursor + 8 <= end and _is_literal_match(load_i64(pattern), load_i64(cursor)):
             pattern, cursor = pattern + 8, cursor + 8
             continue
-        expected = load_u8(pattern)
+        expected, start = load_u8(pattern), cursor
         pattern += 1
-        if expected == USER_ID_MARKER:
-            cursor = _decode_user_id(cursor, end, record_address)
-            if cursor == 0:
-                return 0
-        elif expected == HEADER_VALUE_MARKER:
-            while cursor < end and _SPACE <= load_u8(cursor) <= _TILDE:
-                cursor += 1
-        elif cursor < end and load_u8(cursor) == expected:
-            cursor += 1
+        if expected >= MARKER_COUNT:
+            cursor = cursor + 1 if cursor < end and load_u8(cursor) == expected else 0
+        elif expected == QUERY_ID_MARKER:
+            cursor = _decode_query_id(start, end, record_address)
+        elif expected in (STRING_ID_MARKER, HEADER_VALUE_MARKER):
+            cursor = _skip_text(start, end, expected == STRING_ID_MARKER)
+        elif expected == BODY_START_MARKER:
+            body_start = start
         else:
-            return 0
-    return cursor
+            cursor, value = _parse_number(start, end)
+            if expected == CONTENT_LENGTH_MARKER:
+                content_length = value
+            elif expected == COUNT_MARKER:
+                view_struct(record_address, QUEUED_REQUEST).count = value
+                cursor *= 1 <= value <= MAX_COUNT
+        if expected in (STRING_ID_MARKER, INTEGER_ID_MARKER):
+            cursor = _copy_user_id(start, cursor, record_address)
+    return cursor if body_start == 0 or cursor - body_start == content_length else 0
 
 
 @compile_entry
@@ -129,13 +178,13 @@ def receive_requests(poller_address: int, records: int, free_count: int, arrival
         cursor, end = poller.buffer, poller.buffer + size
         while cursor < end:
             record_address = records + RECORD_SIZE * count
+            copy_bytes(record_address, state.prototype, USER_ID_OFFSET)
             match_end = min(end, cursor + MAX_MATCH_BYTES)
             request_end = _match_request(
                 state.pattern, state.pattern + state.pattern_size, cursor, match_end, record_address
             )
             if request_end == 0:
                 break
-            copy_bytes(record_address, state.prototype, USER_ID_OFFSET - 8)  # All fields before `user_id_length`.
             copy_bytes(record_address + USER_ID_END, state.prototype + USER_ID_END, RECORD_SIZE - USER_ID_END)
             record = view_struct(record_address, QUEUED_REQUEST)
             record.connection_id, record.descriptor = state.connection_id, descriptor
