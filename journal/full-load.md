@@ -31,7 +31,7 @@ the remaining bottleneck is the slowest of 15 reads over this network, and any b
 192 cores. Not tried at this size: fewer shards, and loading on one replica at a time.
 
 The import ran before any controller, so unmerged segments nearly filled the storage disks. The first merge then timed out, and merges failed
-for lack of space for over 3 minutes before they recovered by themselves. Probably the abandoned outputs held the margin until they were collected.
+for lack of space for over 3 minutes before they recovered by themselves. [The first build pinned the merges' inputs](full-storage-disks.md) when we reproduced it.
 
 ## The second run
 

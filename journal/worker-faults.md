@@ -102,6 +102,7 @@ would have sufficed. It now goes in steps, until the worker is above the thresho
 responsive worker still holds, and last copies. The current version comes last, also after a rollback. Its last copies can
 still go, because the freshness deadline matters more than an export; `export` then says so, and works after the next
 build. The table predates this, and the steps are tested only with reported free space, not with full disks.
+Later, the [redundant copies went at the start of every build](disk-use.md), which left only the last step.
 
 A resumed worker completed its pending uploads into a build that had been deleted meanwhile. The file service now
 cancels and refuses uploads under a deleted prefix.

@@ -16,6 +16,7 @@ _MAX_REQUESTS_PER_PROCESS = 6000  # Per second. With 16 shards, this takes about
 _REQUEST_NETWORK_BYTES = 19_000  # The response, and shard reads in both directions.
 _LOG_SPACE_FACTOR = 1.25  # For merging.
 _WORKER_SPACE_FACTOR = 1.3  # For intermediate files, and the free space below which export files are deleted.
+_MIN_DISK_NODE_COUNT = 2e6  # Disks are sized for at least this many, because small graphs have longer lists.
 _FIXED_STORAGE_BYTES = 5e9  # Unmerged segments, the reserved space and etcd.
 _MIN_MACHINES_FOR_FIVE_STORAGE_NODES = 20
 
@@ -69,14 +70,16 @@ def _size_workers(scenario: Scenario, max_build_seconds: float, fixed: dict[str,
 def _describe_scenario(scenario: Scenario) -> CapacityPlan:
     layout = scenario.layout
     log_bytes = scenario.workload.history_event_count * LOG_BYTES_PER_EVENT * _LOG_SPACE_FACTOR + _FIXED_STORAGE_BYTES
-    serving_bytes = sum(map(scenario.estimate, ("sharded_bytes", "item_id_bytes", "common_bytes")))
+    item_count = max(scenario.workload.item_count, _MIN_DISK_NODE_COUNT - scenario.workload.user_count)
+    graph = replace(scenario, workload=replace(scenario.workload, item_count=item_count))
+    serving_bytes = sum(map(graph.estimate, ("sharded_bytes", "item_id_bytes", "common_bytes")))
     # Two kept versions and a running build. Workers hold two copies of each file, but one of a version's export files.
-    worker_bytes = 6 * serving_bytes + 4 * scenario.estimate("export_bytes")
+    worker_bytes = 6 * serving_bytes + 4 * graph.estimate("export_bytes")
     roles = {
         "storage": RolePlan(layout.storage_count, round(log_bytes)),
         "controller": RolePlan(2, 0),
         "worker": RolePlan(layout.worker_count, round(worker_bytes * _WORKER_SPACE_FACTOR / layout.worker_count)),
-        "server": RolePlan(layout.server_count, round(3 * scenario.shard_bytes)),
+        "server": RolePlan(layout.server_count, round(3 * graph.shard_bytes)),
     }
     return CapacityPlan(
         roles,
