@@ -21,6 +21,7 @@ from coengage.log.reader import SegmentReader
 from coengage.log.segment import Segment, describe_blocks, encode_blocks
 from coengage.log.tailer import Subscription
 from coengage.log.writer import combine_batches
+from coengage.server.pacing import Pacer
 from coengage.server.versions.live_feed import LiveFeed
 from tests.support.event_log import run_in_background
 
@@ -53,7 +54,8 @@ async def replay_segments(engine, segments):
     clock = Mock(read_time=AsyncMock(return_value=Mock(expiry_ms=get_time_ms())), get_time_ms=get_time_ms)
     reader = SegmentReader(None, [""], SLOTS, ranges)
     subscription = Subscription(lambda _: asyncio.sleep(0, poll), reader, reader, 0, PollHistory(900, clock))
-    async with run_in_background(subscription.run(LiveFeed(Mock(engine=engine), None, clock).apply_chunk)):
+    feed = LiveFeed(Mock(engine=engine), None, clock, Pacer(lambda: 0, process_count=1, refresh_interval=3600))
+    async with run_in_background(subscription.run(feed.apply_chunk)):
         await subscription.caught_up.wait()
 
 

@@ -22,7 +22,7 @@ import numpy as np
 from benchmarks.cluster_setup import start_loaded_cluster
 from benchmarks.request_load import LATENCY_LIMIT_MS, sample_user_ids
 from benchmarks.serving import Workload, measure_serving
-from coengage import AsyncClient, CoengageError
+from coengage import AsyncClient, Client, CoengageError
 from coengage.api.synthetic import Population
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.waiting import wait_until
@@ -38,7 +38,10 @@ LIBRARY_OPTIONS = ("--preconnect", "--route", "--retry")
 
 
 def roll_back(cluster):
-    cluster.run_command("rollback")
+    with Client(cluster.url) as client:
+        start_time = time.monotonic()
+        client.rollback()
+    print("rollback", json.dumps({"seconds": round(time.monotonic() - start_time, 1)}))
 
 
 def kill_replica(cluster):
@@ -63,6 +66,7 @@ def open_connections(cluster):
 SCENARIOS = {
     "paused-replica": {"disturb": pause_replica, "seconds": 30},
     "version-switch": {"disturb": roll_back, "seconds": 40},
+    "standby-rollback": {"disturb": roll_back, "seconds": 20},  # Needs the standby that version-switch leaves.
     "killed-replica": {"disturb": kill_replica, "seconds": 40},
     "steady": {},
     "hot-user": {"hot_user_share": 0.5},
@@ -159,13 +163,18 @@ def measure_overload(cluster, workload, max_rate):
 @click.option("--max-rate", default=220_000, help="The upper limit of the capacity searches, in requests/s.")
 @click.option("--scenario", "names", type=click.Choice(SCENARIOS), default=list(SCENARIOS), multiple=True)
 @click.option("--overload/--no-overload", default=True)
-@click.option("--directory", type=Path, help="Keeps the cluster for later runs.")
+@click.option(
+    "--directory", type=Path, help="Keeps the cluster for later runs, whose version-switch replays more events."
+)
 def main(nodes, shards, max_rate, names, overload, directory):
     population = Population(nodes)
     workload = Workload(population, 0, 10, 0, first_ingest_endpoint=1, failover_ms=50, client_options=LIBRARY_OPTIONS)
     with start_loaded_cluster(population, {}, directory=directory, shards=shards, replicas=2) as (cluster, _):
         if "version-switch" in names and cluster.run_command("status")["version"] == 1:
             cluster.run_command("build")  # A rollback then switches versions while the workers use no CPU.
+            cluster.stop()  # Discards the standby, so that the switch loads a version as a publication does.
+            cluster.start()
+            wait_for_recovery(cluster)
         _, latencies = zip(*fetch_sequentially(cluster.url, sample_user_ids(population, 3000, 0)), strict=True)
         print("unloaded", json.dumps({"p50_ms": round(np.median(latencies), 2)}))
         measure_serving(cluster, replace(workload, rate=max_rate // 2, seconds=FILL_SECONDS, seed=100))

@@ -1,5 +1,7 @@
 """Applies the log's events and directives to a shard's live state."""
 
+from collections.abc import Callable
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,6 +15,7 @@ from coengage.retrieval.engine import Engine
 from coengage.retrieval.formats import ITEM_IDS, NO_INDEX, USER_IDS, compute_seed_levels
 from coengage.retrieval.live_updates import EVENT, apply_event_records, remove_live_user, set_new_item_hidden
 from coengage.retrieval.messages import Exchange
+from coengage.retrieval.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE
 from coengage.retrieval.texts import encode_texts
 
 
@@ -22,6 +25,8 @@ class LiveWriter:
     def __init__(self, engine: Engine) -> None:
         self._shard = engine.shard
         self._live_state = engine.shard.live_state
+        self._context = engine.shard.context.copy()  # A write must not share scratch memory with `prepare_events`.
+        self._context["lookups"] = engine.shard.allocator.allocate(LOOKUP_SIZE * LOOKUP_BLOCK_SIZE)
         self._clock = self._live_state.get_counter("clock")
         self._type_numbers: dict[str, int] = {}
         self._deletion_offsets: dict[str, int] = {}
@@ -36,14 +41,19 @@ class LiveWriter:
 
         Acknowledgement times are clamped to [`not_before_ms`, `now_ms`], against wrong clocks.
         """
+        write_events = yield from self.prepare_events(events, now_ms, not_before_ms)
+        write_events()
+
+    def prepare_events(self, events: pa.Table, now_ms: int, not_before_ms: int) -> Exchange[Callable[[], None]]:
+        """Return the last step of `apply_events`. It may run in another thread while later events are prepared."""
         self.set_clock(now_ms)
         if events.num_rows == 0:
-            return
+            return lambda: None
         events = events.combine_chunks()
         offsets, timestamps = events["offset"].to_numpy(), events["timestamp"].to_numpy()
         rows = np.flatnonzero(~events["backfill"].to_numpy() & self._find_undeleted(events, offsets))
         if len(rows) == 0:
-            return
+            return lambda: None
         rows = rows[np.lexsort((timestamps[rows], offsets[rows]))]
         times_ms = np.clip(events["acknowledged_at"].to_numpy()[rows], not_before_ms, now_ms)
         records = np.empty(len(rows), EVENT)
@@ -54,8 +64,8 @@ class LiveWriter:
         nodes = yield from self._shard.find_nodes(ITEM_IDS, item_ids, rows)
         records["item_index"], records["item_code"] = nodes["index"], nodes["code"]
         user_texts, item_texts = encode_texts(Rows.from_arrow(events["user_id"]), rows), encode_texts(item_ids, rows)
-        apply_event_records(
-            self._shard.context_address,
+        return lambda: apply_event_records(
+            self._context.ctypes.data,
             records.ctypes.data,
             len(rows),
             get_address(user_texts),

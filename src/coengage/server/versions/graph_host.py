@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple
 
@@ -68,7 +69,9 @@ class GraphHost:
         if image_path not in self._feeds:
             # This process goes first, so that the request processes find the kernels in the disk cache.
             writable = await open_version(files, self._config)
-            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, self._shards, self._clock)
+            self._feeds[image_path] = await asyncio.to_thread(
+                LiveFeed, writable, self._shards, self._clock, self._pacer
+            )
         self._image_paths[version] = image_path
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._pool.load_version(files)
@@ -96,8 +99,11 @@ class GraphHost:
         if live := self._live_files.pop(image_path, None):
             live.freshness.close()
             self._pacer.release_memory(live.state)
-            await cancel_tasks(self._feed_tasks.pop(image_path, None))
-            await release_version(self._feeds, image_path)
+            async with AsyncExitStack() as cleanup:  # Also if cancelled, because a later image can get the same path.
+                cleanup.push_async_callback(release_version, self._feeds, image_path)
+                if image_path in self._feed_tasks:
+                    cleanup.push_async_callback(lambda: self._feeds[image_path].close())
+                    await cancel_tasks(self._feed_tasks.pop(image_path))
 
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)

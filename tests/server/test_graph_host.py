@@ -1,0 +1,27 @@
+import asyncio
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock, create_autospec
+
+from coengage.core.config.serving import ServingConfig
+from coengage.core.tasks import cancel_tasks
+from coengage.server.versions import graph_host
+from coengage.server.versions.live_feed import LiveFeed
+
+
+async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(monkeypatch):
+    feeds = [create_autospec(LiveFeed, instance=True) for _ in range(2)]
+    monkeypatch.setattr(graph_host, "LiveFeed", Mock(side_effect=feeds))
+    monkeypatch.setattr(graph_host, "open_version", AsyncMock())
+    monkeypatch.setattr(graph_host, "LoadedVersion", lambda *_: Mock(get_pool_lag=lambda: 0))
+    tailer = Mock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=AsyncMock()))
+    host = graph_host.GraphHost(ServingConfig(), Mock(), AsyncMock(), Mock(), tailer, Mock(), tasks=asyncio)
+    for version, feed in enumerate(feeds, 1):
+        await host.load(version, Mock(build_id="build", shard_count=1), 0, Path("image"))
+        await host.replay(version)
+        await host.unload(version)
+        release = asyncio.create_task(host.release_live_state(Path("image")))
+        await asyncio.sleep(0)
+        await cancel_tasks(release)
+        assert release.cancelled()
+        feed.resume.assert_called_once_with(version)
+        feed.close.assert_awaited_once()

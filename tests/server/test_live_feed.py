@@ -1,0 +1,86 @@
+import asyncio
+import itertools
+import time
+from unittest.mock import Mock
+
+import pytest
+
+from coengage.core.errors import UnavailableError
+from coengage.core.events import Action
+from coengage.log.tailer import LogChunk
+from coengage.retrieval.local_engine import LocalEngine
+from coengage.server.versions import live_feed
+from tests.support.live_events import NOW_MS, create_directives, create_events
+from tests.support.serving_files import generate_graph, write_graph
+
+GRAPH = generate_graph(0, 20, 200)
+USERS = [f"new-{index}" for index in range(20)]
+NO_EVENTS, NO_DIRECTIVES = create_events([]), create_directives(Action.HIDE_ITEM, [])
+
+
+class UnreliablePeers:
+    """Every third read fails."""
+
+    def __init__(self, engines):
+        self.engines, self.versions = engines, []
+
+    async def read_shards(self, version, kind, messages):
+        self.versions.append(version)
+        if len(self.versions) % 3 == 1:
+            raise UnavailableError("injected failure")
+        return {shard: self.engines[shard].answer(message) for shard, message in messages.items()}, False
+
+
+@pytest.fixture
+def create_engine(tmp_path, monkeypatch):
+    monkeypatch.setattr(live_feed, "_MAX_INLINE_EVENTS", len(USERS))
+    monkeypatch.setattr(live_feed, "_RETRY_DELAY", 0.01)
+    manifest = write_graph(GRAPH, tmp_path, 2, replicate_ids=False)
+    return lambda: LocalEngine(manifest, tmp_path)
+
+
+def create_feed(engine, peers, thread_count=2):
+    pacer = Mock(choose_thread_count=lambda: thread_count)
+    return live_feed.LiveFeed(Mock(engine=engine, version=1), peers, Mock(get_time_ms=lambda: NOW_MS), pacer)
+
+
+def create_chunk(items):
+    return LogChunk(NO_DIRECTIVES, create_events(itertools.product(USERS, items)), None)
+
+
+async def test_overlapping_chunks_are_applied_in_order(create_engine):
+    actual, expected, peers = create_engine(), create_engine(), UnreliablePeers(create_engine().engines)
+    chunks = [create_chunk(GRAPH.items[3 * index :][: 3 - index % 3]) for index in range(11)]
+    chunks.insert(8, LogChunk(create_directives(Action.DELETE_USER, USERS[:5]), NO_EVENTS, None))
+    for engine in expected.engines:
+        writer = live_feed.LiveWriter(engine)
+        for chunk in chunks:
+            expected.run(writer.apply_directives(chunk.directives))
+            expected.run(writer.apply_events(chunk.events, NOW_MS))
+    for engine in actual.engines:
+        feed = create_feed(engine, peers)
+        for chunk in [*chunks, LogChunk(NO_DIRECTIVES, NO_EVENTS, time.monotonic())]:
+            await feed.apply_chunk(chunk)
+    requests = [user.encode() for user in USERS]
+    assert actual.recommend(requests, NOW_MS) == expected.recommend(requests, NOW_MS)
+
+
+async def test_chunks_do_not_overlap_with_a_limit_of_one_thread(create_engine):
+    peers = UnreliablePeers(create_engine().engines)
+    await create_feed(create_engine().engines[0], peers, thread_count=1).apply_chunk(create_chunk(GRAPH.items))
+    assert peers.versions == [1, 1]
+
+
+async def test_paused_feed_retries_only_after_resuming_with_the_new_version(create_engine):
+    peers = UnreliablePeers(create_engine().engines)
+    feed = create_feed(create_engine().engines[0], peers)
+    await feed.apply_chunk(create_chunk(GRAPH.items))
+    feed.pause()
+    completion = asyncio.create_task(feed.apply_chunk(LogChunk(NO_DIRECTIVES, NO_EVENTS, time.monotonic())))
+    while not peers.versions:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.1)
+    assert not completion.done()
+    feed.resume(3)
+    await completion
+    assert peers.versions == [1, 3]
