@@ -7,7 +7,7 @@ import time
 
 from coengage.core.errors import UnavailableError
 
-_META_PAGE = struct.Struct("=24xI28xQQ")  # The page size, the page count and the transaction ID.
+_META_PAGE = struct.Struct("=24xI28xQQQ")  # The page size, page count, transaction ID and checksum.
 _READ_BYTES = 1 << 30  # Linux reads less than 2 GiB per call.
 _COPY_ATTEMPT_COUNT, _COPY_RETRY_DELAY = 50, 0.02
 # A page stores each key before its value. Unused pages hold earlier values.
@@ -22,7 +22,7 @@ def copy_live_database(descriptor: int) -> bytearray:
     content = bytearray()
     for _ in range(_COPY_ATTEMPT_COUNT):
         meta_pages = _read_meta_pages(descriptor)
-        size = max(page_size * page_count for page_size, page_count, _ in meta_pages)
+        size = max(page_size * page_count for page_size, page_count, *_ in meta_pages)
         content += bytes(max(size - len(content), 0))
         with memoryview(content) as view:
             for offset in range(0, size, _READ_BYTES):
@@ -39,5 +39,5 @@ def find_applied_index(content: bytes) -> int:
 
 
 def _read_meta_pages(descriptor: int) -> list[tuple[int, ...]]:
-    page_size, _, _ = _META_PAGE.unpack(os.pread(descriptor, _META_PAGE.size, 0))
+    page_size, *_ = _META_PAGE.unpack(os.pread(descriptor, _META_PAGE.size, 0))
     return [_META_PAGE.unpack(os.pread(descriptor, _META_PAGE.size, offset)) for offset in (0, page_size)]
