@@ -64,8 +64,8 @@ STYLES = {
 }
 
 
-def measure_style(cluster, endpoints, user_ids, style, connection_count, seconds):
-    """Return one line of results. `connection_count` is per endpoint."""
+def measure_style(cluster, user_ids, style, connection_count, seconds):
+    """Return one line of results. `connection_count` is per server."""
     with tempfile.TemporaryDirectory() as directory:
         script_path, requests_path = Path(directory, "script.lua"), Path(directory, "requests")
         script_path.write_text(WRK_SCRIPT)
@@ -73,7 +73,7 @@ def measure_style(cluster, endpoints, user_ids, style, connection_count, seconds
         command = ["wrk", "-t1", f"-c{connection_count}", f"-d{seconds}", "-s", script_path]
         initial_cpu_seconds = measure_cpu_seconds(cluster)
         processes = [
-            subprocess.Popen([*command, url, "--", requests_path], stdout=subprocess.PIPE) for url in endpoints
+            subprocess.Popen([*command, url, "--", requests_path], stdout=subprocess.PIPE) for url in cluster.endpoints
         ]
         results = [map(int, process.communicate()[0].splitlines()[-1].split()) for process in processes]
         cpu_seconds = (measure_cpu_seconds(cluster) - initial_cpu_seconds).total()
@@ -106,7 +106,7 @@ def main(nodes, styles, connection_counts, seconds, tls, directory):
         print("style, connections per server, lists/s, p50/p99 ms, lists per CPU-second")
         for style in styles:
             for count in connection_counts:
-                print(measure_style(cluster, cluster.endpoints, user_ids, style, count, seconds), flush=True)
+                print(measure_style(cluster, user_ids, style, count, seconds), flush=True)
 
     with start_loaded_cluster(population, {}, directory=directory, **options) as (cluster, _):
         if not tls:

@@ -1,7 +1,7 @@
-"""Runs steps on a kept cluster. It also works in a checkout of 0.2.0, for alternating runs on copies of one build.
+"""Runs steps on a kept cluster. Another release's interpreter can run it, for alternating runs on copies of one build.
 
-Arguments: DIRECTORY NODES SHARDS PROCESSES STEP...
-A step is RATE, RATE:route, settle, reference or peer. A DIRECTORY whose name ends in "uuid" gets UUIDs.
+Arguments: DIRECTORY NODES SHARDS[xREPLICAS] PROCESSES STEP...
+A step is RATE, RATE:route, STYLE:CONNECTIONS, settle, reference or peer. A DIRECTORY that ends in "uuid" gets UUIDs.
 """
 
 import pickle
@@ -15,7 +15,8 @@ import uvloop
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
-from benchmarks.request_load import sample_users
+from benchmarks.request_load import sample_user_ids, sample_users
+from benchmarks.request_styles import STYLES, measure_style
 from benchmarks.serving import PEER_REQUEST_COUNT, REFERENCE_RATE_PER_SHARD, Workload, format_run, measure_serving
 from benchmarks.uuid_population import UuidPopulation
 from coengage.api.synthetic import Population
@@ -37,9 +38,10 @@ def run_peer():
     return measure_peer(pickle.loads(path.read_bytes()), users)["responses_per_cpu_second"]
 
 
-directory, (node_count, shard_count, process_count) = Path(sys.argv[1]), map(int, sys.argv[2:5])
+directory, node_count, process_count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[4])
+shard_count, replica_count, *_ = map(int, f"{sys.argv[3]}x1".split("x"))
 population = (UuidPopulation if directory.name.endswith("uuid") else Population)(node_count)
-options = {"directory": directory, "shards": shard_count, "replicas": 1}
+options = {"directory": directory, "shards": shard_count, "replicas": replica_count}
 with start_loaded_cluster(population, {"serving": {"processes": process_count}}, **options) as (cluster, log_directory):
     for step in sys.argv[5:]:
         if step == "settle":
@@ -48,6 +50,9 @@ with start_loaded_cluster(population, {"serving": {"processes": process_count}},
             print(step, check_against_reference(cluster, population, REFERENCE_RATE_PER_SHARD * shard_count))
         elif step == "peer":
             print(step, run_peer())
+        elif (style := step.split(":")[0]) in STYLES:
+            user_ids = sample_user_ids(population, 1000 if style == "batch" else 20_000, seed=0)
+            print(*measure_style(cluster, user_ids, style, int(step.split(":")[1]), 2).split(), flush=True)
         else:
             rate, *flags = step.split(":")
             workload = Workload(population, int(rate), 6, random.randrange(1 << 20))

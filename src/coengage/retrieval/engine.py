@@ -127,7 +127,8 @@ class Engine:
         self.answer = self.shard.answer
         self._context = self.shard.context_address
         self._outbox = map_private_memory(OUTBOX_STRIDE * manifest.shard_count)
-        self._message_sizes = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)["byte_count"]
+        headers = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)
+        self._message_sizes = headers["byte_count"].data
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
         writer = fill_struct(WRITER, output=self.shard.output_address, vectors=self._vectors.ctypes.data)
         self._writer, self._writer_address = writer[0], writer.ctypes.data
@@ -254,7 +255,7 @@ class Engine:
         profiles = (yield from encode_request_profiles(self.shard, item_lists)) if item_lists else {}
         batch = self._idle_batches.pop() if self._idle_batches else _Batch(len(self._message_sizes))
         arguments = self._context, batch.requests_address, len(records)
-        if not plan_profile_reads(*arguments, records.ctypes.data, records.strides[0]):
+        if not plan_profile_reads(*arguments, get_address(records), records.strides[0]):
             raise InvalidInputError("a request's count or user_id_length is out of range")
         for row, profile in profiles.items():
             batch.requests["request_profile"][row] = get_address(profile)

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Any
 
 import numba
+import numpy as np
 
 from coengage.core.ids import hash_rows
 from coengage.core.intrinsics import get_address
 from coengage.core.rows import Rows
 from coengage.retrieval.live_updates import apply_event_records, remove_live_user, set_new_item_hidden
-from coengage.retrieval.planning import plan_id_reads, plan_list_reads, plan_profile_reads
+from coengage.retrieval.planning import PACKED_REQUEST, plan_id_reads, plan_list_reads, plan_profile_reads
 from coengage.retrieval.ranking import rank_requests
 from coengage.retrieval.response_json import attach_remote_ids, write_responses
 from coengage.retrieval.shard_reads import answer_message
@@ -56,7 +57,7 @@ def compile_in_background() -> Iterator[None]:
 def compile_kernels() -> None:
     for kernel in _SCALAR_KERNELS:
         _compile_scalar_kernel(kernel)
-    for buffer in (b"", bytearray(), memoryview(b""), memoryview(bytearray())):
+    for buffer in (b"", bytearray(), memoryview(b""), memoryview(bytearray()), np.zeros(1, PACKED_REQUEST)):
         get_address(buffer)
     ids = Rows.from_buffers([b"id"])
     encode_texts(ids)

@@ -115,7 +115,7 @@ class Responder:
 
     def _send_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> None:
         """Send one response per record. `vectors` has the address and size of each."""
-        records_address = records.ctypes.data
+        records_address = get_address(records)
         if not self._clients.sockets.write_responses(records_address, vectors) and vectors[:, 1].any():
             reply_addresses = records[["connection_id", "sequence"]].tolist()
             for (connection_id, sequence), (address, size) in zip(reply_addresses, vectors.tolist(), strict=True):

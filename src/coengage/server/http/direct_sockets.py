@@ -55,6 +55,10 @@ class DirectSockets:
         addresses = {"events": self._events.ctypes.data, "buffer": self._buffer.ctypes.data}
         poller = fill_struct(POLLER, epoll=self.epoll.fileno(), sockets=self._sockets_address, **addresses)
         self._poller, self._poller_address = poller[0], poller.ctypes.data
+        # With cold caches, a memoryview is much cheaper to read than a NumPy record. See journal/low-rates.md.
+        self._unmatched_descriptor, self._next_event, self._event_count = (
+            poller[name].data for name in ("unmatched_descriptor", "next_event", "event_count")
+        )
         self._registrations: dict[int, tuple[RequestTemplate, Callable[[bytes], None]]] = {}
         self._executor = ThreadPoolExecutor(1)
         self._background_write: Future[bool] | None = None
@@ -97,10 +101,10 @@ class DirectSockets:
         poller = self._poller
         while (free_count := MAX_QUEUE_LENGTH - queue.length) > 0:
             queue.length += receive_requests(self._poller_address, queue.end_address, free_count, arrival_time)
-            if (descriptor := poller["unmatched_descriptor"]) >= 0:
+            if (descriptor := self._unmatched_descriptor[0]) >= 0:
                 _, on_mismatch = self._registrations[descriptor]
                 on_mismatch(self._buffer[poller["unmatched_start"] : poller["unmatched_end"]].tobytes())
-            if poller["next_event"] >= poller["event_count"]:
+            if self._next_event[0] >= self._event_count[0]:
                 return
         # The queue is full. Have the unread sockets reported again.
         descriptors = self._events.view(np.int32).reshape(EVENT_CAPACITY, -1)[:, -2]

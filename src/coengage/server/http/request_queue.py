@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.events import MAX_ID_BYTES
+from coengage.core.intrinsics import get_address
 from coengage.retrieval.memory import define_struct
 from coengage.retrieval.planning import PACKED_REQUEST
 from coengage.retrieval.requests import Request
@@ -50,9 +51,9 @@ class RequestQueue:
     """There is always space for MAX_QUEUE_LENGTH records beyond that length, for the rest of a socket read."""
 
     def __init__(self) -> None:
-        self._bytes = np.zeros((4 * MAX_QUEUE_LENGTH, RECORD_SIZE), np.uint8)  # NumPy copies records field by field.
-        self._records = self._bytes.view(QUEUED_REQUEST)[:, 0]
-        self._address = self._bytes.ctypes.data
+        self._bytes = np.zeros(4 * MAX_QUEUE_LENGTH * RECORD_SIZE, np.uint8).data
+        self._records = np.frombuffer(self._bytes, QUEUED_REQUEST)
+        self._address = get_address(self._records)  # Also compiles that call before the first batch.
         self._start = 0
         self._removed_count = 0
         self._item_lists: deque[tuple[int, Request]] = deque()  # With the number of records that preceded each.
@@ -70,7 +71,8 @@ class RequestQueue:
 
     def pop_batch(self, max_size: int) -> Batch:
         size = min(max_size, self.length)
-        records = np.frombuffer(self._bytes[self._start : self._start + size].copy(), QUEUED_REQUEST)
+        start, end = RECORD_SIZE * self._start, RECORD_SIZE * (self._start + size)
+        records = np.frombuffer(bytearray(self._bytes[start:end]), QUEUED_REQUEST)
         item_lists = {}
         while self._item_lists and (row := self._item_lists[0][0] - self._removed_count) < size:
             item_lists[row] = self._item_lists.popleft()[1]
@@ -78,6 +80,6 @@ class RequestQueue:
         self._removed_count += size
         self.length -= size
         if self._start >= min(self.length, MAX_QUEUE_LENGTH):
-            self._bytes[: self.length] = self._bytes[self._start : self._start + self.length]
+            self._bytes[: RECORD_SIZE * self.length] = self._bytes[end : end + RECORD_SIZE * self.length]
             self._start = 0
         return Batch(records, item_lists)

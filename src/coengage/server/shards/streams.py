@@ -33,6 +33,7 @@ _LIBC = ctypes.PyDLL(None, use_errno=True)
 _LIBC.free.argtypes, _LIBC.free.restype = [ctypes.c_void_p], None
 _EPOLL_CTL_ADD = 1
 _pack_read_header = struct.Struct(f"<q{FRAME_FORMAT}").pack
+_unpack_notifications = struct.Struct("5qd").iter_unpack  # NOTIFICATION
 _logger = structlog.get_logger(__name__)
 
 
@@ -61,8 +62,8 @@ class PeerStreams:
     def __init__(self) -> None:
         self._epoll = select.epoll()
         self._events = np.zeros(EVENT_CAPACITY * EVENT_SIZE, np.uint8)
-        self._notifications = np.zeros(NOTIFICATION_CAPACITY, NOTIFICATION)
-        addresses = {"events": self._events.ctypes.data, "notifications": self._notifications.ctypes.data}
+        self._notifications = np.zeros(NOTIFICATION_CAPACITY, NOTIFICATION).data
+        addresses = {"events": self._events.ctypes.data, "notifications": np.asarray(self._notifications).ctypes.data}
         poller = fill_struct(POLLER, epoll=self._epoll.fileno(), awaited_count=1, **addresses)
         self._poller_address = poller.ctypes.data
         self._notification_count, self._awaited_count = poller["count"].data, poller["awaited_count"].data
@@ -106,7 +107,7 @@ class PeerStreams:
         if not (count := self._notification_count[0]):
             return
         self._notification_count[0] = 0
-        for stream, frame, call_id, kind, size, received_at in self._notifications[:count].tolist():
+        for stream, frame, call_id, kind, size, received_at in list(_unpack_notifications(self._notifications[:count])):
             if frame == MALFORMED:
                 _logger.warning("closing a peer's connection after a malformed shard read")
             if frame in (CLOSED, MALFORMED):
