@@ -19,7 +19,9 @@ from coengage.cluster.etcd_database import EtcdDatabase
 from coengage.cluster.security import get_tls_files, resolve_host
 from coengage.core.config import Config
 
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
+# The Go runtime otherwise wakes every 20 µs while etcd works. See journal/low-rates.md.
+_TIMER_SLACK_NANOSECONDS = 1_000_000
 _FIXED_FLAGS = {
     "logger": "zap",
     "log-level": "error",
@@ -116,6 +118,7 @@ async def run_etcd(
 
     def prepare_child() -> None:
         prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        prctl(_PR_SET_TIMERSLACK, _TIMER_SLACK_NANOSECONDS)
         database.link_memory_file()
 
     with await asyncio.to_thread(database.load_checkpoint) as memory_file:
