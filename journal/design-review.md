@@ -172,12 +172,75 @@ and about 30 mistaken or unusual ones on a log of our own, and imported and buil
 None of 6,115 reads and 995 writes failed, and the final event count was exact. A saved `Recommender` gave the same answer.
 At a1b0667, the tests of retrieval and core pass with `NUMBA_CPU_NAME=generic` and with AVX2 only.
 
-**Left**, all found by reading:
+**Left**, all found by reading. The first two have since been fixed.
 
 - Deleting a user clears the trending sample of that user's slot, so a bulk deletion empties the trending list until it refills.
 - The comparison of etcd's databases reads each in one response, which etcd 3.4 refuses above 4 MiB. It is then skipped.
 - A salvage rewrites etcd's write-ahead log and searches its database file, so it depends on formats that etcd doesn't promise.
   After a corrupt record, the copy continues with the next log file, and etcd would probably refuse that gap.
+
+## Fourth review: the rest, and etcd's checkpoint
+
+A fourth model read `build/peer_monitor.py`, the live state and ID lookup kernels, c218efc, and most of `tests/`. It skipped
+`tests/core`, most of `tests/faults`, the simulation, most reference implementations, some short test files and the benchmarks.
+It also read most changes to `src/` from 0.3.0 to 1dd7d50, except those to compaction. Its own fixes have had no second reader.
+
+| Fault | How it was confirmed | Fix |
+| --- | --- | --- |
+| In a record store, position 0 ranked like a free bucket. A colliding ID replaced the first record, which unhid an item or lost a user's live events | A test with two colliding IDs | Free buckets rank first |
+| A deletion cleared all trending entries of its slot | Deleting 3,000 inactive users removed a trend | Each entry has an owner. That is one more store per event, whose cost we did not measure |
+| The store of hidden items that a version lacks overflows silently | With IDs of 36 bytes it forgot 0 of 1.5M, 2 of 2M and 4,785 of 3M. With 256 bytes, 0 of 800,000 and 84,441 of 900,000 | **Not fixed.** The manual states the limit |
+| A null Hive partition was read as the text `__HIVE_DEFAULT_PARTITION__` | An import | It is a missing value |
+| The second header in concatenated CSV files became an event | An import | It is refused |
+| `Recommender.save` could not replace a damaged graph | Reading | It reads only the old manifest |
+| The test of an interrupted import also passed if the import finished first | Reading | It checks the exit code |
+| The log layer defined two of the controller's keys | Reading | `cluster/shared_keys.py` |
+
+We found no fault in the peer monitor or the ID tables, no out-of-bounds access, and no test without a check.
+
+### [etcd's checkpoint](etcd-database.md)
+
+We compared the design with the sources of etcd 3.4.23 and 3.5.16 and of bbolt 1.3.10. For 3.6 and 3.7 we had only excerpts
+and discussions. All of these faults were fixed before the release.
+
+| Fault | How it was confirmed |
+| --- | --- |
+| etcd 3.7 starts from the last snapshot record in its log, so it would refuse an older checkpoint on every member | etcd's pull request 21107; not run |
+| If etcd can't open its database by path, its snapshot call streams empty chunks forever | With the link deleted, the node and etcd used 1.6 cores, and wrote no checkpoint |
+| Each checkpoint walked the last log file twice in Python, every 1,000 entries | 9 ms at 1.2 MB, which extrapolates to 0.5 s at 64 MB |
+| A stale link could resolve to a descriptor of the node itself, if a thread reused etcd's process ID | Reading |
+| The copy of a live database compared its meta pages without their checksums | Reading |
+| In the standby for rollbacks, a cancelled release could leave a feed that a later image with the same path inherited | Reading |
+
+| Experiment | Result |
+| --- | --- |
+| tests/cluster and tests/log at bebf945, on Debian's 3.4.23 and 3.5.16 | 191 of 192 pass on each. The other test did not inject its fault, and passes on both since e90018e |
+| tests/cluster and the salvage, damage and writer tests at f9188b0, on the same versions | All 123 pass on each |
+| SIGKILL of all three nodes under writes, aimed at the installation of a leader's snapshot; cefb18d, 11 rounds each on 3.4.16 and 3.5.16 | No acknowledged key or revision changed, and no member had to rejoin. 20 kills left a received database unconverted |
+| Slowed copies of a live database under puts, deletions and compactions, with commits every 10 ms or 1 s; all three versions | All 453 pass `etcdctl snapshot status`. Without the comparison of meta pages, 15 of 160 fail |
+| Seconds until the first write after a restart of all nodes, one run each | 4.9 on 0.3.0 and 3.5 at cefb18d |
+| The same when the quorum needs a member that lags by 6,400 entries | 10.7 and 9.7 |
+
+These kills keep unsynced writes. We checked the windows of a power loss only by reading.
+The changed recovery tests are as strict as before. So is the fault checker's new rule for a rollback across a salvage, except that it
+also excuses writes from the first moments of that fault, which can't have been lost.
+
+### As a user
+
+- After `pip install .`, we ran about 25 commands, 80 calls of the client, the library and HTTP, and 65 unusual tables and files.
+  186 variants of CSV, TSV and JSON files showed no further misread.
+- 9.6M events from Parquet and from CSV gave the same checksum, and the same responses for 2,000 users.
+- `systemd-analyze verify` accepts the unit, and none of its options restricts `memfd_create` or `/proc`. A cluster from `init` ran as an
+  unprivileged user, with `no_new_privs`, no home directory and the unit's cache variable. It restored a backup with the exact event count, and
+  stopped within 4 s. **The unit itself has still not run under systemd.**
+
+**Left:**
+
+- A starting node can drop a fork that a peer has just announced to it, if it has also missed an older one. Until its next
+  start, fewer than a majority may then know the new fork. This was found by reading, and also needs an old disk to matter.
+- `LiveWriter` keeps each deleted user of its shard in a dict, and converts all of them for each chunk that precedes a deletion.
+- Only Parquet files get columns from Hive directories. A timestamp such as 202403152020 is read as milliseconds.
+- A compressed HTTP body is refused as malformed JSON. The manual now says not to send one.
 
 ## Left by the first review
 
