@@ -130,7 +130,7 @@ old disk, an empty disk, a corrupt log or a corrupt database, and restarted them
   the database file, 3.4.16 started and served the altered value. The private port and our own comparison of all keys at
   one revision fixed that. The comparison also runs 5 s after any start and then every 5 minutes. It needs an agreeing
   majority, and after a start without a quorum the member answers before it is compared. On etcd 3.4 it is skipped once
-  the keys exceed the 4 MiB of a response.
+  the keys exceed the 4 MiB of a response. [The database in memory](etcd-database.md) later replaced both the period and that limit.
 - etcd stores peer URLs in its data, so `up` could not have resumed a directory on another `--port`. Under `up`, members
   connect through Unix sockets with fixed names.
 

@@ -58,7 +58,6 @@ class LogWriter:
         }
 
     async def __aenter__(self) -> Self:
-        await asyncio.to_thread(hash_ids, pa.array(["compile the kernel"]))
         self._tasks = [asyncio.create_task(queue.run()) for queue in self._queues.values()]
         self._tasks.append(asyncio.create_task(self._backpressure.run()))
         return self

@@ -54,14 +54,18 @@ def compile_in_background() -> Iterator[None]:
             process.wait()
 
 
-def compile_kernels() -> None:
-    for kernel in _SCALAR_KERNELS:
-        _compile_scalar_kernel(kernel)
+def compile_event_loop_kernels() -> None:
+    """Call this before any thread compiles. A first call from the event loop would wait for numba's global lock."""
     for buffer in (b"", bytearray(), memoryview(b""), memoryview(bytearray()), np.zeros(1, PACKED_REQUEST)):
         get_address(buffer)
-    ids = Rows.from_buffers([b"id"])
-    encode_texts(ids)
-    hash_rows(ids, 0)
+        hash_rows(Rows(np.zeros(1, np.int64), np.frombuffer(buffer, np.uint8)), 0)
+
+
+def compile_kernels() -> None:
+    compile_event_loop_kernels()
+    for kernel in _SCALAR_KERNELS:
+        _compile_scalar_kernel(kernel)
+    encode_texts(Rows.from_buffers([b"id"]))
 
 
 if __name__ == "__main__":

@@ -18,6 +18,7 @@ from coengage.cluster.membership import Registration
 from coengage.core.config import Config
 from coengage.log.tailer import LogTailer
 from coengage.log.writer import LogWriter
+from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.server.app.application import create_app
 from coengage.server.app.event_routes import handle_event_call
 from coengage.server.batching.interval import ARRIVAL_SUMS_BYTES
@@ -127,6 +128,7 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
 async def run_node(config: Config) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
+    compile_event_loop_kernels()
     gc.freeze()
     lower_background_priority()
     stop_requested = asyncio.Event()

@@ -21,7 +21,7 @@ from coengage.core.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
-from coengage.retrieval.warmup import compile_kernels
+from coengage.retrieval.warmup import compile_event_loop_kernels, compile_kernels
 from coengage.server.batching.batcher import Batcher
 from coengage.server.batching.interval import BatchInterval
 from coengage.server.batching.responder import Responder
@@ -132,6 +132,7 @@ class RequestProcess:
 
     async def start_serving(self) -> None:
         async with self._version_lock:  # A restarted process first loads the server's versions.
+            compile_event_loop_kernels()
             self._client_acceptor.start()
             self._peer_acceptor.start()
             start_task(self._clients.enforce_timeouts())
