@@ -36,7 +36,8 @@ window_counts = Counter()
 
 
 def _mount_disk(node):
-    subprocess.run(["mount", "-o", "loop,discard", f"/run/{node.name}.image", node.data_directory], check=True)
+    options = "loop,discard,noauto_da_alloc"  # By default, ext4 compensates for a missing fsync before a rename.
+    subprocess.run(["mount", "-o", options, f"/run/{node.name}.image", node.data_directory], check=True)
 
 
 def create_disk(node):

@@ -41,7 +41,7 @@ from tests.faults.process_faults import (
     truncate_open_files,
 )
 from tests.faults.scenario import Step, run_scenario
-from tests.faults.workload import BusyWorkload, Workload, record_workload
+from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, record_workload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
 ROLES = ("storage", "server", "controller", "worker")
@@ -174,17 +174,18 @@ async def run_until_eof(workload):
 )
 @click.option("--config", "config_name", type=click.Choice(list(CONFIGS)), default="flag", show_default=True)
 @click.option("--busy", "is_busy", is_flag=True, help="Add 2,400 requests/s per server.")
+@click.option("--rollbacks", "has_rollbacks", is_flag=True, help="Roll back three times after each build.")
 @click.option("--seed", default=0)
 @click.option(
     "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
 )
 @click.option("--api-key", envvar="COENGAGE_API_KEY", help="The admin key for --urls.")
-def main(output_directory, fault_count, fault_pattern, config_name, is_busy, seed, urls, api_key):
+def main(output_directory, fault_count, fault_pattern, config_name, is_busy, has_rollbacks, seed, urls, api_key):
     """Record clients while a local cluster fails, and check their history. This needs root (see host_faults.py)."""
     output_directory.mkdir(parents=True, exist_ok=True)
     click.echo(f"The history and node logs are in {output_directory}", err=True)
     history_path = output_directory / "history.jsonl.gz"
-    create_workload = BusyWorkload if is_busy else Workload
+    create_workload = type("Load", (*[BusyWorkload] * is_busy, *[RollbackWorkload] * has_rollbacks, Workload), {})
     if urls:
         config = parse_config(CONFIGS[config_name])
         uvloop.run(

@@ -233,6 +233,16 @@ class FixedVersionWorkload(Workload):
         await asyncio.sleep(_RETRY_DELAY)
 
 
+class RollbackWorkload(Workload):
+    """Follows each build with three rollbacks, which resume versions that servers have kept in memory."""
+
+    async def _change_version(self, index):
+        await self._build_version()
+        for _ in range(3):
+            await asyncio.sleep(self._random.choice([0, 2, 5, 8]))  # A version stays active for 5 s after a switch.
+            await self._send_request("rollback", index, "/v1/rollback", json={}, timeout=15)
+
+
 class BusyWorkload(Workload):
     """Adds 2,400 requests/s per server. Above 1,000, a server defers a switch and frees old versions gradually."""
 
