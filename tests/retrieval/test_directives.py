@@ -1,6 +1,8 @@
 import numpy as np
 import pyarrow as pa
+import pytest
 
+from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.ids import hash_ids
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
@@ -36,6 +38,13 @@ def test_item_can_be_hidden_before_its_first_event(deploy):
     deployment.send_directives(Action.HIDE_ITEM, ["new-item"])
     deployment.send_events([("user-0", "new-item"), ("user-1", "visible")])
     assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
+
+
+def test_hide_beyond_the_capacity_is_reported(deploy, monkeypatch):
+    deployment = deploy()
+    monkeypatch.setattr("coengage.retrieval.live_writer.MAX_RECORD_BYTES", 100)
+    with pytest.raises(UnavailableError, match="exceed 100 bytes"):
+        deployment.send_directives(Action.HIDE_ITEM, [f"new-{number}" for number in range(10)])
 
 
 def find_colliding_ids():

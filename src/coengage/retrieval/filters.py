@@ -22,14 +22,13 @@ from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.formats import (
     decode_row,
 )
+from coengage.retrieval.id_set import contains_id
 from coengage.retrieval.live_lists import (
     HASH_SIZE,
 )
 from coengage.retrieval.live_state import LIVE_STATE, is_bit_set
 from coengage.retrieval.memory import map_private_memory
-from coengage.retrieval.record_store import find_record
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SCORE_SHIFT, get_result_position, select_results
-from coengage.retrieval.texts import hash_text
 
 _ITEMS_PER_HEAD_ITEM = 100
 
@@ -48,7 +47,7 @@ def _is_hidden(context_address: int, key: int) -> bool:
     if key < context.item_count:
         return is_bit_set(live_state.hidden_items, key)
     text = get_hashed_text(context.accumulator, key) + HASH_SIZE
-    return find_record(live_state.hidden_new_items, hash_text(text), text)[0] != 0
+    return contains_id(live_state.hidden_new_items, text)
 
 
 @compile_helper

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from coengage.core.intrinsics import compile_inline, load_u8, to_int64, view_struct
 from coengage.core.slots import SLOTS_PER_STRIPE
 from coengage.retrieval.formats import ENTRY_SIZE, NO_INDEX
+from coengage.retrieval.id_set import ID_SET_BYTES
 from coengage.retrieval.memory import (
     HUGE_PAGE_SIZE,
     Allocator,
@@ -23,8 +24,8 @@ from coengage.retrieval.record_store import MAX_PROBE_COUNT, RECORD_FIELDS, RECO
 from coengage.retrieval.shard_files import ShardFiles
 from coengage.retrieval.tables import LOOKUP, get_code
 
-# `users`, `new_items` and `hidden_new_items` are record stores. `hidden_items` and `deleted_users` are
-# bitmaps by index, which are read only if `hidden_count` or `deleted_count` points to a nonzero value.
+# `users` and `new_items` are record stores, and `hidden_new_items` is an ID set. `hidden_items` and `deleted_users`
+# are bitmaps by index, which are read only if `hidden_count` or `deleted_count` points to a nonzero value.
 LIVE_STATE = define_struct(
     *("pool", "users", "new_items", "hidden_new_items"),
     *("hidden_items", "hidden_count", "deleted_users", "deleted_count"),
@@ -50,7 +51,6 @@ _RING_BYTES_PER_USER = 4096
 _MIN_RING_BYTES = 512 << 20
 _RING_BYTES_PER_BUCKET = 128
 _MAX_DENSE_BYTES_PER_USER = 512  # Lookups then soon allocate every page of the users' hash table.
-_HIDDEN_RING_BYTES = 256 << 20
 
 
 class LiveState:
@@ -66,7 +66,6 @@ class LiveState:
         stores = {  # name -> (ring capacity, bucket count, text offset)
             "users": (ring_bytes, ring_bytes // _RING_BYTES_PER_BUCKET, USER_HEADER_SIZE),
             "new_items": (min(ring_bytes // 4, 1 << 32), ring_bytes // _RING_BYTES_PER_BUCKET, RECORD_HEADER_SIZE),
-            "hidden_new_items": (_HIDDEN_RING_BYTES, _HIDDEN_RING_BYTES // 64, RECORD_HEADER_SIZE),
         }
         first_stripe = slots[0] // SLOTS_PER_STRIPE
         stripe_count = slots[-1] // SLOTS_PER_STRIPE - first_stripe + 1
@@ -83,6 +82,7 @@ class LiveState:
         directive_sizes = {
             "hidden_items": int(files.common["item_boundaries"][-1]) // 8 + 1,
             "hidden_count": 8,
+            "hidden_new_items": ID_SET_BYTES,
             "deleted_users": user_boundaries[-1] // 8 + 1,
             "deleted_count": 8,
         }

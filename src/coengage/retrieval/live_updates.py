@@ -17,6 +17,7 @@ from coengage.core.intrinsics import (
 )
 from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.formats import ENTRY_SIZE, LEVEL_OFFSET, MAX_LEVEL, NO_INDEX, TIE_FLAG
+from coengage.retrieval.id_set import set_membership
 from coengage.retrieval.live_state import (
     EVENT_COUNT_OFFSET,
     LIVE_STATE,
@@ -177,10 +178,4 @@ def remove_live_user(context_address: int, text: int) -> None:
 @compile_entry
 def set_new_item_hidden(live_state_address: int, text: int, is_hidden: bool) -> bool:
     """Return whether the item was hidden before."""
-    store = view_struct(live_state_address, LIVE_STATE).hidden_new_items
-    record, bucket = find_record(store, hash_text(text), text)
-    if is_hidden:
-        _intern_id(store, text)
-    elif record != 0:
-        remove_record(bucket)
-    return record != 0
+    return set_membership(view_struct(live_state_address, LIVE_STATE).hidden_new_items, text, is_hidden)

@@ -7,12 +7,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from coengage.core.errors import UnavailableError
 from coengage.core.events import Action
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.intrinsics import get_address
 from coengage.core.rows import Rows
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.formats import ITEM_IDS, NO_INDEX, USER_IDS, compute_seed_levels
+from coengage.retrieval.id_set import MAX_RECORD_BYTES
 from coengage.retrieval.live_updates import EVENT, apply_event_records, remove_live_user, set_new_item_hidden
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE
@@ -95,6 +97,8 @@ class LiveWriter:
         if index != NO_INDEX:
             was_hidden = self._exchange_bit("hidden_items", index, is_hidden)
         else:
+            if is_hidden and self._live_state.get_counter("hidden_new_items")[0] > MAX_RECORD_BYTES:
+                raise UnavailableError(f"the hidden items that the version lacks exceed {MAX_RECORD_BYTES} bytes")
             text = _encode_text(item_id)
             was_hidden = set_new_item_hidden(self._live_state.address, get_address(text), is_hidden)
         self._live_state.get_counter("hidden_count")[0] += is_hidden - was_hidden

@@ -28,7 +28,7 @@ def define_struct(*integer_fields: str, **typed_fields: DTypeLike) -> np.dtype[n
 
 def map_private_memory(size: int) -> mmap.mmap:
     """Return zeroed memory whose pages are allocated on first use."""
-    return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    return mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
 
 def map_huge_pages(size: int) -> mmap.mmap:
