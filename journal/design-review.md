@@ -190,6 +190,7 @@ It also read most changes to `src/` from 0.3.0 to 1dd7d50, except those to compa
 | In a record store, position 0 ranked like a free bucket. A colliding ID replaced the first record, which unhid an item or lost a user's live events | A test with two colliding IDs | Free buckets rank first |
 | A deletion cleared all trending entries of its slot | Deleting 3,000 inactive users removed a trend | Each entry has an owner. That is one more store per event, whose cost we did not measure |
 | The store of hidden items that a version lacks overflows silently | With IDs of 36 bytes it forgot 0 of 1.5M, 2 of 2M and 4,785 of 3M. With 256 bytes, 0 of 800,000 and 84,441 of 900,000 | A chained hash set replaces the evicting store. At 2 GB, servers report degradation |
+| A starting node that had missed a fork could drop a newer one that a peer had just announced | Reading | It keeps a fork for 10 s after its announcement |
 | A null Hive partition was read as the text `__HIVE_DEFAULT_PARTITION__` | An import | It is a missing value |
 | The second header in concatenated CSV files became an event | An import | It is refused |
 | `Recommender.save` could not replace a damaged graph | Reading | It reads only the old manifest |
@@ -236,8 +237,6 @@ also excuses writes from the first moments of that fault, which can't have been 
 
 **Left:**
 
-- A starting node can drop a fork that a peer has just announced to it, if it has also missed an older one. Until its next
-  start, fewer than a majority may then know the new fork. This was found by reading, and also needs an old disk to matter.
 - `LiveWriter` keeps each deleted user of its shard in a dict, and converts all of them for each chunk that precedes a deletion.
 - Only Parquet files get columns from Hive directories. A timestamp such as 202403152020 is read as milliseconds.
 - A compressed HTTP body is refused as malformed JSON. The manual now says not to send one.

@@ -5,6 +5,7 @@ If a member of such a quorum had an old disk, an absent node holds commits that 
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Literal
@@ -21,6 +22,7 @@ from coengage.core.files import write_atomically
 
 _FORKS_PATH = "/etcd/forks"
 _TIMEOUT = 1.0
+ANNOUNCEMENT_SECONDS = 10.0  # Within this time, the sender of a fork may not report it yet.
 
 
 class Fork(msgspec.Struct, frozen=True):
@@ -43,12 +45,15 @@ class ForkRegistry:
         self._own_index = config.cluster.storage_nodes.index(config.node.address)
         self.path = directory / "forks.json"
         self.routes = [web.get(_FORKS_PATH, self._serve_report), web.put(_FORKS_PATH, self._receive_fork)]
+        self._announcement_times: dict[Fork, float] = {}
         self.forks: frozenset[Fork] = frozenset()
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             self.forks = msgspec.json.decode(self.path.read_bytes(), type=frozenset[Fork])
 
     def add_forks(self, forks: Iterable[Fork], replaced_forks: Iterable[Fork] = ()) -> None:
-        if (all_forks := self.forks.difference(replaced_forks).union(forks)) != self.forks:
+        min_time = time.monotonic() - ANNOUNCEMENT_SECONDS
+        recent_forks = [fork for fork, received_at in self._announcement_times.items() if received_at > min_time]
+        if (all_forks := self.forks.difference(replaced_forks).union(forks, recent_forks)) != self.forks:
             write_atomically(self.path, [msgspec.json.encode(all_forks)])
             self.forks = all_forks
 
@@ -85,7 +90,9 @@ class ForkRegistry:
         return web.json_response(body=msgspec.json.encode(self._create_report()))
 
     async def _receive_fork(self, request: web.Request) -> web.Response:
-        self.add_forks([msgspec.json.decode(await request.read(), type=Fork)])
+        fork = msgspec.json.decode(await request.read(), type=Fork)
+        self.add_forks([fork])
+        self._announcement_times[fork] = time.monotonic()
         return await self._serve_report(request)
 
 
