@@ -4,6 +4,7 @@ Each check yields (operation, is_valid) for every operation that its guarantee c
 """
 
 import bisect
+import functools
 import itertools
 import math
 from typing import NamedTuple
@@ -79,11 +80,16 @@ def _get_setting(history, name):
 def _compute_effect(attempt):
     if attempt.kind in ("import", "load"):  # These events are not from `dataset`, so the key has their effect.
         return attempt.key
-    if attempt.kind == "delete":
-        events = dataset.generate_batch_events(attempt.key, user_count=1)
+    return _compute_dataset_effect(attempt.kind, attempt.key)
+
+
+@functools.cache
+def _compute_dataset_effect(kind, key):
+    if kind == "delete":
+        events = dataset.generate_batch_events(key, user_count=1)
         return -len(events), -dataset.compute_checksum(events)
     generators = {"batch": dataset.generate_batch_events, "live": dataset.generate_live_events}
-    events = dataset.generate_base_events() if attempt.kind == "base" else generators[attempt.kind](attempt.key)
+    events = dataset.generate_base_events() if kind == "base" else generators[kind](key)
     return len(events), dataset.compute_checksum(events)
 
 
@@ -358,12 +364,19 @@ def _check_versions(check, history, versions):
     return [outcome for outcome in check(history) if _get_version(outcome[0]) in versions]
 
 
+def _select_graph_operations(history, versions):
+    """Keep what the _CUT_CHECKS of `versions` need. A history window depends on the other versions' statuses."""
+    kinds = {"settings", "abandoned_batch", *WRITE_KINDS}
+    kinds |= {"status"} if _get_setting(history, "history_window") else set()
+    return [operation for operation in history if operation.kind in kinds or _get_version(operation) in versions]
+
+
 def _find_restored_histories(history):
     """Yield the versions that restore a graph from before a salvage, and the history of that graph, if one fits."""
     statuses, writes = get_statuses(history), select_successes(history, *WRITE_KINDS)
     for fork in forks.select_forks(history):
         if versions := forks.find_restored_versions(statuses, fork):
-            relevant = [entry for entry in history if entry.kind not in READ_KINDS or _get_version(entry) in versions]
+            relevant = _select_graph_operations(history, versions)
             for candidate in forks.generate_salvaged_histories(relevant, writes, statuses, fork):
                 if all(
                     is_valid for check in _CUT_CHECKS for _, is_valid in _check_versions(check, candidate, versions)
