@@ -24,7 +24,7 @@ takes 16 to 22 µs. No kernel function has more than 4% of the profile.
 
 ## Options
 
-- **uvloop, httptools and msgspec for every request** (`baseline`). It remains the path for TLS, POST, non-ASCII IDs
+- **uvloop, httptools and msgspec for every request** (`baseline`). It remains the path for TLS, item lists, non-ASCII IDs
   and a connection's first request.
 - **A cached template in Python.** Not built: the table shows that uvloop's 6 µs would remain.
 - **A whole HTTP parser in a kernel.** Not built: a second parser would have to agree with llhttp on every malformed

@@ -3,6 +3,34 @@
 Open-loop Poisson arrivals from clients that don't route, Zipf users, 200 candidates, 1.85 events per request, and all the
 cluster's processes counted. A run lasts 6 s after 5 s of warm-up. Runs on one machine alternate, each on a restarted cluster.
 
+## Release 0.4.0 against 0.3.0
+
+Two idle Zen 3 machines, by `experiments/serving_steps.py`, on copies of builds by 0.3.0 (4f492df). No open-loop request failed, and
+15 sampled responses per layout equalled the reference. [low-rates.md](low-rates.md) and [request-styles.md](request-styles.md) have the changes.
+
+| Machine, commit | Layout | Load | 0.3.0 | New |
+| --- | --- | --- | --- | --- |
+| D, 332c105 | 8 shards, 10M nodes | 100,000/s | 18,130, 16,790, 19,820 | 19,878, 14,556, 19,771 |
+| | | 5,000/s | 3,890, 4,783, 4,348 | 4,443, 4,620, 4,702 |
+| | 2 shards x 2 replicas, 1M nodes | 5,000/s | 7,180, 7,402, 6,264 | 8,272, 6,001, 7,941 |
+| | | GET, 4 connections per server | 3,535, 4,423, 3,574 | 4,707, 4,056, 4,953 |
+| | | GET, 64 | 10,562, 14,831, 11,790 | 16,188, 12,879, 16,049 |
+| | | GET, 256 | 13,220, 17,944, 14,283 | 17,021, 16,322, 19,130 |
+| | | POST, 64 | 5,836, 9,052, 6,456 | 13,115, 16,042, 13,592 |
+| | | Varying count, 64 | 5,441, 8,694, 6,506 | 13,486, 11,815, 11,797 |
+| | | Exclusions, 64 | 4,330, 7,262, 5,252 | 9,284, 8,558, 5,989 |
+| | | Connection per request, 64 | 2,726, 4,408, 3,101 | 6,024, 4,089, 5,202 |
+| | | Batch route, 2 | 8,209, 14,013, 10,456 | 15,657, 11,998, 13,671 |
+| E, c830669 | 1 shard, 10M nodes | 17,000/s | 21,771, 21,836, 21,296 | 20,056, 19,583, 22,339 |
+| | | 5,000/s | 15,160, 14,796, 12,639 | 15,319, 14,364, 14,759 |
+
+- **Only POST and varying counts gained more than the noise.** D's speed varied with its host's load: the batch route, which
+  barely changed, "gained" 31%. Relative to GET in the same run, exclusions went from 41-49% to 37-66%, and a connection per request from 26-30% to 32-37%.
+- **One new run at 100,000/s missed the limit**, with a p99 of 93 ms (0.3.0: 38, 42 and 37). Its virtual CPUs waited longest for the host.
+- **One shard at 17,000/s lost 8%** by medians. Storage rose from 3.7-4.0 to 4.8-7.0 µs per response. The likely cause is the commit
+  interval of 150 ms instead of 200, which c830669 has and 332c105 lacks. We did not isolate it.
+- At 5,000/s, etcd fell from 16.0-18.3 to 13.0-13.3 µs with 8 shards, and from 11.7-14.0 to 9.3-9.7 with one. That includes its database's move to memory.
+
 ## Release 0.3.0 against 0.2.0
 
 10M nodes on three idle Zen 3 machines with 32 vCPUs, by `experiments/serving_steps.py`. Both commits served copies of one
