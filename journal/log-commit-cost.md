@@ -156,3 +156,36 @@ Fewer commits or polls would need a longer acknowledgement time or pool lag.
 | Idle, 32 cores | 1,296, 159, 171 | 167, 165, 160 |
 | 18 cores of a busy one | 243, 195, 291 | 216, 234, 276 |
 | That one when idle, not alternating | | 205, 242, 480 |
+
+## The unused field of the append response
+
+No server since 0.3.0 reads `AppendResponse.is_aligned`, but 0.3.0 decodes the message by position. Against storage nodes
+without the field, its writer failed 103 of 200 appends with a `ValidationError`; with it, none. So the field stays.
+
+## Fourth pass: the acknowledgement's p99
+
+Shared commits had put the p99 at the target of 250 ms: the interval, plus about 50 ms to gather and commit.
+`python -m benchmarks.ingest_cost --shards 16 --seconds 30 --rate 60000`, two series of three alternating runs on 4 cores
+of a machine with a load average of 31 to 76:
+
+| Series | Commit interval, ms | Poll interval, ms | p99, ms | CPU-ms per second | Of it in main processes |
+| --: | --: | --: | --- | --- | --- |
+| 1 | 200 | 200 | 269, 274, 269 | 841, 973, 1,082 | 487 to 556 |
+| 1 | 170 | 170 | 246, 284, 249 | 955, 1,199, 1,038 | 556 to 629 |
+| 1 | 150 | 150 | 229, 225, 215 | 1,128, 1,140, 1,177 | 594 to 655 |
+| 2 | 200 | 200 | 293, 251, 251 | 867, 809, 861 | 448 to 494 |
+| 2 | **150** | **300** | 211, 203, 203 | 839, 885, 769 | 408 to 449 |
+| 2 | 125 | 250 | 247, 171, 175 | 1,005, 797, 960 | 412 to 446 |
+
+Single trial runs before them gave 266, 235, 269 and 171 ms at commit intervals of 200, 170, 150 and 110 ms.
+
+A shorter interval alone cost 19% more CPU, because each commit carried a poll, which wakes every server. Now every second
+commit does. On 16 servers, that pays for the extra commits. It has two costs:
+
+- The pool's lag can be 100 ms longer, of the 1 s that `pool_max_lag` allows.
+- With few servers, fewer polls save little. In the serving benchmark with one shard at 17,000 requests/s, storage took 4.8
+  to 7.0 µs per response, and 3.7 to 4.0 in 0.3.0, of about 46 in all. This change is the probable cause; we did not isolate it.
+
+At 463,000 events/s on 4 servers, with all nodes and the client on the same 4 cores, two alternating runs show no gain in
+the p99: 276 and 273 ms before, 234 and 301 after. The median fell from 161-164 to 128-135 ms, at 1,493 to 1,584 CPU-ms on both sides.
+We did not repeat the run at 1.4M events/s.

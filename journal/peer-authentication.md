@@ -33,3 +33,13 @@ dead node's port can't relay a handshake to a live node.
 
 All nodes share one certificate, and the authority's key is discarded. Certificates per node would allow revoking one
 host, but every node can already write to etcd and run tasks on the workers, and adding a host would need that key.
+
+## Cost for ingest
+
+`python -m benchmarks.ingest_cost --shards 4 --seconds 40 --rate 463000`, with the `[security]` settings in `--config`. One run
+each on 4 cores of a busy machine, in CPU-ms per second. The difference of 9% is no larger than the spread of such runs.
+
+| | Total | Storage | etcd | Servers | Acknowledgement p50, p99, ms |
+| --- | --: | --: | --: | --: | --- |
+| HMAC challenge | 1,802 | 464 | 107 | 1,231 | 137, 285 |
+| `encrypt_data` | 1,958 | 542 | 109 | 1,307 | 141, 263 |
