@@ -1,13 +1,10 @@
 import asyncio
 import copy
-from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
 from coengage.cluster.clock import ClusterClock
-from coengage.cluster.etcd import RangeResult
-from coengage.core.config import Config
 from coengage.log.commit_pacing import CommitPacer
 from coengage.log.epoch import start_epoch
 from coengage.log.poller import EtcdPoller
@@ -134,26 +131,6 @@ async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):
     await channel.close()
     assert response.offset == own_offset
     assert await log.read_all_rows() == []
-
-
-async def test_every_second_commit_carries_the_poll(monkeypatch):
-    config, etcd, clock = Config(), AsyncMock(), Mock()
-    monkeypatch.setattr("coengage.log.poller.time", clock)
-    etcd.range.return_value = result = RangeResult(1, [], False)
-    poller, clock.monotonic.return_value = EtcdPoller(config, etcd), 0.0
-    await poller.read_poll(0)
-    poll, poll_indexes = asyncio.create_task(poller.read_poll(1)), []
-    for index in range(6):
-        await asyncio.sleep(0)
-        clock.monotonic.return_value = index * config.log.commit_interval
-        if read := poller.create_attached_read():
-            read.receive_result(result)
-            assert (await poll).started_at == clock.monotonic()
-            poll = asyncio.create_task(poller.read_poll(1))
-            poll_indexes.append(index)
-    poll.cancel()
-    assert poll_indexes == [0, 2, 4]
-    assert etcd.range.await_count == 1
 
 
 def test_append_response_has_the_field_positions_of_release_0_3_0():

@@ -18,9 +18,7 @@ from coengage.log.epoch import AttachedRead
 
 _MAX_POLL_INTERVAL = 0.2
 _POLLS_PER_MAX_LAG = 5
-# A commit carries the next poll between these numbers of intervals after the last. By default, every second commit
-# does, because a poll costs CPU on all servers. See journal/log-commit-cost.md.
-_MIN_ATTACHED_INTERVALS, _MAX_ATTACHED_INTERVALS = 0.85, 1.75
+_COMMIT_TOLERANCE = 0.4  # A commit carries the next poll if it is at most this many intervals early or late.
 
 logger = structlog.get_logger(__name__)
 
@@ -43,7 +41,7 @@ class EtcdPoller:
     def create_attached_read(self) -> AttachedRead | None:
         """Return the waiting poll as part of a commit that starts now, which saves etcd a request."""
         future, now = self._attached_result, time.monotonic()
-        if future is None or future.done() or now - self._attached_at < _MIN_ATTACHED_INTERVALS * self.interval:
+        if future is None or future.done() or now - self._attached_at < (1 - _COMMIT_TOLERANCE) * self.interval:
             return None
 
         def receive_result(result: RangeResult) -> None:
@@ -69,7 +67,7 @@ class EtcdPoller:
 
     async def _read_recent_keys(self) -> tuple[float, RangeResult]:
         future = self._attached_result = asyncio.get_running_loop().create_future()
-        due_time = max(self._started_at + self.interval, self._attached_at + _MAX_ATTACHED_INTERVALS * self.interval)
+        due_time = max(self._started_at + self.interval, self._attached_at + (1 + _COMMIT_TOLERANCE) * self.interval)
         await asyncio.wait([future], timeout=max(due_time - time.monotonic(), 0))
         if not future.cancel():
             self._attached_at = future.result()[0]

@@ -17,7 +17,7 @@ class EventsConfig(Section):
 class LogConfig(Section):
     retention: Duration | None = None
     """Age, in acknowledgement time, after which events outside build.history_window are deleted. Never if unset."""
-    commit_interval: Duration = 0.15
+    commit_interval: Duration = 0.2
     """Time between a busy server's commits. Longer saves CPU and etcd writes, and delays acknowledgements."""
     merged_directory: Path | None = None
     """Where a storage node keeps merged segments, which are most of the log. In node.data_directory if unset."""
