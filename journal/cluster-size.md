@@ -58,6 +58,34 @@ succeeded. The controller held 353 to 360 MiB.
 - The first local run never reached full membership. Its port range included a port that another program held. The
   benchmark now prints the absent nodes.
 
+## Degraded responses while servers load
+
+In 0.3.0, 4% of the responses around one build were `pool_degraded`, against none at 68d7d64. A repeat gave 27 of 6,833 and 11 of 7,111,
+each within the 2 s in which all servers built their images. Polls of etcd were mostly prompt, but the servers' event loops stalled.
+In one load, 204 stalls of over 150 ms lasted 58 s in all, of which 4% was CPU time and 14% a wait for a core.
+
+**Wrong guesses:** less slack from shared polls; CPU saturation; and a thread at nice 10 that holds the GIL. With half of 64 servers at
+nice 0, the halves had 55 and 52 stalls.
+
+Sampling each thread's `wchan` found the cause. `MADV_COLLAPSE` calls `lru_add_drain_all`, which waits for other CPUs and other callers, while it
+holds the process's memory map lock. Another thread then blocks in `mmap` or `mprotect`, evidently with the GIL held, because the event loop waits on a futex.
+Since 2c8a659, an image made one such call per file, and a shard has hundreds of files, however small. A stalled server
+also took its relay for silent, and failed over.
+
+An image now makes one call per 32 MiB, and only the process that creates a live state makes calls for it.
+
+| | A call per file | Now |
+| --- | --- | --- |
+| 304 nodes, one run each: degraded responses in the two loaded phases | 27, 11 | 0, 0 |
+| Stalls of over 150 ms in those loads | 204, 126 | 0, 2 |
+| 48 servers on 8 cores, alternating builds: stalls | 47, 68, 80 | 3, 9, 3 |
+| Their sum, s | 12.7, 45.7, 31.8 | 0.7, 2.1, 0.8 |
+| Degraded / refused responses, of about 4,400 | 104 / 0, 819 / 19, 832 / 135 | 791 / 782, 767 / 714, 358 / 0 |
+
+The last row shows no gain. The machine had a load average of 60 to 76 then, and in five of the six builds etcd's reads took 1 to over 5 s around the
+publication. We did not find out whether CPU or the shared disk delayed them. The later 304-node run (c830669) had the machine to itself, and the earlier one
+shared it with light jobs. A third, on the busy machine, failed: etcd timed out for 70 s during the first build, before any server loaded a version.
+
 ## What limits the size
 
 etcd's load hardly depends on the phase: it is polling, 1.5 requests/s per node at about 2.5 ms of CPU each on these

@@ -72,7 +72,7 @@ In the last row, one of the 7 client machines saw 60 to 218 ms for most of 20 s.
 
 **What remains** is about 0.1 s at the switch for requests without `min_version`. A request waits for the read in flight and then for its
 own, while etcd commits all acknowledgements. Overlapping reads could halve that, but the lease's state machine relies on
-their order. Loopback results are in [docs/benchmarks.md](../docs/benchmarks.md#disturbances-and-overload).
+their order. The reads were [later made cheaper](version-switch.md#the-wait-for-confirmations). Loopback results are in [docs/benchmarks.md](../docs/benchmarks.md#disturbances-and-overload).
 
 On loopback, `benchmarks.serving_tail` compared release 0.2.0 (f33c0c1, with the newer benchmark script) with 378d0df, on an idle
 32-core machine with 10M nodes in 4 shards of 2 replicas. Each commit's runs share one cluster. A first attempt to keep both
@@ -87,8 +87,8 @@ clusters filled the disk, so the commits did not alternate: 378d0df ran three ti
 | 378d0df, run 3, **without a switch** | 101,600 | 38, 36, 36, 36 |
 
 No request failed. 0.2.0 missed the 50 ms limit in one of two switches, and 378d0df in neither, which is too few to size the gain.
-Run 3 does not count: its rollback succeeded only after the 40 s of load had ended. The cause was not examined. A guess is the
-replay, which by then covered three runs' events.
+Run 3 does not count: its rollback succeeded only after the 40 s of load had ended. The replay by then covered three runs' events:
+see [rollback.md](rollback.md), which also replaces the last part of change 1. Change 2 [stalled event loops](cluster-size.md#degraded-responses-while-servers-load).
 
 ## A paused replica
 

@@ -28,7 +28,7 @@ server still holds one copy. But it can't be evicted: a shard that doesn't fit i
   huge pages, so the plain image was slower.
 - Shared memory gets no huge pages by default. `MADV_COLLAPSE` (Linux 6.1) overrides that, if every process maps the image
   at a multiple of 2 MiB. Older kernels get the second row.
-- We collapse each file's range after touching it, and then copy.
+- We collapse [32 MiB at a time](cluster-size.md#degraded-responses-while-servers-load) after touching it, and then copy.
 - A server now restores a damaged file from its image, and keeps serving. So the two tests of a lost shard also restart
   the servers: their memory is a copy.
 

@@ -47,6 +47,34 @@ Servers first polled every 50 ms for as long as a candidate existed. Backing off
 the 9 s switch from 7.6 to 5.3 s, and the agents' from 3.2 to 1.6 s. Every server reads every report, so a switch costs
 O(servers²): 34 CPU-seconds in etcd at 300. Well beyond that size, the controller would have to summarize the reports.
 
+## The wait for confirmations
+
+On separate machines, requests without `min_version` waited about 0.1 s at a switch ([publication-latency.md](publication-latency.md)).
+Each confirmation also read all changed reports, while every server was changing its own. Three changes, measured only together:
+
+- During a switch, a server reads only the publication, and the reports every 0.5 s. Such a read may grant a lease, because an unchanged
+  `eviction_count` proves that the server's report still exists.
+- A read without reports can't miss the server's acknowledgement, so that is not written twice.
+- Requests that arrive during the read that grants the new lease are answered under that lease. They used to wait for two more round trips.
+
+The simulation has the same schedules and counts. It also checks the last rule, whose removal shows in 12 schedules.
+
+[switch_wait.py](experiments/switch_wait.py) runs real agents and storage nodes on 8 cores of a busy machine, with an emulated round trip of 4 ms. It serves no
+requests, so the figures are the wait alone. Each is the median of 6 switches, and the runs alternated.
+
+| ms | 16 servers, before | After | 64 servers, before | After |
+| --- | --- | --- | --- | --- |
+| Time without a lease | 89, 68, 88 | 80, 70, 84 | 246, 218, 181 | 138, 201, 158 |
+| Mean wait in that time | 35, 33, 36 | 25, 25, 26 | 151, 169, 159 | 52, 104, 61 |
+| Longest wait | 59, 59, 66 | 47, 48, 56 | 358, 361, 344 | 175, 262, 180 |
+| p99 of the wait over 10 s | 0, 0, 0 | 0, 0, 0 | 163, 171, 148 | 37, 96, 50 |
+| That p99 in the worst switch | 31, 0, 0 | 0, 26, 14 | 185, 200, 286 | 80, 140, 76 |
+
+64 agents and etcd share the 8 cores, so that case is probably bound by CPU. It would still miss 50 ms, and separate machines were not measured again.
+
+Rejected by reasoning: overlapping reads, one per 10 ms batch, would ask 6,400 reads/s of etcd at 64 servers, which is about 16 cores. A handover at an
+agreed time needs no reads, but the 10% margin for clock rates leaves a gap of 75 ms after the 0.75 s announcement.
+
 ## Resources across versions
 
 `python -m benchmarks.soak`: 50 versions in 10 minutes, about 800 events/s with new users and items, 33,479 plain HTTP

@@ -39,8 +39,8 @@ def create_engine(tmp_path, monkeypatch):
     return lambda: LocalEngine(manifest, tmp_path)
 
 
-def create_feed(engine, peers, thread_count=2):
-    pacer = Mock(choose_thread_count=lambda: thread_count)
+def create_feed(engine, peers, thread_count=2, is_busy=False):
+    pacer = Mock(choose_thread_count=lambda: thread_count, is_busy=lambda: is_busy)
     return live_feed.LiveFeed(Mock(engine=engine, version=1), peers, Mock(get_time_ms=lambda: NOW_MS), pacer)
 
 
@@ -65,9 +65,10 @@ async def test_overlapping_chunks_are_applied_in_order(create_engine):
     assert actual.recommend(requests, NOW_MS) == expected.recommend(requests, NOW_MS)
 
 
-async def test_chunks_do_not_overlap_with_a_limit_of_one_thread(create_engine):
+@pytest.mark.parametrize("options", [{"thread_count": 1}, {"is_busy": True}])
+async def test_chunks_do_not_overlap_on_a_small_or_busy_server(create_engine, options):
     peers = UnreliablePeers(create_engine().engines)
-    await create_feed(create_engine().engines[0], peers, thread_count=1).apply_chunk(create_chunk(GRAPH.items))
+    await create_feed(create_engine().engines[0], peers, **options).apply_chunk(create_chunk(GRAPH.items))
     assert peers.versions == [1, 1]
 
 

@@ -78,7 +78,8 @@ class LiveFeed:
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
             await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
             self._pending.append(asyncio.create_task(self._apply_in_threads(chunk.events)))
-            if self._pacer.choose_thread_count() == 1:  # The overlap takes about two cores. See journal/rollback.md.
+            # The overlap takes about two cores, and delays requests. See journal/rollback.md.
+            if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
                 await self._wait_for_pending_chunks(0)
         elif chunk.events.num_rows:
             (await self._prepare_events(chunk.events, is_inline=True))()
