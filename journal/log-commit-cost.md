@@ -174,18 +174,22 @@ of a machine with a load average of 31 to 76:
 | 1 | 170 | 170 | 246, 284, 249 | 955, 1,199, 1,038 | 556 to 629 |
 | 1 | 150 | 150 | 229, 225, 215 | 1,128, 1,140, 1,177 | 594 to 655 |
 | 2 | 200 | 200 | 293, 251, 251 | 867, 809, 861 | 448 to 494 |
-| 2 | **150** | **300** | 211, 203, 203 | 839, 885, 769 | 408 to 449 |
+| 2 | 150 | 300 | 211, 203, 203 | 839, 885, 769 | 408 to 449 |
 | 2 | 125 | 250 | 247, 171, 175 | 1,005, 797, 960 | 412 to 446 |
 
 Single trial runs before them gave 266, 235, 269 and 171 ms at commit intervals of 200, 170, 150 and 110 ms.
 
-A shorter interval alone cost 19% more CPU, because each commit carried a poll, which wakes every server. Now every second
+A shorter interval alone cost 19% more CPU, because each commit carried a poll, which wakes every server. In e9d5dbf every second
 commit does. On 16 servers, that pays for the extra commits. It has two costs:
 
 - The pool's lag can be 100 ms longer, of the 1 s that `pool_max_lag` allows.
 - With few servers, fewer polls save little. In the serving benchmark with one shard at 17,000 requests/s, storage took 4.8
-  to 7.0 µs per response, and 3.7 to 4.0 in 0.3.0, of about 46 in all. This change is the probable cause; we did not isolate it.
+  to 7.0 µs per response, and 3.7 to 4.0 in 0.3.0, of about 46 in all.
 
 At 463,000 events/s on 4 servers, with all nodes and the client on the same 4 cores, two alternating runs show no gain in
 the p99: 276 and 273 ms before, 234 and 301 after. The median fell from 161-164 to 128-135 ms, at 1,493 to 1,584 CPU-ms on both sides.
-We did not repeat the run at 1.4M events/s.
+
+**We reverted it**, for the margin and the CPU. Side by side with one server at 31,000 events/s, 150 ms took 305, 306 and 303 CPU-ms
+per second, against 264, 284 and 287, for a p99 of 187-190 against 235-239 ms. That is about 3% of a response's cost, and too little for the
+serving benchmark to show. In three alternating runs at 17,000 requests/s it gave 18,020, 19,302 and 25,063 responses per CPU-second with
+150 ms, and 17,953, 19,394 and 18,811 with 200 ms. So the interval explains at most a part of the rise above.
