@@ -75,7 +75,9 @@ MUTATIONS = {
         "int(1000 * time.time())",
         fault=start_with_clock_ahead,
     ),
-    "late_stale_flag": Mutation("staleness", "server/retriever.py", "get_age() >", "get_age() - 1 >"),
+    "late_stale_flag": Mutation(  # Without controllers, a later graph than the first passes stale_after.
+        "staleness", "server/retriever.py", "get_age() >", "get_age() - 1 >", node_groups=EACH_SERVER[:2] + CONTROLLERS
+    ),
     "no_stale_refusal": Mutation("staleness", "server/retriever.py", '== "refuse"', "is None", "refuse"),
     "ignored_hide": Mutation("hidden_items", "retrieval/live_writer.py", "== Action.HIDE_ITEM", "is None"),
     "ignored_directives": Mutation(

@@ -97,13 +97,13 @@ Each run split its faults over parallel clusters, on a shared machine.
 | 15 | a1b0667 | 88, 89 | 70 | No violation |
 | 16 | 3599fab | 90-93 | 84 | No violation in the histories, but one cluster lost its quorum permanently: bug 11 |
 | 17 | 852e430, 3d28206 | 94-96 | 74 | No violation. Longest gap of runs 14 to 17: 4.1 s. |
-| 18 | 378d0df | 92, 100, 101 | 60 | Only damage to running storage nodes. No hang. **One `refusals` violation: bug 12, which is open.** Seeds 102 to 104 were stopped for the next commit; the first two had no violation in 34 more faults. |
+| 18 | 378d0df | 92, 100, 101 | 60 | Only damage to running storage nodes. No hang. **One `refusals` violation: bug 12.** Seeds 102 to 104 were stopped for the next commit; the first two had no violation in 34 more faults. |
 | 19 | c218efc | 110-115 | 193 | 1,057,884 operations, 513 versions, 77 faults at a switch, 50 with `--busy`. **Bug 12 twice: 12 plain requests and 3 library calls got 500.** Two `saved_events` reports (below). No other violation and no hang. Longest gap: 3.2 s. |
 
 After c218efc, only the coefficients of `coengage plan` changed in the source. Run 19 fails `saved_events` for two versions,
 each a rollback right after a fork, to the last graph from before the salvage. That graph lacks the salvaged events, whose
 new offsets are above its own, and guarantee 1 lets a rollback take newer events out. The checker knows only their old
-offsets. The builds before and after both rollbacks are exact. We left the check unchanged, so such a run still fails.
+offsets. The builds before and after both rollbacks are exact. The check was [replaced later](#a-rollback-across-a-salvage).
 
 From run 14, the campaign also deletes open files, damages running storage nodes, restarts from an old majority (with and
 without a fork) and starts one server alone. Gaps don't count the last two, which stop several nodes. From run 16, storage faults last up to 40 s.
@@ -204,8 +204,83 @@ for one cluster alone.
     of the two crashed. A node now verifies its running member's files. The same seed then passed.
 12. **A running etcd member returned a corrupt value**, just after its database file was overwritten. One status request got
     500 instead of 503, and the member crashed 25 ms later. The database has no checksums, so a value that still parsed
-    would have been used. This is not fixed: it needs a checksum in every value. docs/guarantees.md states the limit.
+    would have been used. 0.4.0 [keeps the database in memory](etcd-database.md).
     In run 19 it also failed one server's writes for about a second. The library does not retry a 500.
+
+## Release 0.4.0
+
+| New promise | Check |
+| --- | --- |
+| Damage to a running member's files changes no answer | The file faults of bug 12, under all checks |
+| A member restarts from its checkpoint and log after any crash | `benchmarks.storage_faults`. After each fault, all members must also have equal keys, values and revisions, with every acknowledged etcd write. |
+| A damaged checkpoint is rewritten within 35 s | `damage_all_checkpoints`, then a power cut of all storage nodes |
+| A 0.3.0 cluster upgrades one node at a time, or with a full stop | `--upgrade`, after 150 s of load on 4f492df |
+| A rollback resumes the previous version's live state | `--rollbacks`: three after each build, under all checks |
+
+`storage_faults` gives each storage node ext4 on a loop device. A power cut shuts that file system down without a flush of
+its journal. Without the checkpoint's fsync, a single storage node then never restarted, so the cut does lose writes. It
+doesn't tear or reorder sectors. Additional etcd writes fill a log file in about a minute. A fault waits until the node's
+files show a replay, checkpoint, transfer, installation or conversion, and pauses the node there. In run 28, 22 of 27 such
+faults hit their window.
+
+Not checked: the limits on unmerged segments, the copies of export files, the expiry of `standby_duration`, and replays in
+chunks of over 20,000 events. The last is the only path in which 856962d differs from df3ebef.
+
+| Run | Commit | Seeds | Faults | Result |
+| --- | --- | --- | --- | --- |
+| 20 | bebf945 | 92, 100, 110, 112 | 106 | No violation. Two clusters had ingest gaps of 10.5 and 12.4 s in the same seconds, at a load average of 143 and without an etcd restart. |
+| 21 | bebf945 | 120, storage | 22 | A rolling upgrade. 7 reports of the old check for one rollback across a salvage, and none of the new one. Gaps of up to 9.8 s with one node down, while four clusters shared 5 cores. |
+| 22 | bebf945 | 121, one storage node | 1 | **No recovery within 180 s of an upgrade: bug 13** |
+| 23 | 84175f4, 45a8b65 | 121 | 13 each | No violation, with a warm kernel cache, and then with the fix and a cold one, on less loaded cores |
+| 24 | 84175f4 | 132, 133, `--etcd-only` | 38 each | Equal members and no lost write, on etcd 3.4.16 and 3.5.16 |
+| 25 | 515d936 | 140, 141, `--rollbacks` | 40 | No violation |
+| 26 | ff9ae9b | 150, 151, `--rollbacks` | 63 | No violation |
+| 27 | df3ebef | 110-115, 150, 151; storage: 160, 161 | 261 and 44 | No violation |
+| 28 | 856962d | 92, 100, 152-159; storage: 121, 162-164 | 236 and 54 | No violation in 2,125,329 operations. 94 faults at a switch. Longest gap for one node: 4.1 s. Seed 162 had five storage nodes and etcd 3.5.16. The three scenarios of `benchmarks.old_disk` kept 295 of 295 events. |
+
+Run 19's options were not recorded per seed, so seeds 110 to 115 ran with the defaults and 33 faults each. Seeds 92 and 100
+had `--fault-count 20 --fault-pattern "open_files storage"`. In run 28, 152 and 156 had `--busy`, 155 and 156 `--rollbacks`,
+153 `refuse`, 156 `retention`, and 154 and 159 the patterns `storage-` and `start_server_alone`. Six more runs were stopped
+for a newer commit or to free cores, without a verdict: seeds 111, 130, 131, 152, 160 and 161, after about 50 faults in all.
+
+Run 28 saturated the machine. Its `--busy` servers were busy in only 36% and 41% of the seconds (86% and 91% in runs 25 and
+26), and one recorder's reads fell about 100 s behind their schedule, so its latencies say nothing about the product.
+
+**Bug 13: with a cold kernel cache, servers stopped responding for two minutes.** After the upgrade, 40 kernels compiled for
+170 s on overloaded cores. Two kernels that the event loop calls waited for the compiler's lock, so the servers lost their
+registration and two builds failed. Since 4ea8ec4, those two compile first. A cold start still takes the compile time.
+
+### A rollback across a salvage
+
+The check was wrong. An old disk and an absent node are a lost majority, the salvage gives the events new offsets, and a
+rollback publishes old files. A graph that was cut before the salvage therefore lacks those events, whatever its `log_offset`.
+
+`tests/faults/forks.py` admits only that case. The graph must have been served before the fork ended. It may lack only the
+writes above one offset, of those acknowledged between the fault's start and the restart (which include the few before the
+old disk was copied). Its count and checksum must be exact for that set, and its responses must agree. Hides and deletions
+apply as before. A second model reviewed the change. Run 21 met the case by chance, and one offset explained it exactly. The
+mutation `loss_until_salvage` drops one more commit from only that graph, and fails; `correct_rollback` passes.
+
+### Mutations
+
+On 856962d, the checker detected all 16, but two were missed first:
+
+- `late_stale_flag`, on df3ebef. Probably no graph was being served at an age of 15 to 16 s: in unmutated runs, the flag appears at
+  a client-side age of about 14.9 s. Cutting off the controllers at once missed it again, because clients can't bound the first version's
+  age closely. The mutation now does that after its two server faults, and gave 267 violations.
+- `early_readiness`, on the saturated machine. Unchanged, it gave 88 violations once the load had dropped. It probably shows only if the
+  server starts before the controller evicts its dead peers.
+
+### Changes to existing tests since 0.3.0
+
+Two had become less strict, and their authors restored them. The test of a full catalog accepted any overshoot of the
+limit, and the test of damaged etcd files no longer damaged a member that had already rejoined. The others are as strict:
+
+- Damage to a `.snap` file needs no rejoin, because each start rewrites that directory from the checkpoint. Its new test
+  requires equal data after a restart of a single node.
+- An altered value now fails the checkpoint's checksum. The comparison with the majority has its own test, above 4 MiB too.
+- The test of an old majority counts its 12 s of refusals from when the nodes listen, which is stricter.
+- The tests of export files expect one copy once a newer build exists, as the docs now say, and still keep a last copy.
 
 ## Changes to existing tests since 0.2.0
 
