@@ -28,3 +28,8 @@ machine's load. It now sends 5 batches a second. In run 4, each fifth after the 
 and 364 to 365 keys. The criterion is unchanged, and the author of the fault checker reviewed the change.
 
 Still rising in the last fifth of run 4: etcd's memory by 1.2%, after 8.6% and 3.6%, and the servers' by 1.5%.
+
+## With the standby and etcd's checkpoint
+
+One run of 150 versions on 510f855, 4 busy cores: all 65,805 responses were 200. Resident MB over each 30 versions were 3,343, 3,781,
+3,889, 3,935 and 3,986 on the servers, and 681, 704, 708, 716 and 726 on the storage nodes. Neither had levelled off; we did not look for the cause.
