@@ -17,7 +17,7 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.lists import create_empty_lists
-from coengage.retrieval import encoders
+from coengage.index import encoders
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.pool import BLOCK_LENGTH, EVICTED_FLAG

@@ -10,8 +10,8 @@ from implicit.als import AlternatingLeastSquares
 from implicit.nearest_neighbours import BM25Recommender, CosineRecommender, ItemItemRecommender, NearestNeighboursScorer
 from scipy import sparse
 
-from coengage.api.evaluation import CANDIDATE_COUNT
 from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.evaluation.protocols import CANDIDATE_COUNT
 from coengage.graph.selection import select_top
 
 THREAD_COUNT = 4

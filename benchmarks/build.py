@@ -12,7 +12,7 @@ import click
 from benchmarks.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
-from coengage.api.synthetic import Population
+from coengage.evaluation.synthetic import Population
 
 FAULT_NODE = "worker-0"
 

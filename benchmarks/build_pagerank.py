@@ -11,9 +11,9 @@ import numpy as np
 import pyarrow as pa
 
 from benchmarks.build_stages import END_TIME_MS
-from coengage.api.synthetic import Population
-from coengage.api.tables import read_event_table
-from coengage.core.config import Config
+from coengage.config import Config
+from coengage.evaluation.synthetic import Population
+from coengage.events.tables import read_event_table
 from coengage.graph.budgets import LARGE_LISTS, LARGE_SAMPLING
 from coengage.graph.pagerank import NodeType
 from coengage.graph.single_block import TypedGraph, build_typed_graph

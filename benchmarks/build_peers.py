@@ -16,8 +16,8 @@ import scipy.sparse
 from implicit.nearest_neighbours import CosineRecommender
 
 from benchmarks.build_stages import END_TIME_MS, FileEventSource, profile_build
-from coengage.api.synthetic import Population
-from coengage.core.config import Config
+from coengage.config import Config
+from coengage.evaluation.synthetic import Population
 
 ITEM_STAGES = "sample", "item-edges"
 NEIGHBOR_COUNT = 100

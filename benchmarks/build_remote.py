@@ -16,12 +16,12 @@ import pyarrow.parquet as pq
 
 from benchmarks.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
 from benchmarks.build_stages import describe_lists
-from coengage.api.synthetic import LOG_DURATION_MS, Population
 from coengage.cli.options import pass_client
 from coengage.core.array_file import decode_arrays
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import LOG_DURATION_MS, Population
+from coengage.events.timestamps import get_time_ms
 
 
 @click.group(help=__doc__)

@@ -17,18 +17,18 @@ import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from coengage.api.synthetic import Population
-from coengage.api.tables import read_event_table
-from coengage.build.index_stages import Nodes
-from coengage.build.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
 from coengage.build.plan import get_partitions
+from coengage.build.stages.indexes import Nodes
 from coengage.build.tables import read_columns, read_lists
-from coengage.core.config import parse_config
-from coengage.core.events import LOGGED_EVENT_SCHEMA
+from coengage.config import parse_config
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
+from coengage.evaluation.synthetic import Population
+from coengage.events.schema import LOGGED_EVENT_SCHEMA
+from coengage.events.tables import read_event_table
 
 END_TIME_MS = 1_700_000_000_000
 STAGE_LOCK = threading.Lock()  # Concurrent stages would count each other's CPU time.

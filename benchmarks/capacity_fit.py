@@ -8,7 +8,7 @@ import click
 import numpy as np
 from scipy.optimize import nnls
 
-from coengage.api.capacity_model import COEFFICIENTS_PATH, QUANTITIES, Layout, Machine, Scenario, Workload
+from coengage.cli.capacity.model import COEFFICIENTS_PATH, QUANTITIES, Layout, Machine, Scenario, Workload
 
 RUNS_PATH = Path(__file__).with_name("capacity_runs.toml")
 MAX_FITTED_NODES = 10_000_000

@@ -12,10 +12,10 @@ import tomli_w
 from benchmarks.build_stages import END_TIME_MS, FileEventSource
 from benchmarks.engine import convert_to_logged
 from benchmarks.pool_workload import generate_events
-from coengage.api.synthetic import Population
-from coengage.build.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.pipeline import build_graph
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.evaluation.synthetic import Population
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.live_writer import LiveWriter
 

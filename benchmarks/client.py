@@ -11,10 +11,10 @@ import click
 import msgspec
 
 from coengage import AsyncClient, Client
-from coengage.api.synthetic import Population
-from coengage.cli.supervisor import LocalClusterOptions, run_local_cluster
+from coengage.cli.local_cluster.supervisor import LocalClusterOptions, run_local_cluster
 from coengage.core.results import Recommendations
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import Population
+from coengage.events.timestamps import get_time_ms
 
 POPULATION = Population(node_count=50_000, string_ids=True)
 CONCURRENCY = 64

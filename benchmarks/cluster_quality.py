@@ -12,8 +12,8 @@ import pyarrow as pa
 
 from benchmarks.datasets import load_dataset
 from coengage import Client
-from coengage.api.evaluation import create_fixed_split, evaluate_rankers
-from coengage.api.evaluation_rankers import ID_LIST_TYPE
+from coengage.evaluation.protocols import create_fixed_split, evaluate_rankers
+from coengage.evaluation.rankers import ID_LIST_TYPE
 from tests.support.cluster import LocalCluster
 
 

@@ -22,12 +22,12 @@ from prometheus_client.parser import text_string_to_metric_families
 from benchmarks.build_faults import FAULT_STAGE
 from benchmarks.request_load import RequestLoad, sample_user_ids
 from coengage import Client
-from coengage.api.synthetic import Population
-from coengage.cluster.addresses import ETCD_CLIENT_PORT_OFFSET, get_etcd_url
-from coengage.cluster.security import create_tls_context, get_tls_files
-from coengage.core.config import load_config
+from coengage.config import load_config
 from coengage.core.errors import UnavailableError
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import Population
+from coengage.events.timestamps import get_time_ms
+from coengage.transport.addresses import ETCD_CLIENT_PORT_OFFSET, get_etcd_url
+from coengage.transport.security import create_tls_context, get_tls_files
 from tests.support.cluster import COMMAND, run_cli
 from tests.support.waiting import wait_until
 

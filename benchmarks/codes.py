@@ -15,17 +15,17 @@ import numpy as np
 import pyarrow as pa
 from scipy import sparse
 
-from coengage.api.evaluation import CANDIDATE_COUNT, CUTOFFS
-from coengage.api.evaluation_rankers import EngineRanker
-from coengage.api.synthetic import Population
-from coengage.api.tables import read_event_table
-from coengage.build.index_stages import Nodes
 from coengage.build.local_build import build_locally
+from coengage.build.stages.indexes import Nodes
 from coengage.build.tables import restore_columns
+from coengage.config import parse_config
 from coengage.core.array_file import map_arrays
-from coengage.core.config import parse_config
 from coengage.core.ranking_metrics import ItemLists, find_hits
 from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.evaluation.protocols import CANDIDATE_COUNT, CUTOFFS
+from coengage.evaluation.rankers import EngineRanker
+from coengage.evaluation.synthetic import Population
+from coengage.events.tables import read_event_table
 from coengage.graph.selection import select_top
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import ALL_SOURCES, U2U2I, Request

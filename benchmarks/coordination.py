@@ -11,8 +11,8 @@ import click
 import psutil
 import uvloop
 
-from coengage.cluster.etcd import EtcdClient
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
 from tests.support.cluster_storage import StorageCluster
 
 

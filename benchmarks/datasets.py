@@ -2,7 +2,7 @@
 
 import pandas as pd
 
-from coengage.api.tables import read_event_table
+from coengage.events.tables import read_event_table
 
 DATASET_NAMES = "gowalla", "tmall", "deskdrop", "tiktok", "movielens"
 

@@ -11,7 +11,7 @@ import subprocess
 import time
 from collections import Counter
 
-from coengage.cluster.etcd import EtcdClient
+from coengage.etcd.client import EtcdClient
 from tests.faults.process_faults import FILE_DAMAGES, erase_disk, kill_node
 from tests.faults.scenario import RECOVERY_TIMEOUT
 

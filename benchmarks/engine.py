@@ -10,12 +10,12 @@ import pyarrow as pa
 
 from benchmarks.request_load import sample_users
 from benchmarks.serving import EVENTS_PER_REQUEST
-from coengage.api.synthetic import Population
 from coengage.build.local_build import build_locally
+from coengage.config import Config
 from coengage.core.array_file import map_arrays
-from coengage.core.config import Config
-from coengage.core.events import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.core.manifest import Manifest
+from coengage.evaluation.synthetic import Population
+from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.retrieval.engine import pack_requests
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Envelope

@@ -38,7 +38,7 @@ ROLLBACK_AFTER_SALVAGE = ("flag", fork_log_and_roll_back, STORAGE_NODE, FixedVer
 MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
-        "log/writer.py",
+        "log/write/writer.py",
         "tables.append(rows)",
         "tables.append(rows[len(rows) == 9 and deadline % 1 < 0.02 :])",
     ),
@@ -60,32 +60,36 @@ MUTATIONS = {
     ),
     "mixed_versions": Mutation(
         "single_version",
-        "server/shards/read_kernels.py",
+        "roles/server/shards/read_kernels.py",
         "served.version == frame.version",
         "served.version >= frame.version",
     ),
     "unlimited_lease": Mutation(
-        "monotonic_versions", "server/versions/state.py", "read_clock() < self.lease_deadline", "self.version > 0"
+        "monotonic_versions", "roles/server/versions/state.py", "read_clock() < self.lease_deadline", "self.version > 0"
     ),
-    "unreported_lag": Mutation("pool", "server/versions/loaded_version.py", "config.pool_max_lag", "math.inf"),
+    "unreported_lag": Mutation("pool", "roles/server/versions/loaded_version.py", "config.pool_max_lag", "math.inf"),
     "local_clock": Mutation(
         "pool",
-        "log/commit_times.py",
+        "log/tail/commit_times.py",
         "(await self._clock.read_time()).expiry_ms",
         "int(1000 * time.time())",
         fault=start_with_clock_ahead,
     ),
     "late_stale_flag": Mutation(  # Without controllers, a later graph than the first passes stale_after.
-        "staleness", "server/retriever.py", "get_age() >", "get_age() - 1 >", node_groups=EACH_SERVER[:2] + CONTROLLERS
+        "staleness",
+        "roles/server/retriever.py",
+        "get_age() >",
+        "get_age() - 1 >",
+        node_groups=EACH_SERVER[:2] + CONTROLLERS,
     ),
-    "no_stale_refusal": Mutation("staleness", "server/retriever.py", '== "refuse"', "is None", "refuse"),
+    "no_stale_refusal": Mutation("staleness", "roles/server/retriever.py", '== "refuse"', "is None", "refuse"),
     "ignored_hide": Mutation("hidden_items", "retrieval/live_writer.py", "== Action.HIDE_ITEM", "is None"),
     "ignored_directives": Mutation(
-        "deleted_users", "server/versions/live_feed.py", "if chunk.directives.num_rows:", "if False:"
+        "deleted_users", "roles/server/versions/live_feed.py", "if chunk.directives.num_rows:", "if False:"
     ),
     "early_acknowledgement": Mutation(
         "monotonic_versions",
-        "server/versions/agent.py",
+        "roles/server/versions/agent.py",
         "await wait_for_event(self._read_requested, delay)",
         "self._lease.acknowledged_version = publication.candidate.version; self._publish_state(); "
         "await asyncio.sleep(uuid.uuid4().int % 2)",
@@ -93,7 +97,7 @@ MUTATIONS = {
     ),
     "no_salvage": Mutation(
         "saved_events",
-        "log/salvage_queue.py",
+        "roles/storage/salvage_queue.py",
         "await salvage.append_missing_rows()",
         "pass",
         fault=fork_log,
@@ -110,7 +114,7 @@ MUTATIONS = {
     ),
     "no_saved_revision": Mutation(
         "offsets",
-        "cluster/etcd_witness.py",
+        "etcd/witness.py",
         'if role == "server":',
         "if False:",
         fault=restart_from_old_majority,
@@ -118,7 +122,7 @@ MUTATIONS = {
     ),
     "early_readiness": Mutation(
         "readiness",
-        "server/app/monitoring_routes.py",
+        "roles/server/app/monitoring_routes.py",
         "if not self._has_been_ready:",
         "if False:",
         fault=start_server_alone,

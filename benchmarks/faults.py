@@ -23,8 +23,8 @@ from benchmarks.host_faults import (
     start_with_clock_ahead,
     start_with_clock_behind,
 )
-from coengage.core.config import parse_config
-from coengage.server.pacing import BUSY_RESPONSE_RATE
+from coengage.config import parse_config
+from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
 from tests.faults.checker import READ_KINDS, check_history, get_statuses
 from tests.faults.cluster_faults import fork_log, restart_from_old_majority, start_server_alone
 from tests.faults.dataset import CONFIGS

@@ -15,10 +15,10 @@ import polars as pl
 import pyarrow.parquet as pq
 
 from coengage import Client
-from coengage.api.synthetic import Population
-from coengage.cli.supervisor import LocalClusterOptions, run_local_cluster
-from coengage.core.event_decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, encode_events
-from coengage.core.timestamps import get_time_ms
+from coengage.cli.local_cluster.supervisor import LocalClusterOptions, run_local_cluster
+from coengage.evaluation.synthetic import Population
+from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, encode_events
+from coengage.events.timestamps import get_time_ms
 
 POPULATION = Population(node_count=20_000, string_ids=True)
 

@@ -17,13 +17,13 @@ import uvloop
 
 from benchmarks.cluster_setup import measure_cpu_seconds
 from benchmarks.ingest_workload import MEDIA_TYPES, encode_body, generate_batch
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import read_catalog
 from coengage.log.reader import SegmentReader
+from coengage.transport.files.client import FileClient
 from tests.support.cluster import LocalCluster
 
 DISTINCT_EVENT_LIMIT = 8_000_000  # More than a merged segment holds, so that repetition does not aid compression.

@@ -10,10 +10,10 @@ import uvloop
 
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.ingest import send_batches
-from coengage.api.synthetic import MIXED_TRAFFIC, Population
-from coengage.cluster.etcd import EtcdClient
-from coengage.core.event_decoding import ARROW_MEDIA_TYPE, encode_events
-from coengage.core.timestamps import get_time_ms
+from coengage.etcd.client import EtcdClient
+from coengage.evaluation.synthetic import MIXED_TRAFFIC, Population
+from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
+from coengage.events.timestamps import get_time_ms
 from coengage.log.catalog import COMMIT_COUNTER_KEY
 
 ROLES = ("storage", "etcd", "server", "request")

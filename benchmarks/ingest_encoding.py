@@ -5,9 +5,9 @@ import time
 import numpy as np
 
 from benchmarks.ingest_workload import EVENT_TYPES, MEDIA_TYPES, encode_body, generate_batch
-from coengage.core.event_decoding import decode_events
-from coengage.log.committer import encode_segment
-from coengage.log.writer import combine_batches
+from coengage.events.decoding import decode_events
+from coengage.log.write.committer import encode_segment
+from coengage.log.write.writer import combine_batches
 
 BATCHES_PER_SEGMENT = {1: 500, 100: 100, 1000: 20, 10_000: 5}  # By batch size.
 

@@ -12,8 +12,8 @@ import uvloop
 
 from benchmarks.ingest_workload import generate_batch
 from coengage import AsyncClient
-from coengage.api.importer import CONCURRENT_BATCHES
-from coengage.cluster.etcd import EtcdClient
+from coengage.client.importer import CONCURRENT_BATCHES
+from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import read_catalog
 from tests.support.cluster import LocalCluster
 

@@ -4,10 +4,10 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from coengage.core.config import Config
-from coengage.core.event_decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, encode_events
-from coengage.core.event_validation import normalize_events
-from coengage.core.timestamps import get_time_ms
+from coengage.config import Config
+from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, encode_events
+from coengage.events.timestamps import get_time_ms
+from coengage.events.validation import normalize_events
 
 ID_COUNT = 25_000_000
 EVENT_TYPES = list(Config().events.weights)

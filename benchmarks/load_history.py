@@ -18,7 +18,7 @@ import click
 import uvloop
 
 from benchmarks.faults import report_verdicts
-from coengage.core.config import parse_config
+from coengage.config import parse_config
 from tests.faults import checker
 from tests.faults.history import Operation, read_history
 from tests.faults.recorder import read_time

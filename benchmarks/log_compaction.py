@@ -13,8 +13,8 @@ import uvloop
 from benchmarks.ingest_workload import generate_batch
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import LogCut, open_cut
-from coengage.log.maintenance import run_maintenance
-from coengage.log.writer import LogWriter
+from coengage.log.maintenance.schedule import run_maintenance
+from coengage.log.write.writer import LogWriter
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
 

@@ -11,18 +11,18 @@ import numpy as np
 import pyarrow as pa
 
 from benchmarks.active_pool import SHARD_COUNT, create_engine, order_nodes, write_common_files
-from coengage.core.events import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
-from coengage.core.timestamps import get_time_ms
+from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.events.timestamps import get_time_ms
 from coengage.log.catalog import Catalog
-from coengage.log.commit_times import PollHistory
-from coengage.log.poller import Poll
 from coengage.log.reader import SegmentReader
 from coengage.log.segment import Segment, describe_blocks, encode_blocks
-from coengage.log.tailer import Subscription
-from coengage.log.writer import combine_batches
-from coengage.server.pacing import Pacer
-from coengage.server.versions.live_feed import LiveFeed
+from coengage.log.tail.commit_times import PollHistory
+from coengage.log.tail.poller import Poll
+from coengage.log.tail.tailer import Subscription
+from coengage.log.write.writer import combine_batches
+from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.live_feed import LiveFeed
 from tests.support.event_log import run_in_background
 
 SLOTS = get_shard_slots(0, SHARD_COUNT)

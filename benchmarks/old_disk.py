@@ -12,8 +12,8 @@ from pathlib import Path
 import httpx
 
 from coengage import AsyncClient
-from coengage.cluster.etcd import EtcdClient
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
 from tests.faults.deployment import Deployment
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until_async

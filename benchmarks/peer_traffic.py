@@ -15,14 +15,14 @@ import click
 import numpy as np
 import uvloop
 
-from coengage.cluster.credentials import write_credentials
-from coengage.cluster.file_client import FileClient
-from coengage.cluster.file_service import FileService
-from coengage.cluster.peer_transport import PeerTransport
+from coengage.config import parse_config
 from coengage.core.array_file import encode_arrays
-from coengage.core.config import parse_config
 from coengage.core.files import describe_file
 from coengage.core.rows import Rows
+from coengage.transport.credentials import write_credentials
+from coengage.transport.files.client import FileClient
+from coengage.transport.files.service import FileService
+from coengage.transport.peer_transport import PeerTransport
 
 ROW_COUNT, ROW_SIZE = 1_000_000, 256
 REPLY_SIZE, ROUND_TRIP_COUNT = 16_384, 10_000

@@ -11,12 +11,12 @@ import pyarrow.compute as pc
 
 from benchmarks.baselines import BaselineRanker, list_knn_models, list_models
 from benchmarks.datasets import DATASET_NAMES, load_dataset
-from coengage.api.evaluation import create_fixed_split, create_replay_split, evaluate_rankers
-from coengage.api.evaluation_rankers import EngineRanker, PopularityRanker
-from coengage.api.synthetic import LiveTraffic, Population
-from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
-from coengage.core.config import Config, parse_config
+from coengage.config import Config, parse_config
+from coengage.evaluation.protocols import create_fixed_split, create_replay_split, evaluate_rankers
+from coengage.evaluation.rankers import EngineRanker, PopularityRanker
+from coengage.evaluation.synthetic import LiveTraffic, Population
+from coengage.events.tables import read_event_table
 from coengage.retrieval.local_engine import LocalEngine
 
 RECALLS = "recall@20", "recall@200"

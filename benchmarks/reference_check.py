@@ -9,9 +9,9 @@ import pyarrow as pa
 
 from benchmarks.request_load import RequestLoad, sample_user_ids
 from coengage import Client
-from coengage.core.event_validation import normalize_events
 from coengage.core.manifest import Manifest
-from coengage.core.timestamps import get_time_ms
+from coengage.events.timestamps import get_time_ms
+from coengage.events.validation import normalize_events
 from coengage.retrieval.requests import Request
 from tests.support.retrieval_reference import ReferenceEngine
 

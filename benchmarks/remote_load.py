@@ -18,9 +18,9 @@ import uvloop
 from benchmarks.pool_workload import estimate_pool, generate_events, sample_event_users
 from benchmarks.request_load import LoadResult, RequestLoad, sample_users, summarize_windows
 from coengage import AsyncClient
-from coengage.api.synthetic import Population
 from coengage.core.errors import UnavailableError
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import Population
+from coengage.events.timestamps import get_time_ms
 from tests.faults.dataset import compute_table_checksum
 
 EVENTS_PER_BATCH = 2000

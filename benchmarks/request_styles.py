@@ -14,9 +14,9 @@ import click
 from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.request_load import sample_user_ids
 from coengage import Client
-from coengage.api.synthetic import Population
-from coengage.cluster.credentials import write_credentials
-from coengage.cluster.security import TlsFiles
+from coengage.evaluation.synthetic import Population
+from coengage.transport.credentials import write_credentials
+from coengage.transport.security import TlsFiles
 from tests.support.cluster import LocalCluster
 from tests.support.http_socket import encode_request
 from tests.support.waiting import wait_until

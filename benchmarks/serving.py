@@ -21,9 +21,9 @@ from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
 from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad, sample_user_ids, sample_users
 from benchmarks.uuid_population import UuidPopulation
-from coengage.api.synthetic import MIXED_TRAFFIC, Population
-from coengage.core.event_decoding import ARROW_MEDIA_TYPE, encode_events
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import MIXED_TRAFFIC, Population
+from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
+from coengage.events.timestamps import get_time_ms
 
 EVENTS_PER_REQUEST = 1.85
 EVENTS_PER_BATCH = 2000

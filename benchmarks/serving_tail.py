@@ -23,7 +23,7 @@ from benchmarks.cluster_setup import start_loaded_cluster
 from benchmarks.request_load import LATENCY_LIMIT_MS, sample_user_ids
 from benchmarks.serving import Workload, measure_serving
 from coengage import AsyncClient, Client, CoengageError
-from coengage.api.synthetic import Population
+from coengage.evaluation.synthetic import Population
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.waiting import wait_until
 

@@ -18,7 +18,7 @@ import psutil
 
 from benchmarks.cluster_setup import list_processes
 from coengage import Client
-from coengage.cluster.addresses import get_etcd_url
+from coengage.transport.addresses import get_etcd_url
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import check_requests, generate_group_events, repeat_in_threads
 

@@ -28,8 +28,8 @@ from benchmarks.disk_faults import (
     window_counts,
 )
 from benchmarks.faults import NODE_COUNTS, create_isolated_deployment, report_history
-from coengage.cluster.etcd import EtcdClient, Put
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient, Put
 from tests.faults.cluster_faults import fork_log, restart_from_old_majority
 from tests.faults.process_faults import overwrite_open_files, restore_old_disk
 from tests.faults.scenario import RECOVERY_TIMEOUT, Step, run_scenario, wait_for_members, wait_for_recovery

@@ -15,8 +15,8 @@ import pandas as pd
 
 from benchmarks.cluster_setup import start_loaded_cluster
 from coengage import AsyncClient
-from coengage.api.synthetic import Population
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import Population
+from coengage.events.timestamps import get_time_ms
 
 POLL_INTERVAL = 0.02
 TRIAL_TIMEOUT = 3.0

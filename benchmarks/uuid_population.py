@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from coengage.api.synthetic import Population
+from coengage.evaluation.synthetic import Population
 
 _MULTIPLIERS = np.array([0x9E3779B97F4A7C15, 0xC2B2AE3D27D4EB4F], np.uint64)  # Odd, so distinct numbers stay distinct.
 

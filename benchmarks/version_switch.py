@@ -16,9 +16,9 @@ import psutil
 import structlog
 import uvloop
 
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.controller.commands import read_status
+from coengage.etcd.client import EtcdClient
+from coengage.publication.commands import read_status
+from coengage.transport.files.client import FileClient
 from tests.support.cluster_storage import StorageCluster
 from tests.support.ports import reserve_ports
 from tests.support.publication_cluster import AgentNode, PublicationCluster, create_node_config

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from pydantic import ByteSize
 
-from coengage.core.config import Config
+from coengage.config import Config
 
 PAGE_PATH = Path(__file__).with_name("configuration.md")
 INTRODUCTION = """# Configuration

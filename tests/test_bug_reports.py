@@ -15,9 +15,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from coengage import Client, InvalidInputError, Recommender
-from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.events.tables import read_event_table
 from coengage.retrieval.requests import SOURCE_BITS
 from tests.support.cluster import COMMAND, LocalCluster
 from tests.support.sample_events import generate_group_events

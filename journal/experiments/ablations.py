@@ -10,10 +10,10 @@ from unittest.mock import patch
 import pyarrow.compute as pc
 
 from benchmarks.datasets import load_dataset
-from coengage.api.evaluation import create_fixed_split, evaluate_rankers
-from coengage.api.evaluation_rankers import EngineRanker
 from coengage.build.local_build import build_locally
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.evaluation.protocols import create_fixed_split, evaluate_rankers
+from coengage.evaluation.rankers import EngineRanker
 from coengage.graph import budgets
 from coengage.retrieval.local_engine import LocalEngine
 

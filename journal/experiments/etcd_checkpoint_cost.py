@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.coordination import get_cpu_seconds
-from coengage.cluster.etcd import EtcdClient, Put
+from coengage.etcd.client import EtcdClient, Put
 from tests.support.cluster_storage import StorageCluster
 
 

@@ -14,11 +14,11 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.build_stages import END_TIME_MS, FileEventSource
-from coengage.api.synthetic import Population
-from coengage.build.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.pipeline import build_graph
-from coengage.core.config import parse_config
+from coengage.config import parse_config
 from coengage.core.row_gather import copy_rows, locate_rows
+from coengage.evaluation.synthetic import Population
 from coengage.graph.products import multiply_capped
 
 

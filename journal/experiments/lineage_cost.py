@@ -13,11 +13,11 @@ from unittest import mock
 
 import pyarrow as pa
 
-from coengage.api.synthetic import Population
-from coengage.api.tables import read_event_table
+from coengage.build.executors.local_executor import LocalExecutor
 from coengage.build.local_build import build_locally
-from coengage.build.local_executor import LocalExecutor
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.evaluation.synthetic import Population
+from coengage.events.tables import read_event_table
 
 tasks, producers, snapshots = [], {}, {}
 run_stage = LocalExecutor.run_stage

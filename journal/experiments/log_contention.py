@@ -25,21 +25,21 @@ import structlog
 import uvloop
 
 from benchmarks.ingest_workload import generate_batch
+from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
-from coengage.cli.supervisor_process import NodeProcess
-from coengage.cluster.credentials import write_credentials
-from coengage.cluster.etcd import Compare, EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.core.config import parse_config
+from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
+from coengage.etcd.client import Compare, EtcdClient
 from coengage.log import reader
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import open_cut
-from coengage.log.maintenance import run_maintenance
+from coengage.log.maintenance.schedule import run_maintenance
 from coengage.log.segment import ROW_SCHEMA
-from coengage.log.tailer import LogTailer
-from coengage.log.writer import LogWriter
+from coengage.log.tail.tailer import LogTailer
+from coengage.log.write.writer import LogWriter
+from coengage.transport.credentials import write_credentials
+from coengage.transport.files.client import FileClient
 
 SERVER_COUNT, SERVER_PROCESSES, BATCH_SIZE, READER_PROCESSES = 48, 6, 2000, 4
 HOSTS = [f"192.0.2.{index + 2}" for index in range(3)]

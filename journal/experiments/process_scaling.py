@@ -10,7 +10,7 @@ from pathlib import Path
 
 from benchmarks.cluster_setup import start_loaded_cluster
 from benchmarks.serving import Workload, format_run, measure_serving
-from coengage.api.synthetic import Population
+from coengage.evaluation.synthetic import Population
 
 directory, population = Path(sys.argv[1]), Population(10_000_000)
 rate, *process_counts = map(int, sys.argv[2:])

@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 from coengage.core.files import describe_file
-from coengage.server.pacing import Pacer
-from coengage.server.versions.image import create_image
+from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.image import create_image
 
 FILE_COUNT, CONTENT = 128, os.urandom(4 << 20)
 

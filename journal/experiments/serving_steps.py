@@ -19,7 +19,7 @@ from benchmarks.request_load import sample_user_ids, sample_users
 from benchmarks.request_styles import STYLES, measure_style
 from benchmarks.serving import PEER_REQUEST_COUNT, REFERENCE_RATE_PER_SHARD, Workload, format_run, measure_serving
 from benchmarks.uuid_population import UuidPopulation
-from coengage.api.synthetic import Population
+from coengage.evaluation.synthetic import Population
 
 
 def wait_for_compaction():

@@ -17,10 +17,10 @@ import structlog
 import uvloop
 
 from coengage.cli.node_files import override_config
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.cluster.poll_timing import get_aligned_delay
 from coengage.core.tasks import start_task
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.transport.files.client import FileClient
 from journal.experiments.log_contention import create_network, start_storage_nodes
 from tests.support.publication_cluster import AgentNode, PublicationCluster, create_node_config
 

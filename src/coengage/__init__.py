@@ -6,17 +6,17 @@ from typing import TYPE_CHECKING
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 
 if TYPE_CHECKING:
-    from coengage.api.async_client import AsyncClient
-    from coengage.api.client import Client
-    from coengage.api.recommender import Recommender
+    from coengage.client.async_client import AsyncClient
+    from coengage.client.blocking_client import Client
+    from coengage.recommender import Recommender
 
 __all__ = ["AsyncClient", "Client", "CoengageError", "InvalidInputError", "Recommender", "UnavailableError"]
 
 # Imported on first use, so that a client application loads neither numba nor Dask.
-_MODULE_NAMES = {"AsyncClient": "async_client", "Client": "client", "Recommender": "recommender"}
+_MODULE_NAMES = {"AsyncClient": "client.async_client", "Client": "client.blocking_client", "Recommender": "recommender"}
 
 
 def __getattr__(name: str) -> object:
     if name not in _MODULE_NAMES:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return getattr(importlib.import_module(f"coengage.api.{_MODULE_NAMES[name]}"), name)
+    return getattr(importlib.import_module(f"coengage.{_MODULE_NAMES[name]}"), name)

@@ -6,8 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.capacity_fit import fit_coefficients
-from coengage.api.capacity import plan_capacity
-from coengage.api.capacity_model import Machine, Workload, load_coefficients
+from coengage.cli.capacity.model import Machine, Workload, load_coefficients
+from coengage.cli.capacity.planner import plan_capacity
 from coengage.cli.plan import command
 from coengage.core.errors import InvalidInputError
 

@@ -15,11 +15,11 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
-from coengage.api.client_retry_budget import RetryBudget
+from coengage.client.retry_budget import RetryBudget
 from coengage.core.errors import OVERLOAD_DETAIL
-from coengage.core.event_decoding import decode_events
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import compute_slot
+from coengage.events.decoding import decode_events
 from tests.support.waiting import wait_until_async
 
 EVENT = {"user_id": "a", "item_id": "b"}
@@ -148,8 +148,8 @@ async def test_requests_succeed_while_one_server_works(client, servers, fault):
 
 @pytest.mark.parametrize("fault", ["overload", 429])
 async def test_spent_retry_budget_fails_only_shed_reads(servers, monkeypatch, fault):
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
-    monkeypatch.setattr("coengage.api.client_retry_budget.DECAY_SECONDS", 1e9)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.retry_budget.DECAY_SECONDS", 1e9)
     async with AsyncClient([server.url for server in servers], timeout=1000) as client:
         share_faults(servers, [fault] * 1000)
         errors = await asyncio.gather(*map(client.recommend, range(205)), return_exceptions=True)
@@ -162,9 +162,9 @@ async def test_spent_retry_budget_fails_only_shed_reads(servers, monkeypatch, fa
 
 
 async def test_reads_do_not_queue_while_the_retry_budget_is_spent(servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
-    monkeypatch.setattr("coengage.api.client_retry_budget.RETRIES_PER_READ", 0)
-    monkeypatch.setattr("coengage.api.client_retry_budget.DECAY_SECONDS", 1e9)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.retry_budget.RETRIES_PER_READ", 0)
+    monkeypatch.setattr("coengage.client.retry_budget.DECAY_SECONDS", 1e9)
     async with AsyncClient(servers[0].url, timeout=1000) as client:
         servers[0].faults = ["overload"] * 1000
         await asyncio.gather(*map(client.recommend, range(100)), return_exceptions=True)
@@ -185,8 +185,8 @@ def test_retry_budget_allows_a_burst_and_then_a_tenth_of_the_reads():
 
 
 async def test_burst_reuses_connections_while_the_pool_grows(servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.client_connection.CONNECT_INTERVAL_SECONDS", 1000)
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.connection.CONNECT_INTERVAL_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
     async with AsyncClient(servers[0].url) as client:
         results = await asyncio.gather(*map(client.recommend, range(50)))
     assert [result.items for result in results] == [[str(user_id)] for user_id in range(50)]
@@ -194,8 +194,8 @@ async def test_burst_reuses_connections_while_the_pool_grows(servers, monkeypatc
 
 
 async def test_unresponsive_server_is_avoided(servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.client_connection.MIN_AVOID_SECONDS", 1000)
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1.0)
+    monkeypatch.setattr("coengage.client.connection.MIN_AVOID_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1.0)
     servers[0].faults = ["hang"] * 100
     async with AsyncClient([server.url for server in servers]) as client:
         for user_id in range(30):
@@ -214,8 +214,8 @@ async def test_timeout_names_the_cause_and_bounds_the_attempts(servers, fault, e
 
 
 async def test_one_request_tests_a_server_that_failed(servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.client_connection.MIN_AVOID_SECONDS", 0.5)
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.connection.MIN_AVOID_SECONDS", 0.5)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
     servers[0].faults = [503] * 100
     async with AsyncClient([server.url for server in servers]) as client:
         for user_id in range(3):
@@ -226,8 +226,8 @@ async def test_one_request_tests_a_server_that_failed(servers, monkeypatch):
 
 
 async def test_outstanding_reads_do_not_block_writes(servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.client_failover.MAX_CONNECTIONS", 2)
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.failover.MAX_CONNECTIONS", 2)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
     servers[0].faults = ["hang"]
 
     async def has_request():
@@ -248,8 +248,8 @@ def test_the_client_computes_the_same_slots_as_the_servers():
 @pytest.fixture
 def wait_for_counts(client, servers, monkeypatch):
     """Returns a function that waits until 30 requests for one user reach `servers` in the expected numbers."""
-    monkeypatch.setattr("coengage.api.client_routing.REFRESH_SECONDS", 0.2)
-    monkeypatch.setattr("coengage.api.async_client.READ_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.routing.REFRESH_SECONDS", 0.2)
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
 
     async def has_counts(expected_counts):
         for server in servers:
@@ -271,7 +271,7 @@ async def test_requests_follow_the_users_shard_and_avoid_a_degraded_replica(serv
 
 
 async def test_overflow_avoids_a_degraded_replica(client, servers, wait_for_counts, monkeypatch):
-    monkeypatch.setattr("coengage.api.client_connection.DEGRADED_AVOID_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.connection.DEGRADED_AVOID_SECONDS", 1000)
     servers[0].slots = servers[1].slots = [0, 256]
     servers[1].is_degraded = True
     await wait_for_counts([30, 0, 0])
@@ -315,7 +315,7 @@ async def test_rollback_is_not_retried(client, servers, fault):
 
 
 async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.async_client.BULK_HEDGE_SECONDS", 1000)
+    monkeypatch.setattr("coengage.client.async_client.BULK_HEDGE_SECONDS", 1000)
     share_faults(servers, ["hang"])
     assert (await client.send_events([EVENT], backfill=True)).accepted == 1
     assert count_requests(servers) >= 2
@@ -325,8 +325,8 @@ async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, m
 async def test_large_backfill_batch_is_hedged_only_if_probes_fail(
     client, servers, monkeypatch, fault, health_delay, expected_count
 ):
-    monkeypatch.setattr("coengage.api.async_client.PROBE_INTERVAL_SECONDS", 0.3)
-    monkeypatch.setattr("coengage.api.async_client.MIN_BULK_BYTES", 0)
+    monkeypatch.setattr("coengage.client.async_client.PROBE_INTERVAL_SECONDS", 0.3)
+    monkeypatch.setattr("coengage.client.async_client.MIN_BULK_BYTES", 0)
     share_faults(servers, [fault])
     for server in servers:
         server.health_delay = health_delay
@@ -335,7 +335,7 @@ async def test_large_backfill_batch_is_hedged_only_if_probes_fail(
 
 
 async def test_writes_stop_hedging_when_all_servers_are_slow(servers, monkeypatch):
-    monkeypatch.setattr("coengage.api.async_client.WRITE_HEDGE_SECONDS", 0.02)
+    monkeypatch.setattr("coengage.client.async_client.WRITE_HEDGE_SECONDS", 0.02)
     share_faults(servers, ["slow"] * 1000)
     async with AsyncClient([server.url for server in servers]) as client:
         for _ in range(40):

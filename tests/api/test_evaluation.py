@@ -6,12 +6,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.api.evaluation import create_replay_split, evaluate_rankers
-from coengage.api.evaluation_rankers import PopularityRanker
-from coengage.api.tables import read_event_table
 from coengage.core.errors import InvalidInputError
 from coengage.core.ranking_metrics import ItemLists, find_hits
 from coengage.core.rows import compute_offsets
+from coengage.evaluation.protocols import create_replay_split, evaluate_rankers
+from coengage.evaluation.rankers import PopularityRanker
+from coengage.events.tables import read_event_table
 from tests.support.cluster import run_cli
 
 item_lists = st.lists(st.integers(0, 12), unique=True)

@@ -2,10 +2,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from coengage.controller.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
 from coengage.core.errors import UnavailableError
-from coengage.server.app.monitoring_routes import ReadinessCheck
-from coengage.server.app.status import NodeStatus, Status, list_problems
+from coengage.publication.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
+from coengage.roles.server.app.monitoring_routes import ReadinessCheck
+from coengage.roles.server.app.status import NodeStatus, Status, list_problems
 
 CURRENT = VersionRecord(1, Mock(shard_count=2), {})
 
@@ -29,7 +29,7 @@ def test_problems_name_an_unserved_shard_and_missing_roles():
 async def test_readiness_needs_the_other_shards_only_at_start(monkeypatch):
     reports = [ServerReport("a", "", {1: Holding(0, "ready")}), ServerReport("b", "", {1: Holding(1, "mapped")})]
     controller = ControllerStatus(None, CURRENT, None, BuildStatus(), reports)
-    monkeypatch.setattr("coengage.server.app.monitoring_routes.read_status", AsyncMock(return_value=controller))
+    monkeypatch.setattr("coengage.roles.server.app.monitoring_routes.read_status", AsyncMock(return_value=controller))
     context = AsyncMock()
     readiness = ReadinessCheck(context)
     with pytest.raises(UnavailableError, match="no server for shard 1"):

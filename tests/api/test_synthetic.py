@@ -2,7 +2,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from coengage.api.synthetic import EVENTS_PER_NODE, LiveTraffic, Population
+from coengage.evaluation.synthetic import EVENTS_PER_NODE, LiveTraffic, Population
 
 END_TIME_MS = 1_800_000_000_000
 

@@ -19,10 +19,10 @@ from hypothesis import strategies as st
 from pyarrow import fs
 
 from coengage import InvalidInputError
-from coengage.api.read_options import ReadOptions
-from coengage.api.readers.base import CHUNK_ROWS
-from coengage.api.tables import read_event_table
-from coengage.core.events import EVENT_SCHEMA
+from coengage.events.read_options import ReadOptions
+from coengage.events.readers.base import CHUNK_ROWS
+from coengage.events.schema import EVENT_SCHEMA
+from coengage.events.tables import read_event_table
 
 EVENTS = [
     {"user_id": "007", "item_id": "9007199254740993", "event_type": "click", "timestamp": 1_710_498_030_000},
@@ -181,7 +181,7 @@ def test_invalid_file_names_the_line_and_cause(tmp_path, content, expected):
 )
 def test_json_blocks_agree_with_dicts(tmp_path_factory, records):
     path = write_file(tmp_path_factory.getbasetemp() / "blocks.jsonl", "\n".join(map(json.dumps, records)))
-    with mock.patch("coengage.api.readers.json_files.TEXT_BLOCK_BYTES", 1):
+    with mock.patch("coengage.events.readers.json_files.TEXT_BLOCK_BYTES", 1):
         assert read_rows(path) == read_rows(records)
 
 

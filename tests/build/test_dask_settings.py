@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 from distributed.batched import BatchedSend
 from tornado.ioloop import PeriodicCallback
 
-from coengage.build.dask_settings import configure_dask
-from coengage.core.config import parse_config
+from coengage.build.executors.dask_settings import configure_dask
+from coengage.config import parse_config
 
 
 async def test_message_is_sent_after_the_clock_is_set_back(monkeypatch):

@@ -5,7 +5,7 @@ import pytest
 from coengage.build.export import GraphExport
 from coengage.build.local_build import build_locally
 from coengage.cli.export import TABLES
-from coengage.core.config import Config
+from coengage.config import Config
 from tests.support.graph_reference import create_topic_events
 
 

@@ -6,15 +6,15 @@ import numpy as np
 import pytest
 
 from coengage.build.executor import encode_output
-from coengage.build.file_exchange import FileExchange, UnreadableFileError
-from coengage.build.remote_store import RemoteStore
-from coengage.cluster.file_client import FileClient
-from coengage.cluster.file_service import FileService
-from coengage.cluster.file_store import FileStore
-from coengage.core.config import Config, parse_config
+from coengage.build.executors.file_exchange import FileExchange, UnreadableFileError
+from coengage.build.executors.remote_store import RemoteStore
+from coengage.config import Config, parse_config
 from coengage.core.errors import UnavailableError
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import Rows
+from coengage.transport.files.client import FileClient
+from coengage.transport.files.service import FileService
+from coengage.transport.files.store import FileStore
 
 FILE, CHUNKS = encode_output("build", "rows", Rows.from_buffers([b"first", b"second"])._asdict())
 

@@ -6,20 +6,20 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from coengage.build.edge_stages import get_table_name
-from coengage.build.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import STAGE_SHARES, build_graph
+from coengage.build.stages.edges import get_table_name
 from coengage.build.tables import read_lists
-from coengage.core.config import parse_config
+from coengage.config import parse_config
 from coengage.core.errors import InvalidInputError
 from coengage.graph.budgets import SMALL_LISTS, SMALL_SAMPLING
 from coengage.graph.lists import concatenate_lists
 from coengage.graph.pagerank import NodeType
 from coengage.graph.single_block import build_typed_graph
+from coengage.index.validation import validate_shard
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
-from coengage.retrieval.validation import validate_shard
 from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, create_events, create_topic_events
 
 EVENTS = create_topic_events(1500, 1000, 30_000)

@@ -3,8 +3,8 @@ from unittest import mock
 
 import pytest
 
-from coengage.build.dask_scheduler import BuildScheduler, start_scheduler
-from coengage.core.config import parse_config
+from coengage.build.executors.dask_scheduler import BuildScheduler, start_scheduler
+from coengage.config import parse_config
 
 
 async def test_scheduler_restarts_after_its_connection_pool_failed_to_close(tmp_path, first_port, etcd):

@@ -1,4 +1,4 @@
-from coengage.build.speculation import Attempt, Quarantine, plan_attempts
+from coengage.build.executors.speculation import Attempt, Quarantine, plan_attempts
 
 
 def plan(unfinished, running, free_threads, durations=(), penalties=None, now=0, home_workers=("lost",)):

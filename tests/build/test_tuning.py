@@ -3,11 +3,11 @@ import pyarrow as pa
 import pytest
 
 from coengage import Recommender
-from coengage.api.synthetic import Population
-from coengage.build.tuning import search_grids
-from coengage.build.tuning_graph import get_budgets, plan_item_lists, prepare_join
-from coengage.build.tuning_sample import cluster_users, hold_out_items
-from coengage.core.config.ranking import RankingConfig
+from coengage.build.tuning.graph import get_budgets, plan_item_lists, prepare_join
+from coengage.build.tuning.sample import cluster_users, hold_out_items
+from coengage.build.tuning.search import search_grids
+from coengage.config.ranking import RankingConfig
+from coengage.evaluation.synthetic import Population
 from coengage.graph.lists import concatenate_lists, scale_rows
 from coengage.graph.pagerank import NodeType, compute_transition_factors
 from coengage.graph.single_block import build_typed_graph
@@ -89,7 +89,7 @@ def test_newest_items_are_held_out_of_the_training_histories():
 
 
 def test_short_lived_items_get_a_half_life_and_configured_values_win(monkeypatch):
-    monkeypatch.setattr("coengage.build.tuning_sample.MAX_CLUSTERED_USERS", 1500)
+    monkeypatch.setattr("coengage.build.tuning.sample.MAX_CLUSTERED_USERS", 1500)
     config = {"ranking": {"popularity_exponent": 0.123, "backward_weight": 1}}
     ranking = Recommender.fit(generate_news_log(), config).manifest.ranking
     assert ranking.half_life < 30 * DAY_MS / 1000
@@ -113,8 +113,8 @@ def test_tuning_reads_a_probe_cluster_without_members(monkeypatch):
     def assign_codes(histories):
         return np.tile(np.arange(4, dtype=np.uint32), (len(histories.offsets) - 1, 1))
 
-    monkeypatch.setattr("coengage.build.tuning_trials.cluster_users", assign_codes)
-    monkeypatch.setattr("coengage.build.tuning._SMALL_ROUND_COUNT", 1)
+    monkeypatch.setattr("coengage.build.tuning.trials.cluster_users", assign_codes)
+    monkeypatch.setattr("coengage.build.tuning.search._SMALL_ROUND_COUNT", 1)
     assert Recommender.fit(generate_news_log()).manifest.ranking.half_life
 
 

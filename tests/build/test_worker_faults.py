@@ -10,11 +10,11 @@ import pyarrow as pa
 import pytest
 
 from coengage import Client
-from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
-from coengage.cluster.etcd import EtcdClient
-from coengage.controller.commands import read_status
-from coengage.controller.store import read_manifest
+from coengage.etcd.client import EtcdClient
+from coengage.events.tables import read_event_table
+from coengage.publication.commands import read_status
+from coengage.publication.store import read_manifest
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 

@@ -2,8 +2,8 @@ import asyncio
 from types import SimpleNamespace
 from unittest import mock
 
-from coengage.build import worker_node
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.roles.worker import node as worker_node
 
 
 async def test_connecting_to_an_exited_scheduler_ends_when_it_is_replaced(tmp_path, first_port, monkeypatch):

@@ -10,9 +10,9 @@ import pytest
 
 from coengage import Client, UnavailableError
 from coengage.cli.node_files import override_config, write_config
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.membership import list_nodes
-from coengage.core.config import load_config
+from coengage.config import load_config
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.membership import list_nodes
 from tests.support.cluster import COMMAND, run_cli
 from tests.support.waiting import wait_until
 

@@ -4,10 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from coengage.cluster import clock
-from coengage.cluster.clock import ClockService, ClusterClock
-from coengage.core.config import parse_config
+from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
+from coengage.transport import cluster_clock as clock
+from coengage.transport.cluster_clock import ClockService, ClusterClock
 
 
 async def read_errors(node_errors):

@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from coengage.cluster.etcd import (
+from coengage.core.errors import CoengageError, UnavailableError
+from coengage.etcd.client import (
     CompactedRevisionError,
     Compare,
     Delete,
@@ -14,9 +15,8 @@ from coengage.cluster.etcd import (
     Range,
     UnknownOutcomeError,
 )
-from coengage.cluster.etcd_connector import MAX_CONNECTIONS, MAX_CONNECTIONS_PER_SECOND
-from coengage.cluster.membership import NODES_PREFIX, Registration, list_nodes
-from coengage.core.errors import CoengageError, UnavailableError
+from coengage.etcd.connector import MAX_CONNECTIONS, MAX_CONNECTIONS_PER_SECOND
+from coengage.etcd.membership import NODES_PREFIX, Registration, list_nodes
 from tests.support.waiting import wait_until_async
 
 
@@ -66,7 +66,7 @@ async def test_stalled_read_is_repeated_through_the_raft_log(etcd, monkeypatch):
             await asyncio.Event().wait()
         return await send_call(path, request, **options)
 
-    monkeypatch.setattr("coengage.cluster.etcd._STALLED_READ_SECONDS", 0.01)
+    monkeypatch.setattr("coengage.etcd.client._STALLED_READ_SECONDS", 0.01)
     monkeypatch.setattr(etcd, "call", stall_reads)
     result = await etcd.range("/stalled")
     assert (result.revision, result.items[0].value) == (revision, b"value")

@@ -2,7 +2,8 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.cluster.etcd_admission import (
+from coengage.config.cluster import ClusterConfig
+from coengage.roles.storage.etcd_admission import (
     REPORT_GRACE_SECONDS,
     RESTART_GRACE_SECONDS,
     MemberState,
@@ -12,8 +13,7 @@ from coengage.cluster.etcd_admission import (
     is_cluster_empty,
     is_diverged,
 )
-from coengage.cluster.etcd_wal import LogPosition
-from coengage.core.config.cluster import ClusterConfig
+from coengage.roles.storage.etcd_wal import LogPosition
 
 COMMITTED_REVISION = 4
 

@@ -3,8 +3,8 @@ import struct
 
 import pytest
 
-from coengage.cluster.etcd_bbolt import copy_live_database
 from coengage.core.errors import UnavailableError
+from coengage.roles.storage.etcd_bbolt import copy_live_database
 
 PAGE_SIZE = 4096
 

@@ -2,9 +2,9 @@ from pathlib import Path
 
 import pytest
 
-from coengage.cluster import etcd_binary
-from coengage.core.config import Config, parse_config
+from coengage.config import Config, parse_config
 from coengage.core.errors import InvalidInputError
+from coengage.roles.storage import etcd_binary
 
 
 def write_fake_etcd(directory, version):

@@ -7,10 +7,10 @@ import subprocess
 
 import pytest
 
-from coengage.cluster.etcd import Compare, EtcdClient, Put
-from coengage.cluster.etcd_binary import find_etcd
-from coengage.cluster.etcd_process import ETCD_ENVIRONMENT, StartMode, create_etcd_arguments
-from coengage.cluster.etcd_wal import list_log_files, read_newest_snapshot
+from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.roles.storage.etcd_binary import find_etcd
+from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT, StartMode, create_etcd_arguments
+from coengage.roles.storage.etcd_wal import list_log_files, read_newest_snapshot
 from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values
 from tests.support.waiting import wait_until
 

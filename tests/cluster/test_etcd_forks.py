@@ -2,10 +2,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from coengage.cluster import etcd_forks
-from coengage.cluster.etcd_forks import Fork, ForkRegistry
-from coengage.cluster.etcd_wal import LogPosition
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.roles.storage import etcd_forks
+from coengage.roles.storage.etcd_forks import Fork, ForkRegistry
+from coengage.roles.storage.etcd_wal import LogPosition
 
 
 async def test_announced_fork_is_replaced_only_after_its_sender_could_report_it(tmp_path, monkeypatch):

@@ -7,15 +7,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from coengage.cluster.file_client import FileClient, MissingFileError
-from coengage.cluster.file_service import FileService
-from coengage.cluster.file_store import FileStore
+from coengage.config import Config, parse_config
 from coengage.core.array_file import encode_arrays
-from coengage.core.config import Config, parse_config
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import describe_file
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import Rows
+from coengage.transport.files.client import FileClient, MissingFileError
+from coengage.transport.files.service import FileService
+from coengage.transport.files.store import FileStore
 
 
 @pytest.fixture

@@ -6,11 +6,11 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from coengage.cluster import etcd_member
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.etcd_member import EtcdMember
-from coengage.core.config import load_config
+from coengage.config import load_config
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
+from coengage.roles.storage import etcd_member
+from coengage.roles.storage.etcd_member import EtcdMember
 from tests.support.cluster_storage import StorageCluster
 
 

@@ -2,9 +2,9 @@ import asyncio
 
 from aiohttp import web
 
-from coengage.cluster.file_service import FileService
-from coengage.cluster.peer_session import create_peer_session
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.transport.files.service import FileService
+from coengage.transport.peer_session import create_peer_session
 
 BODY = bytes((2 << 20) + 1)  # Its last byte fills the client's buffer, which pauses reading.
 

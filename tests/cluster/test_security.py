@@ -7,14 +7,14 @@ import pytest
 import uvloop
 
 from coengage.cli.node_files import override_config
-from coengage.cluster.addresses import get_etcd_url
-from coengage.cluster.credentials import write_credentials
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.cluster.peer_transport import PeerTransport
-from coengage.cluster.security import check_credentials
-from coengage.core.config import Config, parse_config
+from coengage.config import Config, parse_config
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.etcd.client import EtcdClient
+from coengage.transport.addresses import get_etcd_url
+from coengage.transport.credentials import write_credentials
+from coengage.transport.files.client import FileClient
+from coengage.transport.peer_transport import PeerTransport
+from coengage.transport.security import check_credentials
 from tests.support.cluster_storage import StorageCluster
 
 

@@ -3,8 +3,8 @@ import socket
 
 import pytest
 
-from coengage.cluster import send_window
-from coengage.cluster.send_window import BUSY_WINDOW_BYTES, CHUNK_BYTES, IDLE_WINDOW_BYTES, ByteRate, SendWindow
+from coengage.transport import send_window
+from coengage.transport.send_window import BUSY_WINDOW_BYTES, CHUNK_BYTES, IDLE_WINDOW_BYTES, ByteRate, SendWindow
 from tests.support.waiting import wait_until_async
 
 

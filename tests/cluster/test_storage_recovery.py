@@ -9,10 +9,10 @@ import shutil
 import pytest
 
 from coengage.cli.node_files import override_config
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.etcd_wal import read_log_position
-from coengage.cluster.etcd_witness import RevisionWitness
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.witness import RevisionWitness
+from coengage.roles.storage.etcd_wal import read_log_position
 from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values, restore_old_disk, save_disk
 from tests.support.waiting import wait_until, wait_until_async
 

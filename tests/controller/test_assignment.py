@@ -3,7 +3,7 @@ from collections import Counter
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.controller.assignment import balance_assignments, extend_assignments
+from coengage.publication.assignment import balance_assignments, extend_assignments
 
 names = st.sampled_from("abcdefghijkl")
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from coengage.controller.deadline import BuildBudget
-from coengage.controller.schedule import Schedule
+from coengage.roles.controller.deadline import BuildBudget
+from coengage.roles.controller.schedule import Schedule
 
 HOUR = 3600
 DEADLINE = 4 * HOUR

@@ -16,9 +16,9 @@ import pytest
 
 from coengage import Client
 from coengage.build.pipeline import STAGE_SHARES
+from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config, write_config
-from coengage.cli.supervisor_process import NodeProcess
-from coengage.core.config import load_config
+from coengage.config import load_config
 from coengage.core.errors import CoengageError
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import (

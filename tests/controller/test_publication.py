@@ -8,16 +8,17 @@ from unittest.mock import Mock
 
 import pytest
 
-from coengage.build.progress import BuildError
 from coengage.cli.node_files import override_config
-from coengage.cluster.etcd import Delete, EtcdClient, Put
-from coengage.cluster.shared_keys import PUBLICATION_KEY
-from coengage.controller import publisher
-from coengage.controller.build_runner import check_manifest
-from coengage.controller.commands import read_status
-from coengage.controller.leadership import LeadershipLostError, acquire_leadership
-from coengage.controller.records import Publication, ServerReport, Snapshot
-from coengage.controller.store import (
+from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference
+from coengage.etcd.client import Delete, EtcdClient, Put
+from coengage.etcd.shared_keys import PUBLICATION_KEY
+from coengage.publication import lease as version_lease
+from coengage.publication import publisher
+from coengage.publication.commands import read_status
+from coengage.publication.progress import BuildError
+from coengage.publication.records import Publication, ServerReport, Snapshot
+from coengage.publication.store import (
     MARK_CHANGED,
     REPORTS_PREFIX,
     SnapshotReader,
@@ -25,12 +26,11 @@ from coengage.controller.store import (
     encode_record,
     read_manifest,
 )
-from coengage.core.errors import UnavailableError
-from coengage.core.files import FileReference
-from coengage.server.versions import agent as version_agent
-from coengage.server.versions import files as version_files
-from coengage.server.versions import lease as version_lease
-from coengage.server.versions import shard_loader
+from coengage.roles.controller.build_runner import check_manifest
+from coengage.roles.controller.leadership import LeadershipLostError, acquire_leadership
+from coengage.roles.server.versions import agent as version_agent
+from coengage.roles.server.versions import files as version_files
+from coengage.roles.server.versions import shard_loader
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until, wait_until_async
@@ -47,7 +47,7 @@ async def cluster(etcd_config, etcd, tmp_path, first_port, monkeypatch):
     for module, names in timeouts.items():
         for name in names:
             monkeypatch.setattr(module, name, getattr(module, name) / 4)
-    monkeypatch.setattr("coengage.controller.publication.MEMBERSHIP_POLL_INTERVAL", 0)
+    monkeypatch.setattr("coengage.roles.controller.publication.MEMBERSHIP_POLL_INTERVAL", 0)
     async with PublicationCluster(etcd_config, etcd, tmp_path, first_port) as cluster:
         yield cluster
 
@@ -90,7 +90,7 @@ async def test_busy_server_keeps_its_lease_until_the_switch_time_or_a_confirmati
     monkeypatch.setattr(version_lease, "LEASE_SECONDS", 600)
     monkeypatch.setattr(publisher, "LEASE_WAIT_SECONDS", 660)
     idle, busy = await start_servers(cluster, "ab")
-    monkeypatch.setattr("coengage.controller.publication.SWITCH_DELAY", 600)
+    monkeypatch.setattr("coengage.roles.controller.publication.SWITCH_DELAY", 600)
     monkeypatch.setattr(version_agent, "SWITCH_DELAY", 600)
     busy.pacer.is_busy = lambda: True
     idle.host.replay_allowed.clear()

@@ -1,4 +1,4 @@
-from coengage.controller.schedule import Schedule
+from coengage.roles.controller.schedule import Schedule
 
 
 def get_reason(schedule, now, graph_age=None, is_requested=False, is_shard_lost=False):

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from coengage.controller import publisher
-from coengage.server.versions import lease as version_lease
+from coengage.publication import lease as version_lease
+from coengage.publication import publisher
 from tests.support.publication_simulation import run_schedules
 
 SCHEDULE_COUNT = 10_000

@@ -1,7 +1,7 @@
 from coengage import Client
-from coengage.api.synthetic import Population
-from coengage.controller.tuning_cache import MAX_AGE_MS, CachedTuning
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
+from coengage.evaluation.synthetic import Population
+from coengage.roles.controller.tuning_cache import MAX_AGE_MS, CachedTuning
 from tests.support.cluster import LocalCluster
 
 

@@ -5,11 +5,11 @@ from unittest import mock
 
 import pytest
 
-from coengage.cluster.etcd import Compare
-from coengage.controller.store import LEADER_KEY
-from coengage.controller.worker_cleanup import WorkerCleanup
 from coengage.core.errors import UnavailableError
 from coengage.core.files import describe_file
+from coengage.etcd.client import Compare
+from coengage.publication.store import LEADER_KEY
+from coengage.roles.controller.worker_cleanup import WorkerCleanup
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 
 CHUNKS = [bytes(1000)]

@@ -1,6 +1,6 @@
 import pytest
 
-from coengage.core.config import load_config
+from coengage.config import load_config
 from coengage.core.errors import InvalidInputError
 from docs.generate_configuration import PAGE_PATH, render_page
 

@@ -14,15 +14,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coengage.core.errors import InvalidInputError
-from coengage.core.event_decoding import (
+from coengage.events.decoding import (
     ARROW_MEDIA_TYPE,
     JSON_MEDIA_TYPE,
     NDJSON_MEDIA_TYPE,
     decode_events,
     encode_events,
 )
-from coengage.core.event_validation import normalize_events
-from coengage.core.events import (
+from coengage.events.schema import (
     EVENT_SCHEMA,
     MAX_BATCH_ROWS,
     MAX_BODY_BYTES,
@@ -30,6 +29,7 @@ from coengage.core.events import (
     InvalidEventError,
     UnsupportedMediaTypeError,
 )
+from coengage.events.validation import normalize_events
 
 EVENT_TYPES = ("click", "like")
 DEFAULT_TIMESTAMP = 1234
@@ -234,5 +234,5 @@ def test_mutated_bodies_are_valid_or_refused(sample, generator):
 
 
 def test_decoding_does_not_import_numba():
-    program = "import sys, coengage.core.event_decoding; assert 'numba' not in sys.modules"
+    program = "import sys, coengage.events.decoding; assert 'numba' not in sys.modules"
     subprocess.run([sys.executable, "-c", program], check=True)

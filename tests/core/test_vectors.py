@@ -7,9 +7,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from coengage.core.intrinsics import compile_entry
-from coengage.core.lane_compression import store_lanes, store_packed
-from coengage.core.vectors import load_packed, load_vector, sort_lanes, store_vector
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.lane_compression import store_lanes, store_packed
+from coengage.jit.vectors import load_packed, load_vector, sort_lanes, store_vector
 
 PACKED = np.dtype([("word", "<i4"), ("byte", "u1")])
 

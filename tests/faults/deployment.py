@@ -9,7 +9,7 @@ import sys
 
 import tomli_w
 
-from coengage.core.config import load_config
+from coengage.config import load_config
 from tests.faults.dataset import CONFIGS
 
 _COMMAND = [sys.executable, "-m", "coengage"]

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import aiohttp
 
 from coengage import UnavailableError
-from coengage.cluster.etcd import EtcdClient
-from coengage.controller.store import SnapshotReader
+from coengage.etcd.client import EtcdClient
+from coengage.publication.store import SnapshotReader
 from tests.faults.history import Operation
 from tests.faults.recorder import REQUEST_TIMEOUT, read_time
 from tests.faults.workload import BUILD_TIMEOUT, Workload, create_session, record_workload

@@ -2,7 +2,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from coengage.cluster.etcd import EtcdClient
+from coengage.etcd.client import EtcdClient
 from coengage.log.relay_channel import RelayChannel
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log

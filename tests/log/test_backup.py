@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 
 from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.core.events import Action
+from coengage.events.schema import Action
 from coengage.log import backup
 from coengage.log.backup import _combine_small_tables, back_up_log, restore_log
 from coengage.log.catalog import read_catalog

@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.log.compaction_plan import MAX_MERGED_BYTES, RECENT_SEGMENT_COUNT, plan_merges
+from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, RECENT_SEGMENT_COUNT, plan_merges
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment, describe_blocks
 
 

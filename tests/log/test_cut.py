@@ -8,8 +8,8 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.log import cut as cut_module
 from coengage.log.catalog import read_catalog
-from coengage.log.compaction import Compactor
 from coengage.log.cut import open_cut
+from coengage.log.maintenance.compaction import Compactor
 from tests.support.clocks import shift_clock
 from tests.support.event_log import LEADER_KEY, read_cut
 from tests.support.waiting import wait_until_async

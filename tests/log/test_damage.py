@@ -5,12 +5,12 @@ import shutil
 
 import pytest
 
-from coengage.cluster.file_client import FileClient
-from coengage.log import maintenance
 from coengage.log.backup import BackupLocation, back_up_log
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.maintenance import schedule as maintenance
 from coengage.log.reader import SegmentReader
-from coengage.log.tailer import LogTailer
+from coengage.log.tail.tailer import LogTailer
+from coengage.transport.files.client import FileClient
 from tests.log.test_maintenance import corrupt_file, start_maintenance
 from tests.log.test_tailer import Consumer
 from tests.support.cluster_storage import StorageCluster

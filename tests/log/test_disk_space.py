@@ -5,15 +5,16 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from coengage.cluster.file_client import FileClient
 from coengage.core.errors import UnavailableError
 from coengage.core.files import describe_file
-from coengage.log import maintenance, merge_space
 from coengage.log.catalog import PIN_KEY, read_catalog
 from coengage.log.epoch import start_epoch
-from coengage.log.merge import MergeRequest
+from coengage.log.maintenance import merge_space
+from coengage.log.maintenance import schedule as maintenance
+from coengage.log.maintenance.merge import MergeRequest
+from coengage.log.maintenance.merge_client import request_merge
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
-from coengage.log.storage_routes import request_merge
+from coengage.transport.files.client import FileClient
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log, start_maintenance
 from tests.support.waiting import wait_until_async

@@ -7,15 +7,15 @@ import time
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
+from coengage.events.schema import Action
 from coengage.log.catalog import read_catalog
-from coengage.log.committer import encode_segment
 from coengage.log.epoch import Epoch, start_epoch
-from coengage.log.poller import EtcdPoller
-from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay
 from coengage.log.relay_channel import AppendRequest
-from coengage.log.writer import LogWriter, combine_batches
+from coengage.log.tail.poller import EtcdPoller
+from coengage.log.write.committer import encode_segment
+from coengage.log.write.quorum import QuorumUploader
+from coengage.log.write.writer import LogWriter, combine_batches
 from tests.support.event_log import ALL_SLOTS
 
 

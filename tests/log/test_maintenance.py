@@ -5,14 +5,16 @@ import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
-from coengage.log import backpressure, maintenance, merge
+from coengage.events.schema import Action
 from coengage.log.catalog import read_catalog
-from coengage.log.compaction import PURGED_KEY, Compactor
+from coengage.log.maintenance import merge
+from coengage.log.maintenance import schedule as maintenance
+from coengage.log.maintenance.compaction import PURGED_KEY, Compactor
+from coengage.log.maintenance.merge_client import request_merge
 from coengage.log.reader import SegmentReader
 from coengage.log.status import read_log_status
-from coengage.log.storage_routes import request_merge
-from coengage.log.writer import LogWriter
+from coengage.log.write import backpressure
+from coengage.log.write.writer import LogWriter
 from tests.support.event_log import ALL_SLOTS, open_log, start_maintenance
 from tests.support.waiting import wait_until_async
 

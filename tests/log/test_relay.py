@@ -4,14 +4,14 @@ import copy
 import msgspec
 import pytest
 
-from coengage.cluster.clock import ClusterClock
-from coengage.log.commit_pacing import CommitPacer
 from coengage.log.epoch import start_epoch
-from coengage.log.poller import EtcdPoller
-from coengage.log.quorum import QuorumUploader
 from coengage.log.relay import AppendRelay
 from coengage.log.relay_channel import APPEND_PATH, AppendResponse, RelayChannel
-from coengage.log.writer import LogWriter
+from coengage.log.tail.poller import EtcdPoller
+from coengage.log.write.commit_pacing import CommitPacer
+from coengage.log.write.quorum import QuorumUploader
+from coengage.log.write.writer import LogWriter
+from coengage.transport.cluster_clock import ClusterClock
 from tests.support.waiting import wait_until_async
 
 
@@ -24,7 +24,7 @@ def delay_every_commit(monkeypatch):
 async def test_servers_share_a_paced_or_slow_commit(log, monkeypatch, is_paced):
     if not is_paced:
         monkeypatch.setattr(CommitPacer, "get_delay", lambda *_: 0.0)
-        monkeypatch.setattr("coengage.log.writer._SLOW_COMMIT_SECONDS", 0.0)
+        monkeypatch.setattr("coengage.log.write.writer._SLOW_COMMIT_SECONDS", 0.0)
     async with LogWriter(log.config, log.etcd, log.files) as second_writer:
 
         async def is_commit_shared():

@@ -9,15 +9,15 @@ import random
 import pyarrow as pa
 import pytest
 
-from coengage.cluster.shared_keys import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX
 from coengage.core.errors import UnavailableError
-from coengage.core.event_validation import normalize_events
-from coengage.core.events import Action
+from coengage.etcd.shared_keys import PUBLICATION_KEY, SALVAGED_PUBLICATIONS_PREFIX
+from coengage.events.schema import Action
+from coengage.events.validation import normalize_events
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.directives import decode_directives
-from coengage.log.quorum import QuorumUploader
 from coengage.log.reader import SegmentReader, Window
-from coengage.log.salvage import History, Salvage
+from coengage.log.write.quorum import QuorumUploader
+from coengage.roles.storage.salvage import History, Salvage
 from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
 from tests.support.event_log import ALL_SLOTS, open_log
 from tests.support.waiting import wait_until_async
@@ -78,7 +78,7 @@ async def salvage_history(log, history):
 
 @pytest.mark.parametrize(("seed", "order"), [(0, (1, 1)), (1, (0, 1)), (2, (1, 0))])
 async def test_repeated_and_partial_histories_keep_the_order_of_writes(log, monkeypatch, seed, order):
-    monkeypatch.setattr("coengage.log.salvage._ROWS_PER_COMMIT", 10)
+    monkeypatch.setattr("coengage.roles.storage.salvage._ROWS_PER_COMMIT", 10)
     workload, histories = Workload(seed), []
     await workload.send_writes(log)
     fork_offset = (await read_catalog(log.etcd)).revision

@@ -4,10 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.core.event_validation import normalize_events
-from coengage.log.committer import encode_segment
+from coengage.events.validation import normalize_events
 from coengage.log.segment import Segment, decode_blocks, describe_blocks
-from coengage.log.writer import combine_batches
+from coengage.log.write.committer import encode_segment
+from coengage.log.write.writer import combine_batches
 
 IDS = st.text(min_size=1, max_size=64) | st.just("x" * 256)
 EVENTS = st.fixed_dictionaries(

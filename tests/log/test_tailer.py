@@ -7,13 +7,13 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coengage.cli.node_files import override_config
-from coengage.cluster.clock import ClusterClock, ClusterTime
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
-from coengage.log import tailer as tailer_module
-from coengage.log.tailer import LogTailer
-from coengage.log.writer import LogWriter
+from coengage.events.schema import Action
+from coengage.log.tail import tailer as tailer_module
+from coengage.log.tail.tailer import LogTailer
+from coengage.log.write.writer import LogWriter
+from coengage.transport.cluster_clock import ClusterClock, ClusterTime
 from tests.support.clocks import shift_clock
 from tests.support.event_log import ALL_SLOTS, convert_to_tuples, open_log, run_in_background
 from tests.support.waiting import wait_until_async

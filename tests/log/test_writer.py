@@ -6,11 +6,12 @@ import time
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
-from coengage.log import garbage, writer
+from coengage.events.schema import Action
 from coengage.log.catalog import read_catalog
-from coengage.log.commit_pacing import AlignmentPolicy, CommitPacer
 from coengage.log.cut import read_newest_offset
+from coengage.log.maintenance import garbage
+from coengage.log.write import writer
+from coengage.log.write.commit_pacing import AlignmentPolicy, CommitPacer
 from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 

@@ -3,7 +3,7 @@ import pyarrow as pa
 import pytest
 
 from coengage import Recommender
-from coengage.api.synthetic import Population
+from coengage.evaluation.synthetic import Population
 from coengage.retrieval.requests import U2U2I
 
 POPULATION = Population(20_000)

@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from tests.support.live_events import NOW_MS, create_directives, create_events

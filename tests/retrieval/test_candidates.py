@@ -4,10 +4,10 @@ import json
 
 import pytest
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
-from coengage.core.events import Action
-from coengage.retrieval.formats import NO_INDEX
+from coengage.events.schema import Action
+from coengage.index.formats import NO_INDEX
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
 from tests.support.live_events import NOW_MS
 from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes

@@ -3,8 +3,8 @@ import pyarrow as pa
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
 from coengage.core.ids import hash_ids
+from coengage.events.schema import Action
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 
 

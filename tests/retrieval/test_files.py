@@ -5,8 +5,8 @@ import pytest
 
 from coengage.core.array_file import encode_arrays, map_arrays
 from coengage.core.errors import CorruptFileError
+from coengage.index.validation import validate_shard
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.validation import validate_shard
 from tests.support.live_events import NOW_MS, create_events
 from tests.support.serving_files import create_catalog_graph, find_item_indexes, generate_graph, write_file, write_graph
 

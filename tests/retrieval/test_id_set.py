@@ -6,12 +6,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.core.ids import hash_ids
-from coengage.core.intrinsics import get_address
-from coengage.core.kernels import compile_kernel
 from coengage.core.rows import Rows
+from coengage.index.texts import encode_texts, get_text_size
+from coengage.jit.compile import compile_kernel
+from coengage.jit.intrinsics import get_address
+from coengage.jit.memory import map_private_memory
 from coengage.retrieval.id_set import BUCKET_COUNT, ID_SET_BYTES, contains_id, set_membership
-from coengage.retrieval.memory import map_private_memory
-from coengage.retrieval.texts import encode_texts, get_text_size
 
 
 @compile_kernel()

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from tests.support.live_events import NOW_MS, create_events

@@ -2,8 +2,8 @@ import json
 
 import numpy as np
 
-from coengage.core.intrinsics import get_address
-from coengage.retrieval.memory import fill_struct
+from coengage.jit.intrinsics import get_address
+from coengage.jit.memory import fill_struct
 from coengage.retrieval.planning import REQUEST
 from coengage.retrieval.requests import Envelope
 from coengage.retrieval.response_json import WRITER, encode_fragments, write_responses

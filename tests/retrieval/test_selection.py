@@ -4,10 +4,10 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.core.intrinsics import compile_entry
+from coengage.index.formats import ENTRY, MAX_ITEM_COUNT
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.memory import Allocator
 from coengage.retrieval.accumulator import create_accumulator, reset_accumulator, stage_entries, sum_entries
-from coengage.retrieval.formats import ENTRY, MAX_ITEM_COUNT
-from coengage.retrieval.memory import Allocator
 from coengage.retrieval.selection import RESULT, select_results
 
 ALLOCATOR = Allocator()

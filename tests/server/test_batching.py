@@ -8,10 +8,10 @@ from hypothesis import strategies as st
 
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.requests import Request
-from coengage.server.batching.batcher import Batcher
-from coengage.server.batching.interval import BatchInterval
-from coengage.server.http.direct_sockets import DirectSockets
-from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
+from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.batching.interval import BatchInterval
+from coengage.roles.server.http.direct_sockets import DirectSockets
+from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
 from tests.support.waiting import wait_until_async
 
 

@@ -11,12 +11,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.core.intrinsics import get_address
+from coengage.jit.intrinsics import get_address
 from coengage.retrieval.requests import Request
-from coengage.server.http.direct_sockets import DirectSockets, RequestTemplate
-from coengage.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
-from coengage.server.http.request_pattern import create_pattern
-from coengage.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
+from coengage.roles.server.http.direct_sockets import DirectSockets, RequestTemplate
+from coengage.roles.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
+from coengage.roles.server.http.request_pattern import create_pattern
+from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
 from tests.support.http_socket import encode_request, parse_stream
 
 CONNECTION_ID = 5

@@ -2,10 +2,10 @@ import asyncio
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock, create_autospec
 
-from coengage.core.config.serving import ServingConfig
+from coengage.config.serving import ServingConfig
 from coengage.core.tasks import cancel_tasks
-from coengage.server.versions import graph_host
-from coengage.server.versions.live_feed import LiveFeed
+from coengage.roles.server.versions import graph_host
+from coengage.roles.server.versions.live_feed import LiveFeed
 
 
 async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(monkeypatch):

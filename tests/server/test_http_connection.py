@@ -7,9 +7,9 @@ import socket
 import psutil
 import pytest
 
-from coengage.cluster.credentials import write_credentials
-from coengage.cluster.security import TlsFiles, create_tls_context
-from coengage.core.events import MAX_BODY_BYTES
+from coengage.events.schema import MAX_BODY_BYTES
+from coengage.transport.credentials import write_credentials
+from coengage.transport.security import TlsFiles, create_tls_context
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import STREAM_CHUNK, start_server
 from tests.support.waiting import wait_until

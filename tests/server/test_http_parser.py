@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.server.http.parser import MAX_HEADER_BYTES, MAX_URL_BYTES
-from coengage.server.http.problems import HttpError
+from coengage.roles.server.http.parser import MAX_HEADER_BYTES, MAX_URL_BYTES
+from coengage.roles.server.http.problems import HttpError
 from tests.support.http_socket import encode_request, parse_stream
 
 UPGRADE_HEADERS = ["Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c"]

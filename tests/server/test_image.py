@@ -6,10 +6,10 @@ import pytest
 
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import describe_file
-from coengage.retrieval.shard_files import map_files
-from coengage.server.pacing import Pacer
-from coengage.server.versions import image as shard_image
-from coengage.server.versions.image import create_image
+from coengage.index.shard_files import map_files
+from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions import image as shard_image
+from coengage.roles.server.versions.image import create_image
 
 CONTENTS = [random.Random(size).randbytes(size) for size in (1, 5_000_001, 64)]
 

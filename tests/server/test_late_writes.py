@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from coengage import Client, UnavailableError
-from coengage.log.writer import MAX_BATCH_AGES
+from coengage.log.write.writer import MAX_BATCH_AGES
 from tests.support.cluster import LocalCluster
 from tests.support.http_socket import HttpSocket, encode_request
 

@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
-from coengage.log.tailer import LogChunk
+from coengage.events.schema import Action
+from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.server.versions import live_feed
+from coengage.roles.server.versions import live_feed
 from tests.support.live_events import NOW_MS, create_directives, create_events
 from tests.support.serving_files import generate_graph, write_graph
 

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from coengage.retrieval.memory import HUGE_PAGE_SIZE, map_aligned_file
-from coengage.server.pacing import BYTES_PER_CORE_SECOND, Pacer
+from coengage.jit.memory import HUGE_PAGE_SIZE, map_aligned_file
+from coengage.roles.server.pacing import BYTES_PER_CORE_SECOND, Pacer
 from tests.support.waiting import wait_until_async
 
 FILE_SIZE = 3 * HUGE_PAGE_SIZE
@@ -20,7 +20,7 @@ async def create_pacer(is_busy):
 @pytest.fixture(autouse=True)
 def slow_release(monkeypatch):
     """Without new allocations, a busy server frees one huge page during a test."""
-    monkeypatch.setattr("coengage.server.pacing.MIN_RELEASE_BYTE_RATE", 1)
+    monkeypatch.setattr("coengage.roles.server.pacing.MIN_RELEASE_BYTE_RATE", 1)
 
 
 def create_file(pacer):

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from coengage.core.errors import InvalidInputError
 from coengage.retrieval.requests import Request
-from coengage.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
+from coengage.roles.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
 
 JSON_VALUES = st.recursive(st.none() | st.booleans() | st.integers() | st.floats() | st.text(), st.lists, max_leaves=3)
 

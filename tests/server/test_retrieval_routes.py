@@ -10,7 +10,7 @@ import pytest
 
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
-from coengage.server.versions.routes import ShardRoute
+from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import start_server
 from tests.support.serving_files import generate_graph, write_graph

@@ -11,21 +11,21 @@ import numpy as np
 import pytest
 import uvloop
 
-from coengage.cluster.credentials import write_credentials
-from coengage.cluster.peer_transport import PeerTransport
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.index.formats import ITEM_IDS
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.formats import ITEM_IDS
 from coengage.retrieval.messages import MALFORMED, OVERRUN, READ_IDS, encode_message
-from coengage.server.frames import FRAME
-from coengage.server.shards import client as shard_client
-from coengage.server.shards.client import ShardClient
-from coengage.server.shards.hedge_delay import HedgeDelay
-from coengage.server.shards.read_kernels import FRESH, GRAPH_READ, LIVE_READ
-from coengage.server.shards.service import SHARD_PORT_OFFSET, ShardService
-from coengage.server.shards.streams import PeerStreams
-from coengage.server.versions.routes import ShardRoute
+from coengage.roles.server.frames import FRAME
+from coengage.roles.server.shards import client as shard_client
+from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shards.hedge_delay import HedgeDelay
+from coengage.roles.server.shards.read_kernels import FRESH, GRAPH_READ, LIVE_READ
+from coengage.roles.server.shards.service import SHARD_PORT_OFFSET, ShardService
+from coengage.roles.server.shards.streams import PeerStreams
+from coengage.roles.server.versions.routes import ShardRoute
+from coengage.transport.credentials import write_credentials
+from coengage.transport.peer_transport import PeerTransport
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until_async
 
@@ -53,7 +53,7 @@ class Replica:
         self.streams = PeerStreams()
         self.service = ShardService(self.streams)
         address = ctypes.cast(self.answer_function, ctypes.c_void_p).value
-        with patch("coengage.server.shards.service._get_function_address", return_value=address):
+        with patch("coengage.roles.server.shards.service._get_function_address", return_value=address):
             self.service.set_versions([self.loaded])
         listener = socket.create_server(("127.0.0.1", port))
         self.port = listener.getsockname()[1]
@@ -140,7 +140,9 @@ async def test_a_removed_version_is_refused():
 
 @pytest.mark.parametrize("security", ["none", "challenge", "tls"])
 def test_concurrent_rounds_of_any_size_get_their_own_replies(security, tmp_path, monkeypatch):
-    monkeypatch.setattr("coengage.server.shards.hedge_delay._INITIAL_HEDGE_DELAY", 1000.0)  # No timer delivers them.
+    monkeypatch.setattr(
+        "coengage.roles.server.shards.hedge_delay._INITIAL_HEDGE_DELAY", 1000.0
+    )  # No timer delivers them.
     config = Config()
     if security != "none":
         write_credentials(tmp_path, ["127.0.0.1"])
@@ -170,7 +172,7 @@ async def test_a_frame_may_arrive_bytewise_and_an_oversized_one_ends_the_connect
 
 async def test_a_lagging_reply_is_replaced_by_a_fresh_one(monkeypatch):
     monkeypatch.setattr(shard_client, "SLOW_SECONDS", 1.0)
-    monkeypatch.setattr("coengage.server.shards.peer._AVOIDANCE_SECONDS", 0)
+    monkeypatch.setattr("coengage.roles.server.shards.peer._AVOIDANCE_SECONDS", 0)
     monkeypatch.setattr(shard_client, "_REORDER_INTERVAL", 0)
     fresh = Replica(b"b", 0)
     async with connect_client([Replica(b"a", 0, is_lagging=True), fresh]) as read_shards:

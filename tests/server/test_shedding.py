@@ -6,14 +6,14 @@ from unittest.mock import Mock
 
 import numpy as np
 
-from coengage.core.intrinsics import get_address
-from coengage.server.batching.batcher import Batcher
-from coengage.server.batching.interval import BatchInterval
-from coengage.server.batching.responder import Responder
-from coengage.server.http.access import AccessPolicy
-from coengage.server.http.connection import ConnectionGroup, HttpConnection
-from coengage.server.http.problems import encode_json_response
-from coengage.server.router import Router
+from coengage.jit.intrinsics import get_address
+from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.batching.interval import BatchInterval
+from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.http.access import AccessPolicy
+from coengage.roles.server.http.connection import ConnectionGroup, HttpConnection
+from coengage.roles.server.http.problems import encode_json_response
+from coengage.roles.server.router import Router
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.waiting import wait_until_async
 
@@ -39,8 +39,8 @@ def collect_statuses(port, pipeline_depth):
 
 
 async def test_each_request_gets_its_own_response_or_a_refusal_in_order(monkeypatch):
-    monkeypatch.setattr("coengage.server.batching.batcher.MAX_BATCH_SIZE", 4)
-    monkeypatch.setattr("coengage.server.batching.batcher._BACKLOG_SECONDS", 0)
+    monkeypatch.setattr("coengage.roles.server.batching.batcher.MAX_BATCH_SIZE", 4)
+    monkeypatch.setattr("coengage.roles.server.batching.batcher._BACKLOG_SECONDS", 0)
     snapshot = SimpleNamespace(recommend_packed=echo_user_ids, is_stale=lambda: False)
     retriever, clients = Mock(get_snapshot=lambda _: snapshot), ConnectionGroup(Mock(), 100, 10.0)
     batcher = Batcher(clients.sockets, Responder(retriever, clients), BatchInterval(0.01))

@@ -1,6 +1,6 @@
 import asyncio
 
-from coengage.server.app.status import StatusReader
+from coengage.roles.server.app.status import StatusReader
 
 
 async def test_callers_share_the_read_after_the_running_one(monkeypatch):
@@ -10,7 +10,7 @@ async def test_callers_share_the_read_after_the_running_one(monkeypatch):
         reads.put_nowait(result := asyncio.Future())
         return await result
 
-    monkeypatch.setattr("coengage.server.app.status.read_cluster_status", read_cluster_status)
+    monkeypatch.setattr("coengage.roles.server.app.status.read_cluster_status", read_cluster_status)
     reader = StatusReader(None)
     first_call = asyncio.create_task(reader.read_status())
     first_read = await reads.get()

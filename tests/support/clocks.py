@@ -2,7 +2,7 @@
 
 import time
 
-from coengage.log import commit_times
+from coengage.log.tail import commit_times
 
 
 def shift_clock(monkeypatch, seconds):

@@ -7,7 +7,7 @@ import sys
 
 import tomli_w
 
-from coengage.core.config import load_config
+from coengage.config import load_config
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 

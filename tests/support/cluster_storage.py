@@ -6,12 +6,12 @@ import socket
 
 import pytest
 
+from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
-from coengage.cli.supervisor_process import NodeProcess
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.etcd_binary import find_etcd
-from coengage.core.config import parse_config
-from coengage.core.config.cluster import PORTS_PER_NODE
+from coengage.config import parse_config
+from coengage.config.cluster import PORTS_PER_NODE
+from coengage.etcd.client import EtcdClient
+from coengage.roles.storage.etcd_binary import find_etcd
 from tests.support.etcd import run_coroutine
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until

@@ -6,10 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from coengage.cluster.etcd import Delete, EtcdClient
-from coengage.cluster.etcd_binary import find_etcd
-from coengage.cluster.etcd_process import ETCD_ENVIRONMENT, StartMode, create_etcd_arguments
-from coengage.core.config import parse_config
+from coengage.config import parse_config
+from coengage.etcd.client import Delete, EtcdClient
+from coengage.roles.storage.etcd_binary import find_etcd
+from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT, StartMode, create_etcd_arguments
 from tests.support.ports import reserve_ports
 
 

@@ -7,19 +7,19 @@ import random
 
 import pyarrow as pa
 
-from coengage.cluster.clock import ClusterClock
-from coengage.cluster.etcd import Compare, EtcdClient
-from coengage.cluster.file_client import FileClient
-from coengage.core.event_validation import normalize_events
-from coengage.core.events import LOGGED_EVENT_SCHEMA, Action
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import Compare, EtcdClient
+from coengage.events.schema import LOGGED_EVENT_SCHEMA, Action
+from coengage.events.validation import normalize_events
 from coengage.log.catalog import read_catalog
-from coengage.log.compaction import Compactor
 from coengage.log.cut import open_cut
-from coengage.log.garbage import GarbageCollector
-from coengage.log.maintenance import run_maintenance
-from coengage.log.writer import LogWriter
+from coengage.log.maintenance.compaction import Compactor
+from coengage.log.maintenance.garbage import GarbageCollector
+from coengage.log.maintenance.schedule import run_maintenance
+from coengage.log.write.writer import LogWriter
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.client import FileClient
 
 ALL_SLOTS = range(SLOT_COUNT)
 LEADER_KEY = "/log/test-leader"

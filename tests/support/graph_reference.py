@@ -7,9 +7,9 @@ import pyarrow as pa
 import scipy.sparse
 
 from coengage.build.memory_source import MemoryEventSource
-from coengage.core.events import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.graph.aggregation import aggregate_events
 from coengage.graph.pagerank import CROSS_TYPE_PROBABILITY, NodeType
 

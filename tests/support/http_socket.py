@@ -6,7 +6,7 @@ import json
 import socket
 from typing import NamedTuple
 
-from coengage.server.http.parser import RequestParser
+from coengage.roles.server.http.parser import RequestParser
 
 
 class HttpResponse(NamedTuple):

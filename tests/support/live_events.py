@@ -4,7 +4,7 @@ import itertools
 
 import pyarrow as pa
 
-from coengage.core.events import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.events.schema import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
 
 NOW_MS = 1_800_000_000_000
 _offsets = itertools.count(1)

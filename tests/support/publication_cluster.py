@@ -6,18 +6,18 @@ import itertools
 import time
 from dataclasses import replace
 
-from coengage.cluster.clock import ClockService, ClusterClock
-from coengage.cluster.file_client import FileClient
-from coengage.cluster.file_service import FileService
-from coengage.cluster.membership import Registration
-from coengage.controller.leadership import acquire_leadership
-from coengage.controller.publication import PublicationLoop
-from coengage.controller.store import encode_manifest
-from coengage.core.config.cluster import NodeConfig
-from coengage.retrieval.shard_files import ShardFiles
-from coengage.server.pacing import Pacer
-from coengage.server.versions.agent import VersionAgent
-from coengage.server.versions.state import SharedServingState
+from coengage.config.cluster import NodeConfig
+from coengage.etcd.membership import Registration
+from coengage.index.shard_files import ShardFiles
+from coengage.publication.store import encode_manifest
+from coengage.roles.controller.leadership import acquire_leadership
+from coengage.roles.controller.publication import PublicationLoop
+from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.agent import VersionAgent
+from coengage.roles.server.versions.state import SharedServingState
+from coengage.transport.cluster_clock import ClockService, ClusterClock
+from coengage.transport.files.client import FileClient
+from coengage.transport.files.service import FileService
 from tests.support.publication_simulation import create_graph
 from tests.support.serving_files import generate_graph, write_graph
 

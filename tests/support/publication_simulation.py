@@ -10,9 +10,9 @@ import random
 from collections import Counter
 from dataclasses import dataclass, field
 
-from coengage.controller.publisher import Proposal, Publisher
-from coengage.controller.records import GraphSummary, Holding, ServerReport, Snapshot
-from coengage.server.versions.lease import VersionLease
+from coengage.publication.lease import VersionLease
+from coengage.publication.publisher import Proposal, Publisher
+from coengage.publication.records import GraphSummary, Holding, ServerReport, Snapshot
 
 FAULT_SECONDS = 25
 MAX_FAULT_DURATION = 12

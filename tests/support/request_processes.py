@@ -9,15 +9,15 @@ from unittest.mock import AsyncMock
 
 from aiohttp import web
 
-from coengage.controller.ages import read_clock
-from coengage.core.config import parse_config
-from coengage.server.http.problems import encode_json_response
-from coengage.server.metrics import SharedMetrics
-from coengage.server.node import create_process_settings
-from coengage.server.process_pool import ProcessPool
-from coengage.server.shared_memory import SharedFile, map_shared_file
-from coengage.server.versions.loaded_version import VersionLocation
-from coengage.server.versions.state import ServingState, SharedServingState
+from coengage.config import parse_config
+from coengage.publication.ages import read_clock
+from coengage.roles.server.http.problems import encode_json_response
+from coengage.roles.server.metrics import SharedMetrics
+from coengage.roles.server.node import create_process_settings
+from coengage.roles.server.process_pool import ProcessPool
+from coengage.roles.server.shared_memory import SharedFile, map_shared_file
+from coengage.roles.server.versions.loaded_version import VersionLocation
+from coengage.roles.server.versions.state import ServingState, SharedServingState
 from tests.support.http_socket import HttpSocket
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until

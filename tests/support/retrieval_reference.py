@@ -11,10 +11,10 @@ import numpy as np
 
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
-from coengage.retrieval import formats
-from coengage.retrieval.formats import NO_INDEX
+from coengage.index import formats
+from coengage.index.formats import NO_INDEX
+from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
-from coengage.retrieval.shard_files import ShardFiles
 from tests.support.pool_reference import ReferencePool
 
 

@@ -9,7 +9,7 @@ import urllib.request
 import pytest
 from pyarrow import fs
 
-from coengage.cluster.etcd_binary import install_program
+from coengage.roles.storage.etcd_binary import install_program
 from tests.support.waiting import wait_until
 
 _ACCESS_KEY, _SECRET_KEY, _REGION, _BUCKET = "test-access-key", "test-secret-key", "us-east-1", "bucket"

@@ -5,17 +5,17 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from coengage.config.events import EventsConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.array_file import encode_arrays
-from coengage.core.config.events import EventsConfig
-from coengage.core.config.ranking import RankingConfig
 from coengage.core.files import describe_file, write_atomically
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.manifest import Manifest
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
-from coengage.retrieval import encoders
-from coengage.retrieval.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
+from coengage.index import encoders
+from coengage.index.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
 
 
 @dataclass

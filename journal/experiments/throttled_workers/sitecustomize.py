@@ -19,8 +19,8 @@ if {"node", "controller"} <= set(sys.orig_argv):
 if {"node", "worker"} <= set(sys.orig_argv):
     from aiohttp import web
 
-    from coengage.build import file_exchange
-    from coengage.cluster.file_service import FileService
+    from coengage.build.executors import file_exchange
+    from coengage.transport.files.service import FileService
 
     lock, write, put_file = asyncio.Lock(), web.StreamResponse.write, FileService._put_file
 

@@ -10,10 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from coengage.build.edge_stages import get_table_name
-from coengage.build.index_stages import Nodes
-from coengage.build.model_stages import Codebook
-from coengage.build.serving_stages import Embeddings
+from coengage.build.stages.codes import Embeddings
+from coengage.build.stages.edges import get_table_name
+from coengage.build.stages.indexes import Nodes
+from coengage.build.stages.models import Codebook
 from coengage.build.tables import restore_columns, select_columns, split_rows
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.manifest import Manifest

@@ -6,10 +6,10 @@ from pathlib import Path
 import pyarrow as pa
 from dask.system import CPU_COUNT
 
-from coengage.build.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.manifest import Manifest
 
 _BUILD_ID = "graph"

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from coengage.build.list_stages import ShardFile
+from coengage.build.stages.lists import ShardFile
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 import numpy as np
 import pyarrow as pa
 
-from coengage.core.events import EVENT_SCHEMA, add_log_columns
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import EVENT_SCHEMA, add_log_columns
 
 _BATCH_SIZE = 1 << 21  # Keeps each string array below its limit of 2 GiB.
 

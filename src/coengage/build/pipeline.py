@@ -5,7 +5,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 from threadpoolctl import threadpool_limits
 
-from coengage.build.edge_stages import (
+from coengage.build.executor import Executor
+from coengage.build.manifest_parts import ManifestParts
+from coengage.build.plan import Plan, get_partition_count, split_evenly
+from coengage.build.stages.codes import (
+    ClusterInputs,
+    EncodeInputs,
+    encode_slots,
+    get_cluster_boundaries,
+    write_cluster_lists,
+)
+from coengage.build.stages.edges import (
     GraphFiles,
     HistoryFiles,
     ItemJoinInputs,
@@ -17,11 +27,9 @@ from coengage.build.edge_stages import (
     rank_partition,
     sample_partition,
 )
-from coengage.build.executor import Executor
-from coengage.build.index_stages import AggregateInputs, IndexInputs, aggregate_partition, index_items
-from coengage.build.list_stages import CommonInputs, ListInputs, write_common_file, write_list_files
-from coengage.build.manifest_parts import ManifestParts
-from coengage.build.model_stages import (
+from coengage.build.stages.indexes import AggregateInputs, IndexInputs, aggregate_partition, index_items
+from coengage.build.stages.lists import CommonInputs, ListInputs, write_common_file, write_list_files
+from coengage.build.stages.models import (
     MAX_MODEL_TASKS,
     CodebookInputs,
     Models,
@@ -33,28 +41,20 @@ from coengage.build.model_stages import (
     write_records,
     write_residuals,
 )
-from coengage.build.plan import Plan, get_partition_count, split_evenly
-from coengage.build.serving_stages import (
-    ClusterInputs,
-    EncodeInputs,
-    encode_slots,
-    get_cluster_boundaries,
-    write_cluster_lists,
-)
-from coengage.build.tuning import tune_ranking
-from coengage.core.config import Config
+from coengage.build.tuning.search import tune_ranking
+from coengage.config import Config
 from coengage.core.errors import InvalidInputError
-from coengage.core.events import EventSource
 from coengage.core.manifest import Manifest
 from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import EventSource
 from coengage.graph.aggregation import CHECKSUM_MODULUS
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
 from coengage.graph.pagerank import NodeType
 from coengage.graph.products import NO_INDEX
+from coengage.index.encoders import REPLICATED_ID_BYTES
+from coengage.index.formats import MAX_ITEM_COUNT
 from coengage.model.quantizer import get_level_sizes
-from coengage.retrieval.encoders import REPLICATED_ID_BYTES
-from coengage.retrieval.formats import MAX_ITEM_COUNT
 
 # Each stage's typical share of a large build's time.
 STAGE_SHARES = {

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.config.build import BuildConfig
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.build import BuildConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.slots import SLOT_BITS
 from coengage.graph.budgets import ListBudget, SamplingBudget
 

@@ -7,7 +7,7 @@ import click
 
 from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, print_json
-from coengage.core.config import Config, load_config
+from coengage.config import Config, load_config
 from coengage.log.backup import back_up_log
 
 data_directory_option = click.option(

@@ -4,9 +4,9 @@ from typing import Any
 
 import click
 
-from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_version
+from coengage.client.blocking_client import Client
 
 
 def describe_activity(status: dict[str, Any]) -> str:

@@ -8,15 +8,15 @@ from pathlib import Path
 
 import click
 
-from coengage.api.client import Client
-from coengage.api.synthetic import Population
 from coengage.cli.build import run_build
+from coengage.cli.local_cluster.layout import PORT_COUNT, LocalClusterOptions
+from coengage.cli.local_cluster.supervisor import run_local_cluster
 from coengage.cli.recommend import print_recommendations
-from coengage.cli.supervisor import run_local_cluster
-from coengage.cli.supervisor_layout import PORT_COUNT, LocalClusterOptions
 from coengage.cli.up import interrupt_on_signals
+from coengage.client.blocking_client import Client
 from coengage.core.errors import UnavailableError
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import Population
+from coengage.events.timestamps import get_time_ms
 
 POPULATION = Population(node_count=10_000, string_ids=True)
 EXAMPLE_USER = "user-1000"

@@ -4,9 +4,9 @@ import re
 
 import click
 
-from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_json
+from coengage.client.blocking_client import Client
 
 METHODS = {"hide": Client.hide_items, "unhide": Client.unhide_items, "delete-user": Client.delete_users}
 

@@ -6,14 +6,14 @@ from pathlib import Path
 
 import click
 
-from coengage.api.evaluation import create_fixed_split, create_replay_split, evaluate_rankers
-from coengage.api.evaluation_rankers import EngineRanker, PopularityRanker
-from coengage.api.read_options import ReadOptions
-from coengage.api.tables import read_event_table
 from coengage.build.local_build import build_locally
 from coengage.cli.options import config_option, json_option, pass_read_options
 from coengage.cli.output import create_progress, print_json, print_table
-from coengage.core.config import load_config
+from coengage.config import load_config
+from coengage.evaluation.protocols import create_fixed_split, create_replay_split, evaluate_rankers
+from coengage.evaluation.rankers import EngineRanker, PopularityRanker
+from coengage.events.read_options import ReadOptions
+from coengage.events.tables import read_event_table
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.warmup import compile_in_background
 

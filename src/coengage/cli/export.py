@@ -9,11 +9,11 @@ from urllib.parse import quote
 import click
 from dask.system import CPU_COUNT
 
-from coengage.api.client import Client
 from coengage.build.export import GraphExport
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.status import require_version
+from coengage.client.blocking_client import Client
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum, write_atomically
 from coengage.core.manifest import Manifest

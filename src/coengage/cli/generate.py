@@ -8,11 +8,11 @@ from typing import Any
 import click
 import pyarrow.parquet as pq
 
-from coengage.api.synthetic import LOG_DURATION_MS, MIN_NODE_COUNT, Population
 from coengage.cli.options import json_option
 from coengage.cli.output import create_progress, print_json
 from coengage.core.errors import InvalidInputError
-from coengage.core.timestamps import get_time_ms
+from coengage.evaluation.synthetic import LOG_DURATION_MS, MIN_NODE_COUNT, Population
+from coengage.events.timestamps import get_time_ms
 
 
 @click.command(context_settings={"show_default": True})

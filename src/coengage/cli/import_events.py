@@ -5,12 +5,12 @@ import time
 
 import click
 
-from coengage.api.client import Client
-from coengage.api.read_options import ReadOptions
 from coengage.cli.options import json_option, pass_client, pass_read_options
 from coengage.cli.output import create_progress, print_json
+from coengage.client.blocking_client import Client
 from coengage.core.errors import CoengageError
 from coengage.core.results import ImportProgress
+from coengage.events.read_options import ReadOptions
 
 LOG_INTERVAL_SECONDS = 10
 

@@ -12,10 +12,10 @@ from typing import get_args
 import click
 
 from coengage.cli.node_files import override_config, write_config
-from coengage.cluster.credentials import write_credentials
-from coengage.core.config import Config, load_config
-from coengage.core.config.cluster import PORTS_PER_NODE, NodeConfig, Role, Scope
+from coengage.config import Config, load_config
+from coengage.config.cluster import PORTS_PER_NODE, NodeConfig, Role, Scope
 from coengage.core.errors import InvalidInputError
+from coengage.transport.credentials import write_credentials
 
 _BOOTSTRAP_WINDOW = datetime.timedelta(days=1)
 _SHARED_CONFIG_NAME = "cluster.toml"

@@ -17,20 +17,20 @@ import threadpoolctl
 import uvloop
 
 from coengage.cli.node_files import lock_directory
-from coengage.cluster.security import check_credentials
-from coengage.core.config import load_config
-from coengage.core.config.cluster import Role
+from coengage.config import load_config
+from coengage.config.cluster import Role
 from coengage.core.logging import configure_logging
+from coengage.transport.security import check_credentials
 
 SHUTDOWN_TIMEOUT = 10.0
 # Nodes are already parallel by tasks and processes.
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
 _ROLE_MODULES = {
-    "storage": "coengage.log.storage_node",
-    "server": "coengage.server.node",
-    "controller": "coengage.controller.node",
-    "worker": "coengage.build.worker_node",
+    "storage": "coengage.roles.storage.node",
+    "server": "coengage.roles.server.node",
+    "controller": "coengage.roles.controller.node",
+    "worker": "coengage.roles.worker.node",
 }
 
 

@@ -8,7 +8,7 @@ from typing import Any
 
 import tomli_w
 
-from coengage.core.config import Config, parse_config
+from coengage.config import Config, parse_config
 from coengage.core.errors import CoengageError
 from coengage.core.files import create_directory, write_atomically
 

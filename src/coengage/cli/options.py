@@ -11,7 +11,7 @@ from typing import Any
 import click
 
 import coengage
-from coengage.api.read_options import ReadOptions
+from coengage.events.read_options import ReadOptions
 
 Callback = Callable[..., None]
 

@@ -4,11 +4,11 @@ from typing import Any
 
 import click
 
-from coengage.api.capacity import plan_capacity
-from coengage.api.capacity_model import Layout, Machine, Workload
+from coengage.cli.capacity.model import Layout, Machine, Workload
+from coengage.cli.capacity.planner import plan_capacity
 from coengage.cli.options import json_option
 from coengage.cli.output import print_json, print_table
-from coengage.core.config.base import parse_duration
+from coengage.config.base import parse_duration
 from coengage.core.slots import SLOT_COUNT
 
 _GIB = 1 << 30

@@ -2,10 +2,10 @@
 
 import click
 
-from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_json, print_table
 from coengage.cli.status import require_version
+from coengage.client.blocking_client import Client
 from coengage.core.results import Recommendations
 from coengage.retrieval.requests import DEFAULT_COUNT, SOURCE_BITS
 

@@ -2,9 +2,9 @@
 
 import click
 
-from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_version
+from coengage.client.blocking_client import Client
 
 
 @click.command()

@@ -5,9 +5,9 @@ from typing import Any
 
 import click
 
-from coengage.api.client import Client
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import format_cell, print_json, print_table, print_version
+from coengage.client.blocking_client import Client
 from coengage.core.errors import UnavailableError
 
 

@@ -8,9 +8,9 @@ from typing import Any
 
 import click
 
+from coengage.cli.local_cluster.layout import PORT_COUNT, LocalClusterOptions
+from coengage.cli.local_cluster.supervisor import run_local_cluster
 from coengage.cli.options import config_option
-from coengage.cli.supervisor import run_local_cluster
-from coengage.cli.supervisor_layout import PORT_COUNT, LocalClusterOptions
 
 _POSITIVE = click.IntRange(min=1)
 

@@ -4,9 +4,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.core.kernels import compile_kernel
 from coengage.core.rows import Rows
 from coengage.core.slots import SLOT_BITS
+from coengage.jit.compile import compile_kernel
 
 
 @compile_kernel()

@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import BaseModel
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 
 

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import compile_entry
+from coengage.jit.intrinsics import compile_entry
 
 CUTOFFS = 20, 200
 HEAD_SHARE = 0.01

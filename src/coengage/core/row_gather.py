@@ -11,9 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidInputError
-from coengage.core.intrinsics import compile_entry, copy_bytes, load_i64, load_u32, prefetch
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Rows, compute_offsets
+from coengage.jit.intrinsics import compile_entry, copy_bytes, load_i64, load_u32, prefetch
 
 _PREFETCH_DISTANCE = 8  # In rows.
 

@@ -9,9 +9,9 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.core.ids import hash_ids, mix_bits
-from coengage.core.kernels import compile_kernel
 from coengage.core.rows import Rows, compute_offsets
 from coengage.graph.sorting import Integers, mark_run_starts, sort_lexically
+from coengage.jit.compile import compile_kernel
 
 UNLISTED_TYPE_WEIGHT = 1.0  # For logged events whose type was since removed from the configuration.
 CHECKSUM_MODULUS = 1 << 64

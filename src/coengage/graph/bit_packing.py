@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.array_file import Arrays
-from coengage.core.intrinsics import (
+from coengage.core.rows import Rows
+from coengage.jit.intrinsics import (
     compile_entry,
     compile_inline,
     load_i64,
@@ -23,7 +24,6 @@ from coengage.core.intrinsics import (
     store_i64,
     store_u8,
 )
-from coengage.core.rows import Rows
 
 _BLOCK_LENGTH = 128
 _WORD_SIZE = 8  # Loads and stores move whole words, so every buffer ends with this much padding.

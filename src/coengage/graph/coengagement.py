@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths
 from coengage.graph.packing import pack_operand

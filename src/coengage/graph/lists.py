@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.kernels import compile_kernel
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.sorting import Integers
+from coengage.jit.compile import compile_kernel
 
 
 def create_empty_lists(row_count: int) -> NeighborLists:

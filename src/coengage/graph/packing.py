@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import compile_entry, compile_inline, store_i64, store_u8
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.jit.intrinsics import compile_entry, compile_inline, store_i64, store_u8
 
 # A stored weight is a positive float32 without its lowest SCORE_SHIFT bits: relative error below 0.4%.
 SCORE_SHIFT = 15

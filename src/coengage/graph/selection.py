@@ -5,11 +5,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import compile_helper
-from coengage.core.kernels import compile_kernel
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.packing import SCORE_SHIFT
 from coengage.graph.sorting import Integers
+from coengage.jit.compile import compile_kernel
+from coengage.jit.intrinsics import compile_helper
 
 # A candidate's sort key is the distance of its score from the best score. It saturates at a ratio of 2^-32.
 _LOW_BITS = 6

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists
 from coengage.graph.aggregation import Histories
 from coengage.graph.lists import repeat_weights, sum_rows

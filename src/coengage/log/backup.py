@@ -11,18 +11,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import fs
 
-from coengage.cluster.etcd import Compare, EtcdClient, Put, Range
-from coengage.cluster.file_client import FileClient, MissingFileError
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.core.events import EVENT_SCHEMA, MAX_BATCH_ROWS, Action
 from coengage.core.files import compute_checksum, write_atomically
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import Compare, EtcdClient, Put, Range
+from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, Action
 from coengage.log.catalog import COMMIT_COUNTER_KEY, read_catalog
 from coengage.log.directives import decode_directives, remove_deleted, select_deletions
 from coengage.log.segment import ROW_SCHEMA, Segment, decode_blocks
-from coengage.log.writer import LogWriter
+from coengage.log.write.writer import LogWriter
+from coengage.transport.files.client import FileClient, MissingFileError
 
 _LOG_ID_KEY = "/log/id"  # A random value that the first backup assigns.
 _MANIFEST_NAME = "coengage-backup.json"

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from coengage.cluster.etcd import MAX_PAGE_SIZE, EtcdClient, KeyValue, Range, get_prefix_end
 from coengage.core.errors import CorruptFileError
+from coengage.etcd.client import MAX_PAGE_SIZE, EtcdClient, KeyValue, Range, get_prefix_end
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 
 SEGMENTS_PREFIX = "/log/segments/"  # + file name: the descriptor of every committed segment.

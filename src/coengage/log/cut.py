@@ -8,17 +8,17 @@ from typing import ClassVar
 
 import pyarrow as pa
 
-from coengage.cluster.clock import ClusterClock
-from coengage.cluster.etcd import Compare, Delete, EtcdClient, Put, Range
-from coengage.cluster.file_client import FileClient
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.directives import remove_deleted
 from coengage.log.epoch import get_name_revision
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.segment import Segment
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.client import FileClient
 
 _UNPIN_TIMEOUT = 1.0
 

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from coengage.core.events import DIRECTIVE_SCHEMA, EVENT_SCHEMA, Action
+from coengage.events.schema import DIRECTIVE_SCHEMA, EVENT_SCHEMA, Action
 
 # A salvaged deletion keeps the events that were acknowledged after `cutoff_ms`. Its row's `timestamp` holds that time.
 LOGGED_DIRECTIVE_SCHEMA = pa.schema([*DIRECTIVE_SCHEMA, ("acknowledged_at", pa.int64()), ("cutoff_ms", pa.int64())])

@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from coengage.cluster.etcd import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range, RangeResult
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range, RangeResult
 from coengage.log.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment
 

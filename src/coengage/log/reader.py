@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from coengage.cluster.file_client import FileClient
 from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.core.tasks import cancel_tasks
 from coengage.log.directives import decode_directives, select_deletions
 from coengage.log.relay_channel import RangeContents
 from coengage.log.segment import ROW_SCHEMA, Block, Segment, decode_blocks
+from coengage.transport.files.client import FileClient
 
 _GROUP_BYTES = 16 << 20
 _MAX_INLINE_BYTES = 1 << 20  # More, or any compressed block, is decoded in a thread.

@@ -11,22 +11,22 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
-from coengage.cluster.clock import ClusterClock
-from coengage.cluster.etcd import EtcdClient
-from coengage.cluster.file_store import FileStore
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.errors import CorruptFileError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import EPOCHS_PREFIX, Catalog
-from coengage.log.commit_pacing import AlignmentPolicy
-from coengage.log.committer import Committer, encode_segment
 from coengage.log.epoch import CommitRejectedError
-from coengage.log.fence import FencedWrite, LateWriteError
-from coengage.log.poller import EtcdPoller, Poll, SharedPolls
-from coengage.log.quorum import QuorumUploader
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
 from coengage.log.segment import WRITTEN_DIRECTORY, Segment, decode_blocks
+from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
+from coengage.log.write.commit_pacing import AlignmentPolicy
+from coengage.log.write.committer import Committer, encode_segment
+from coengage.log.write.fence import FencedWrite, LateWriteError
+from coengage.log.write.quorum import QuorumUploader
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.store import FileStore
 
 _GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
 _STALL_SECONDS = 0.5  # After such a wait, some senders have probably failed over from a relay that had committed.

@@ -11,12 +11,12 @@ import aiohttp
 import msgspec
 import structlog
 
-from coengage.cluster.peer_session import create_peer_session
-from coengage.core.config import Config
+from coengage.config import Config
 from coengage.core.tasks import cancel_tasks
 from coengage.log.epoch import Epoch
-from coengage.log.poller import Poll
 from coengage.log.segment import Segment
+from coengage.log.tail.poller import Poll
+from coengage.transport.peer_session import create_peer_session
 
 APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
 # All servers use the first node's relay, which minimizes commits and polls, until it moves this many bytes per second.

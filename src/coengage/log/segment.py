@@ -19,10 +19,10 @@ import xxhash
 from numpy.typing import NDArray
 
 from coengage.core.errors import CorruptFileError
-from coengage.core.events import LOGGED_EVENT_SCHEMA, Action
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import LOGGED_EVENT_SCHEMA, Action
 from coengage.log.packed_blocks import PACKED_SCHEMA, convert_record_batch, pack_blocks, unpack_blocks, wrap_array
 
 WRITTEN_DIRECTORY, MERGED_DIRECTORY = "log", "merged"  # The first component of a segment's file name.

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from coengage.cluster.etcd import EtcdClient
+from coengage.etcd.client import EtcdClient
 
 STATUS_KEY = "/log/status"
 

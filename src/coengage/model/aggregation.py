@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import compile_inline
-from coengage.core.kernels import compile_kernel
 from coengage.core.rows import NeighborLists
+from coengage.jit.compile import compile_kernel
+from coengage.jit.intrinsics import compile_inline
 
 MAX_NEIGHBORS = 32
 _SELF_WEIGHT = 0.5  # Of an item's own table row, beside neighbor weights of unit L2 norm.

@@ -8,7 +8,7 @@ import faiss
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.kernels import compile_kernel
+from coengage.jit.compile import compile_kernel
 from coengage.model.encoder import normalize_rows
 
 NO_CODE = 0xFFFFFFFF

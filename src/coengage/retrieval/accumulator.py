@@ -10,7 +10,9 @@ import itertools
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import ENTRY_SIZE
+from coengage.index.texts import are_texts_equal, get_text_size
+from coengage.jit.intrinsics import (
     compile_helper,
     compile_inline,
     fill_bytes,
@@ -27,8 +29,9 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
-from coengage.core.lane_compression import store_lanes
-from coengage.core.vectors import (
+from coengage.jit.lane_compression import store_lanes
+from coengage.jit.memory import Allocator, define_struct, map_huge_pages
+from coengage.jit.vectors import (
     LANE_COUNT,
     VECTOR_SIZE,
     count_lanes,
@@ -40,11 +43,8 @@ from coengage.core.vectors import (
     scale_lanes,
     store_vector,
 )
-from coengage.retrieval.formats import ENTRY_SIZE
 from coengage.retrieval.live_lists import HASH_SIZE, LIVE_LIST, LIVE_LIST_HEADER_SIZE, MASK_LENGTH, find_live_lanes
-from coengage.retrieval.memory import Allocator, define_struct, map_huge_pages
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
-from coengage.retrieval.texts import are_texts_equal, get_text_size
 
 MAX_FACTOR = 16384.0  # Keeps a value below 2**30.
 ENTRY_CAPACITY = 1 << 16  # Exceeds the entries of any request.

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from coengage.retrieval.memory import define_struct
+from coengage.jit.memory import define_struct
 
 WEIGHT_FIELDS = ("cluster_weight", "pool_weight", "trending_weight", "popular_weight")
 CONTEXT = define_struct(

@@ -9,18 +9,19 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
-from coengage.core.events import MAX_ID_BYTES
-from coengage.core.intrinsics import get_address
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
+from coengage.events.schema import MAX_ID_BYTES
+from coengage.index.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.index.texts import COPY_SIZE
+from coengage.jit.intrinsics import get_address
+from coengage.jit.memory import fill_struct, map_private_memory
 from coengage.retrieval.accumulator import create_accumulator
 from coengage.retrieval.context import WEIGHT_FIELDS
 from coengage.retrieval.filters import create_head_bitmap
-from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
-from coengage.retrieval.memory import fill_struct, map_private_memory
 from coengage.retrieval.messages import (
     MESSAGE,
     MESSAGE_HEADER_SIZE,
@@ -55,7 +56,6 @@ from coengage.retrieval.requests import (
 from coengage.retrieval.response_json import WRITER, attach_remote_ids, encode_fragments, write_responses
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
 from coengage.retrieval.shard import Shard
-from coengage.retrieval.texts import COPY_SIZE
 from coengage.retrieval.trending import TRENDING_LENGTH
 from coengage.retrieval.warmup import compile_kernels
 

@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 
 from coengage.core.rows import Rows
+from coengage.index.formats import CODE_COUNT, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
+from coengage.index.texts import encode_texts
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.formats import CODE_COUNT, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
 from coengage.retrieval.messages import READ_PROFILES, Exchange, encode_message
 from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED
 from coengage.retrieval.request_profiles import encode_request_profiles
 from coengage.retrieval.requests import U2I2I, Envelope, Request
-from coengage.retrieval.texts import encode_texts
 
 _REASON_COUNT = 3
 

@@ -5,29 +5,29 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import (
+    decode_row,
+)
+from coengage.jit.intrinsics import (
     compile_helper,
     load_u32,
     store_u32,
     to_int64,
     view_struct,
 )
-from coengage.core.vectors import LANE_COUNT, invalidate_lanes, load_vector, number_lanes, store_vector
+from coengage.jit.memory import map_private_memory
+from coengage.jit.vectors import LANE_COUNT, invalidate_lanes, load_vector, number_lanes, store_vector
 from coengage.retrieval.accumulator import (
     ACCUMULATOR,
     ENTRY_CAPACITY,
     get_hashed_text,
 )
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import (
-    decode_row,
-)
 from coengage.retrieval.id_set import contains_id
 from coengage.retrieval.live_lists import (
     HASH_SIZE,
 )
 from coengage.retrieval.live_state import LIVE_STATE, is_bit_set
-from coengage.retrieval.memory import map_private_memory
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SCORE_SHIFT, get_result_position, select_results
 
 _ITEMS_PER_HEAD_ITEM = 100

@@ -3,14 +3,14 @@
 The memory holds the size of all records, the buckets, and the records. Buckets are linked lists.
 """
 
-from coengage.core.intrinsics import (
+from coengage.index.texts import are_texts_equal, copy_text, get_text_size, hash_text
+from coengage.jit.intrinsics import (
     compile_helper,
     load_acquire,
     load_i64,
     store_i64,
     store_release,
 )
-from coengage.retrieval.texts import are_texts_equal, copy_text, get_text_size, hash_text
 
 ID_SET_BYTES = 2 << 30  # Only the pages in use are allocated.
 MAX_RECORD_BYTES = ID_SET_BYTES - (64 << 20)

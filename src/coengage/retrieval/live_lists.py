@@ -6,7 +6,9 @@ own shard can interpret, 32 bits of the item's hash and its text follow. An evic
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import ENTRY_SIZE, FIRST_LIVE_KEY
+from coengage.index.texts import TEXT_HEADER_SIZE, copy_text
+from coengage.jit.intrinsics import (
     compile_helper,
     compile_inline,
     load_u32,
@@ -15,10 +17,8 @@ from coengage.core.intrinsics import (
     store_u32,
     view_struct,
 )
-from coengage.core.vectors import LANE_COUNT, find_first_lane, load_packed
-from coengage.retrieval.formats import ENTRY_SIZE, FIRST_LIVE_KEY
+from coengage.jit.vectors import LANE_COUNT, find_first_lane, load_packed
 from coengage.retrieval.record_store import RECORD, RECORD_HEADER_SIZE, find_live_key, locate_live_key
-from coengage.retrieval.texts import TEXT_HEADER_SIZE, copy_text
 
 LIVE_LIST = np.dtype([("byte_count", "<i4"), ("entry_count", "<i2"), ("is_degraded", "?")])
 LIVE_LIST_HEADER_SIZE = LIVE_LIST.itemsize

@@ -7,11 +7,12 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.intrinsics import compile_inline, load_u8, to_int64, view_struct
 from coengage.core.slots import SLOTS_PER_STRIPE
-from coengage.retrieval.formats import ENTRY_SIZE, NO_INDEX
-from coengage.retrieval.id_set import ID_SET_BYTES
-from coengage.retrieval.memory import (
+from coengage.index.formats import ENTRY_SIZE, NO_INDEX
+from coengage.index.shard_files import ShardFiles
+from coengage.index.tables import LOOKUP, get_code
+from coengage.jit.intrinsics import compile_inline, load_u8, to_int64, view_struct
+from coengage.jit.memory import (
     HUGE_PAGE_SIZE,
     Allocator,
     allocate_huge_pages,
@@ -19,10 +20,9 @@ from coengage.retrieval.memory import (
     map_aligned_file,
     map_private_memory,
 )
+from coengage.retrieval.id_set import ID_SET_BYTES
 from coengage.retrieval.pool import BLOCK_SIZE, MAX_WINDOW, POOL, TRENDING_ENTRIES_PER_SLOT
 from coengage.retrieval.record_store import MAX_PROBE_COUNT, RECORD_FIELDS, RECORD_HEADER_SIZE, RING_PADDING, STORE
-from coengage.retrieval.shard_files import ShardFiles
-from coengage.retrieval.tables import LOOKUP, get_code
 
 # `users` and `new_items` are record stores, and `hidden_new_items` is an ID set. `hidden_items` and `deleted_users`
 # are bitmaps by index, which are read only if `hidden_count` or `deleted_count` points to a nonzero value.

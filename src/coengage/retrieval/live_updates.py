@@ -2,7 +2,10 @@
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import ENTRY_SIZE, LEVEL_OFFSET, MAX_LEVEL, NO_INDEX, TIE_FLAG
+from coengage.index.tables import LOOKUP, LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, get_code
+from coengage.index.texts import get_text_size, hash_text
+from coengage.jit.intrinsics import (
     compile_entry,
     compile_helper,
     copy_bytes,
@@ -15,8 +18,8 @@ from coengage.core.intrinsics import (
     to_int64,
     view_struct,
 )
+from coengage.jit.memory import define_struct
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import ENTRY_SIZE, LEVEL_OFFSET, MAX_LEVEL, NO_INDEX, TIE_FLAG
 from coengage.retrieval.id_set import set_membership
 from coengage.retrieval.live_state import (
     EVENT_COUNT_OFFSET,
@@ -29,7 +32,6 @@ from coengage.retrieval.live_state import (
     get_home_cluster,
     locate_identities,
 )
-from coengage.retrieval.memory import define_struct
 from coengage.retrieval.pool import add_to_pool, is_local_user, prefetch_queue, remove_from_pool
 from coengage.retrieval.profiles import find_users
 from coengage.retrieval.record_store import (
@@ -42,8 +44,6 @@ from coengage.retrieval.record_store import (
     publish_record,
     remove_record,
 )
-from coengage.retrieval.tables import LOOKUP, LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, get_code
-from coengage.retrieval.texts import get_text_size, hash_text
 
 # `time` is the acknowledgement time in seconds. `is_new` is false if the version has read the event.
 EVENT = define_struct(

@@ -8,17 +8,17 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.core.errors import UnavailableError
-from coengage.core.events import Action
 from coengage.core.ids import get_slots, hash_rows
-from coengage.core.intrinsics import get_address
 from coengage.core.rows import Rows
+from coengage.events.schema import Action
+from coengage.index.formats import ITEM_IDS, NO_INDEX, USER_IDS, compute_seed_levels
+from coengage.index.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE
+from coengage.index.texts import encode_texts
+from coengage.jit.intrinsics import get_address
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.formats import ITEM_IDS, NO_INDEX, USER_IDS, compute_seed_levels
 from coengage.retrieval.id_set import MAX_RECORD_BYTES
 from coengage.retrieval.live_updates import EVENT, apply_event_records, remove_live_user, set_new_item_hidden
 from coengage.retrieval.messages import Exchange
-from coengage.retrieval.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE
-from coengage.retrieval.texts import encode_texts
 
 
 class LiveWriter:

@@ -18,12 +18,12 @@ from typing import TypeAlias, TypeVar
 import numpy as np
 
 from coengage.core.errors import UnavailableError
-from coengage.core.intrinsics import compile_helper, compile_inline, view_struct
 from coengage.core.rows import Buffer
+from coengage.index.formats import CODE_COUNT
+from coengage.index.texts import COPY_SIZE
+from coengage.jit.intrinsics import compile_helper, compile_inline, view_struct
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import CODE_COUNT
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
-from coengage.retrieval.texts import COPY_SIZE
 
 Result = TypeVar("Result")
 # Yields one round's messages by shard, and is sent their replies.

@@ -2,8 +2,21 @@
 
 import numpy as np
 
-from coengage.core.events import MAX_ID_BYTES
-from coengage.core.intrinsics import (
+from coengage.core.slots import SLOT_BITS
+from coengage.events.schema import MAX_ID_BYTES
+from coengage.index.formats import CLUSTER_LISTS, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
+from coengage.index.tables import (
+    LOCAL,
+    PART,
+    find_hot_row,
+    find_part,
+    get_table,
+    locate_hot_entry,
+    locate_offset,
+    locate_row,
+)
+from coengage.index.texts import copy_text, get_slot, hash_text, write_text
+from coengage.jit.intrinsics import (
     compile_entry,
     compile_helper,
     compile_inline,
@@ -16,11 +29,9 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
-from coengage.core.slots import SLOT_BITS
+from coengage.jit.memory import define_struct
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import CLUSTER_LISTS, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
 from coengage.retrieval.live_lists import LIVE_LIST
-from coengage.retrieval.memory import define_struct
 from coengage.retrieval.messages import (
     CODES_SIZE,
     LIST_QUERY,
@@ -35,17 +46,6 @@ from coengage.retrieval.messages import (
 from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED, SEED_SIZE, locate_seen_items
 from coengage.retrieval.requests import DEFAULT_COUNT, FALLBACK, MAX_COUNT, U2I2I, U2U2I
 from coengage.retrieval.selection import RESULT, RESULT_SIZE
-from coengage.retrieval.tables import (
-    LOCAL,
-    PART,
-    find_hot_row,
-    find_part,
-    get_table,
-    locate_hot_entry,
-    locate_offset,
-    locate_row,
-)
-from coengage.retrieval.texts import copy_text, get_slot, hash_text, write_text
 
 _OPTION_FIELDS = ("count", "sources", "exclude_seen")
 PACKED_REQUEST = define_struct(*_OPTION_FIELDS, "user_id_length", user_id=f"S{MAX_ID_BYTES}")

@@ -9,7 +9,10 @@ overwrites the one at its hash position.
 
 from typing import Any
 
-from coengage.core.intrinsics import (
+from coengage.core.slots import SLOTS_PER_STRIPE
+from coengage.index.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
+from coengage.index.texts import get_slot
+from coengage.jit.intrinsics import (
     compile_helper,
     compile_inline,
     load_acquire,
@@ -21,12 +24,9 @@ from coengage.core.intrinsics import (
     to_int64,
     view_struct,
 )
-from coengage.core.lane_compression import store_packed
-from coengage.core.slots import SLOTS_PER_STRIPE
-from coengage.core.vectors import count_lanes, find_first_lane, find_last_lane, load_halves, load_vector
-from coengage.retrieval.formats import CODE_COUNT, ENTRY_SIZE, FIRST_LIVE_KEY, LEVEL_OFFSET, NO_INDEX
-from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
-from coengage.retrieval.texts import get_slot
+from coengage.jit.lane_compression import store_packed
+from coengage.jit.memory import CACHE_LINE_SIZE, define_struct
+from coengage.jit.vectors import count_lanes, find_first_lane, find_last_lane, load_halves, load_vector
 
 # `clock` is the address of the writer's time in seconds. Only the writer reads `owners`, which has
 # 30 bits of the user's hash and the number of that user's later entries for each word of `words`,

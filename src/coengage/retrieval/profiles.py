@@ -6,22 +6,7 @@ as a live list.
 
 import numpy as np
 
-from coengage.core.intrinsics import (
-    compile_helper,
-    compile_inline,
-    copy_bytes,
-    fill_bytes,
-    load_acquire,
-    load_u8,
-    load_u16,
-    load_u32,
-    prefetch,
-    store_u16,
-    store_u32,
-    view_struct,
-)
-from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import (
+from coengage.index.formats import (
     CODE_COUNT,
     ENTRY_SIZE,
     FIRST_LIVE_KEY,
@@ -36,19 +21,7 @@ from coengage.retrieval.formats import (
     USER_IDS,
     compute_seed_levels,
 )
-from coengage.retrieval.live_lists import LIVE_LIST_HEADER_SIZE, finish_live_list
-from coengage.retrieval.live_state import (
-    EVENT_COUNT_OFFSET,
-    LIVE_STATE,
-    MAX_LIVE_EVENTS,
-    USER,
-    get_home_cluster,
-    is_bit_set,
-)
-from coengage.retrieval.memory import CACHE_LINE_SIZE
-from coengage.retrieval.messages import CODES_SIZE
-from coengage.retrieval.record_store import find_record, locate_bucket, prefetch_record
-from coengage.retrieval.tables import (
+from coengage.index.tables import (
     LOOKUP,
     LOOKUP_SIZE,
     find_nodes,
@@ -58,6 +31,33 @@ from coengage.retrieval.tables import (
     locate_offset,
     locate_row,
 )
+from coengage.jit.intrinsics import (
+    compile_helper,
+    compile_inline,
+    copy_bytes,
+    fill_bytes,
+    load_acquire,
+    load_u8,
+    load_u16,
+    load_u32,
+    prefetch,
+    store_u16,
+    store_u32,
+    view_struct,
+)
+from coengage.jit.memory import CACHE_LINE_SIZE
+from coengage.retrieval.context import CONTEXT
+from coengage.retrieval.live_lists import LIVE_LIST_HEADER_SIZE, finish_live_list
+from coengage.retrieval.live_state import (
+    EVENT_COUNT_OFFSET,
+    LIVE_STATE,
+    MAX_LIVE_EVENTS,
+    USER,
+    get_home_cluster,
+    is_bit_set,
+)
+from coengage.retrieval.messages import CODES_SIZE
+from coengage.retrieval.record_store import find_record, locate_bucket, prefetch_record
 
 SEED = np.dtype([("index", "<u4"), ("level", "u1"), ("newer_count", "u1")])
 SEED_SIZE = SEED.itemsize

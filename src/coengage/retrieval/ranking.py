@@ -2,7 +2,16 @@
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import (
+    ENTRY_SIZE,
+    FUSED_POPULAR_LENGTH,
+    ITEM_IDS,
+    POPULAR_LENGTH,
+    ROW_HEADER,
+    ROW_HEADER_SIZE,
+)
+from coengage.index.tables import PART, find_part, get_table, locate_cell
+from coengage.jit.intrinsics import (
     compile_entry,
     compile_helper,
     compile_inline,
@@ -14,6 +23,7 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
+from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.retrieval.accumulator import (
     ACCUMULATOR,
     MAX_FACTOR,
@@ -26,25 +36,15 @@ from coengage.retrieval.accumulator import (
 )
 from coengage.retrieval.context import CONTEXT
 from coengage.retrieval.filters import select_filtered
-from coengage.retrieval.formats import (
-    ENTRY_SIZE,
-    FUSED_POPULAR_LENGTH,
-    ITEM_IDS,
-    POPULAR_LENGTH,
-    ROW_HEADER,
-    ROW_HEADER_SIZE,
-)
 from coengage.retrieval.live_lists import (
     HASH_SIZE,
 )
 from coengage.retrieval.live_state import LIVE_STATE
-from coengage.retrieval.memory import CACHE_LINE_SIZE
 from coengage.retrieval.planning import REQUEST, REQUEST_SIZE, SEED_LIST, SEED_LIST_SIZE
 from coengage.retrieval.profiles import locate_seen_items
 from coengage.retrieval.requests import FALLBACK, MAX_COUNT
 from coengage.retrieval.response_json import prefetch_ids, reset_writer, write_response
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, TOTAL_SCORE
-from coengage.retrieval.tables import PART, find_part, get_table, locate_cell
 from coengage.retrieval.trending import FULL_VALUE, refresh_trending, stage_replies
 
 MAX_CLUSTER_LIST_LENGTH = 1024

@@ -5,7 +5,9 @@ Readers ignore the oldest eighth of the ring, so a record that a reader found st
 writer has appended that much.
 """
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import FIRST_LIVE_KEY
+from coengage.index.texts import are_texts_equal, copy_text
+from coengage.jit.intrinsics import (
     compile_helper,
     compile_inline,
     load_acquire,
@@ -13,9 +15,7 @@ from coengage.core.intrinsics import (
     store_release,
     view_struct,
 )
-from coengage.retrieval.formats import FIRST_LIVE_KEY
-from coengage.retrieval.memory import CACHE_LINE_SIZE, define_struct
-from coengage.retrieval.texts import are_texts_equal, copy_text
+from coengage.jit.memory import CACHE_LINE_SIZE, define_struct
 
 # `head` is the address of the next position. A record holds its ID at `text_offset`.
 STORE = define_struct("head", "buckets", "bucket_mask", "ring", "capacity", "text_offset")

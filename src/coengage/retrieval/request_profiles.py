@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows, compute_offsets
-from coengage.retrieval.formats import (
+from coengage.index.formats import (
     CODE_COUNT,
     ENTRY,
     ENTRY_SIZE,
@@ -17,12 +17,12 @@ from coengage.retrieval.formats import (
     ROW_PADDING,
     compute_seed_levels,
 )
+from coengage.index.texts import TEXT_HEADER_SIZE, encode_texts
 from coengage.retrieval.live_lists import HASH_SIZE, LIVE_LIST_HEADER_SIZE
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.profiles import SEED
 from coengage.retrieval.requests import Request
 from coengage.retrieval.shard import Shard
-from coengage.retrieval.texts import TEXT_HEADER_SIZE, encode_texts
 
 _SEED_SUFFIX = np.array((0, compute_seed_levels(1.0), 0), SEED).tobytes()[4:]  # What follows the index.
 _pack_profile_header = struct.Struct(f"<{CODE_COUNT + 1}I").pack

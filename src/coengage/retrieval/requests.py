@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from coengage.core.errors import InvalidInputError
-from coengage.core.events import MAX_ID_BYTES
+from coengage.events.schema import MAX_ID_BYTES
 
 U2I2I, U2U2I, FALLBACK = 1, 2, 4
 ALL_SOURCES = U2I2I | U2U2I | FALLBACK

@@ -4,7 +4,9 @@ from typing import Any
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.index.tables import get_cell_text
+from coengage.index.texts import COPY_SIZE, ESCAPE_FLAG, TEXT_HEADER_SIZE, copy_text, get_text_size, needs_escape
+from coengage.jit.intrinsics import (
     compile_entry,
     compile_helper,
     compile_inline,
@@ -20,13 +22,11 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
-from coengage.core.vectors import LANE_COUNT, define_record_store, load_fourths, scale_lanes
-from coengage.retrieval.memory import define_struct
+from coengage.jit.memory import define_struct
+from coengage.jit.vectors import LANE_COUNT, define_record_store, load_fourths, scale_lanes
 from coengage.retrieval.planning import REQUEST, REQUEST_SIZE
 from coengage.retrieval.requests import ALL_SOURCES, Envelope
 from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
-from coengage.retrieval.tables import get_cell_text
-from coengage.retrieval.texts import COPY_SIZE, ESCAPE_FLAG, TEXT_HEADER_SIZE, copy_text, get_text_size, needs_escape
 
 
 def _pack(text: str) -> int:

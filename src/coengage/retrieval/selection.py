@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.jit.intrinsics import (
     compile_helper,
     compile_inline,
     fill_bytes,
@@ -15,8 +15,9 @@ from coengage.core.intrinsics import (
     view_array,
     view_struct,
 )
-from coengage.core.lane_compression import store_lanes
-from coengage.core.vectors import (
+from coengage.jit.lane_compression import store_lanes
+from coengage.jit.memory import define_struct
+from coengage.jit.vectors import (
     LANE_COUNT,
     VECTOR_SIZE,
     count_lanes,
@@ -30,7 +31,6 @@ from coengage.core.vectors import (
     store_vector,
 )
 from coengage.retrieval.accumulator import ACCUMULATOR
-from coengage.retrieval.memory import define_struct
 
 # A result's score is the accumulated score without its low SCORE_SHIFT bits, plus one, in millionths.
 SCORE_SHIFT = 10

@@ -10,14 +10,17 @@ from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.ids import get_slots, hash_rows
-from coengage.core.intrinsics import get_address
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Buffer, Rows
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
+from coengage.index.formats import ENTRY_SIZE, ITEM_IDS, MAX_ROW_LENGTH, ROW_HEADER_SIZE, TABLE_NAMES, decode_row
+from coengage.index.shard_files import ShardFiles
+from coengage.index.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, create_hot_table, create_tables
+from coengage.index.texts import decode_texts, encode_texts
+from coengage.jit.intrinsics import get_address
+from coengage.jit.memory import Allocator, fill_struct, map_huge_pages, touch_resident_pages
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import ENTRY_SIZE, ITEM_IDS, MAX_ROW_LENGTH, ROW_HEADER_SIZE, TABLE_NAMES, decode_row
 from coengage.retrieval.live_state import LiveState
-from coengage.retrieval.memory import Allocator, fill_struct, map_huge_pages, touch_resident_pages
 from coengage.retrieval.messages import (
     FIND_NODES,
     LIST_QUERY,
@@ -31,10 +34,7 @@ from coengage.retrieval.messages import (
     exchange_with_peers,
 )
 from coengage.retrieval.profiles import SEED_TABLE_LENGTH
-from coengage.retrieval.shard_files import ShardFiles
 from coengage.retrieval.shard_reads import DRAFT_CAPACITY, OUTPUT_CAPACITY, answer_message
-from coengage.retrieval.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, create_hot_table, create_tables
-from coengage.retrieval.texts import decode_texts, encode_texts
 
 WeightedIndexes = tuple[NDArray[np.uint32], NDArray[np.float64]]
 _MAX_LOOKUP_COUNT = 1 << 16  # IDs per round.

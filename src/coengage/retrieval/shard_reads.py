@@ -1,7 +1,36 @@
 """Answers a message (messages.py) from this shard's files and live state."""
 
-from coengage.core.events import MAX_ID_BYTES
-from coengage.core.intrinsics import (
+from coengage.events.schema import MAX_ID_BYTES
+from coengage.index.formats import (
+    CODE_COUNT,
+    ENTRY_SIZE,
+    ITEM_IDS,
+    ITEM_LISTS,
+    NO_INDEX,
+    ROW_HEADER,
+    ROW_HEADER_SIZE,
+    ROW_PADDING,
+    USER_IDS,
+    USER_LISTS,
+)
+from coengage.index.tables import (
+    LOCAL,
+    LOOKUP,
+    LOOKUP_BLOCK_SIZE,
+    LOOKUP_SIZE,
+    PART,
+    TABLE,
+    find_nodes,
+    find_part,
+    get_cell_text,
+    get_code,
+    get_table,
+    locate_cell,
+    locate_offset,
+    locate_row,
+)
+from coengage.index.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get_text_size
+from coengage.jit.intrinsics import (
     compile_c_entry,
     compile_helper,
     compile_inline,
@@ -16,19 +45,8 @@ from coengage.core.intrinsics import (
     to_int64,
     view_struct,
 )
+from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import (
-    CODE_COUNT,
-    ENTRY_SIZE,
-    ITEM_IDS,
-    ITEM_LISTS,
-    NO_INDEX,
-    ROW_HEADER,
-    ROW_HEADER_SIZE,
-    ROW_PADDING,
-    USER_IDS,
-    USER_LISTS,
-)
 from coengage.retrieval.live_lists import (
     LIVE_LIST,
     LIVE_LIST_HEADER_SIZE,
@@ -38,7 +56,6 @@ from coengage.retrieval.live_lists import (
     write_texts,
 )
 from coengage.retrieval.live_state import LIVE_STATE
-from coengage.retrieval.memory import CACHE_LINE_SIZE
 from coengage.retrieval.messages import (
     CODES_SIZE,
     FIND_NODES,
@@ -60,23 +77,6 @@ from coengage.retrieval.pool import POOL, prefetch_home_blocks, prefetch_other_b
 from coengage.retrieval.profiles import find_users, write_profiles
 from coengage.retrieval.record_store import get_head, has_overrun_reader
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
-from coengage.retrieval.tables import (
-    LOCAL,
-    LOOKUP,
-    LOOKUP_BLOCK_SIZE,
-    LOOKUP_SIZE,
-    PART,
-    TABLE,
-    find_nodes,
-    find_part,
-    get_cell_text,
-    get_code,
-    get_table,
-    locate_cell,
-    locate_offset,
-    locate_row,
-)
-from coengage.retrieval.texts import COPY_SIZE, TEXT_HEADER_SIZE, copy_text, get_text_size
 
 OUTPUT_CAPACITY = 1 << 30  # Exceeds the largest reply, and a batch of responses with only escaped, longest IDs.
 _STRIPES_PER_DRAFT = 64

@@ -4,7 +4,13 @@ import math
 
 import numpy as np
 
-from coengage.core.intrinsics import (
+from coengage.index.formats import (
+    ENTRY_SIZE,
+    FIRST_LIVE_KEY,
+    LEVEL_OFFSET,
+    MAX_LEVEL,
+)
+from coengage.jit.intrinsics import (
     compile_helper,
     load_u32,
     store_u8,
@@ -22,12 +28,6 @@ from coengage.retrieval.accumulator import (
     sum_entries,
 )
 from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.formats import (
-    ENTRY_SIZE,
-    FIRST_LIVE_KEY,
-    LEVEL_OFFSET,
-    MAX_LEVEL,
-)
 from coengage.retrieval.live_lists import (
     HASH_SIZE,
     LIVE_LIST,

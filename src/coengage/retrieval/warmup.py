@@ -12,14 +12,14 @@ import numba
 import numpy as np
 
 from coengage.core.ids import hash_rows
-from coengage.core.intrinsics import get_address
 from coengage.core.rows import Rows
+from coengage.index.texts import encode_texts
+from coengage.jit.intrinsics import get_address
 from coengage.retrieval.live_updates import apply_event_records, remove_live_user, set_new_item_hidden
 from coengage.retrieval.planning import PACKED_REQUEST, plan_id_reads, plan_list_reads, plan_profile_reads
 from coengage.retrieval.ranking import rank_requests
 from coengage.retrieval.response_json import attach_remote_ids, write_responses
 from coengage.retrieval.shard_reads import answer_message
-from coengage.retrieval.texts import encode_texts
 
 _SCALAR_KERNELS: tuple[Any, ...] = (
     *(plan_profile_reads, answer_message, plan_list_reads, rank_requests, plan_id_reads, attach_remote_ids),

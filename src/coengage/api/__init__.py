@@ -1,1 +1,0 @@
-"""The client, the embedded recommender, evaluation, file import and synthetic data."""

@@ -1,0 +1,1 @@
+"""Runs build stages on threads or on workers."""

@@ -1,0 +1,161 @@
+"""The leading controller's Dask scheduler: the workers' state, and the dispatch of single attempts."""
+
+import asyncio
+import contextlib
+import shutil
+import time
+import uuid
+from collections import Counter
+from collections.abc import AsyncIterator, Collection
+from dataclasses import dataclass, field
+from typing import Any
+
+from distributed import Client, Scheduler
+from distributed.core import Server
+from distributed.scheduler import WorkerState, heartbeat_interval
+
+from coengage.build.executors.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
+from coengage.build.executors.dask_task import TaskOutcome, execute_task
+from coengage.build.executors.file_exchange import FileExchange
+from coengage.build.executors.speculation import Attempt
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.membership import list_nodes
+from coengage.transport.files.client import FileClient
+from coengage.transport.files.store import FileStore
+
+POLL_INTERVAL = 0.1
+_MISSED_HEARTBEATS = 3  # After these, a worker's tasks are duplicated and it gets no new ones.
+_WORKER_WAIT_SECONDS = 5.0  # For registered workers to connect before a build starts without them.
+
+AttemptTask = asyncio.Task[TaskOutcome | Exception]
+
+
+@dataclass(frozen=True)
+class Stage:
+    """Sent to a worker once, before its first attempt."""
+
+    build_id: str
+    compressed_stage: bytes  # The pickled function and inputs.
+    stage_id: str = field(default_factory=lambda: uuid.uuid4().hex)
+    recipients: set[WorkerState] = field(default_factory=set)
+
+
+@dataclass
+class BuildScheduler:
+    """A worker's name is the address of its file service."""
+
+    scheduler: Scheduler
+    client: Client
+    etcd: EtcdClient
+    exchange: FileExchange
+    # Includes attempts whose result is no longer needed: they occupy a thread until they end.
+    attempts: dict[AttemptTask, Attempt] = field(default_factory=dict)
+    _peer_recipients: set[WorkerState] = field(default_factory=set)
+
+    async def announce_address(self) -> None:
+        """Point the workers at this scheduler, unless they already are."""
+        current = await self.etcd.get(SCHEDULER_KEY)
+        if current is None or current.value.decode() != self.scheduler.address:
+            await self.etcd.put(SCHEDULER_KEY, self.scheduler.address.encode())
+
+    async def wait_for_workers(self) -> None:
+        """Return once all registered workers are responsive, or after a timeout."""
+        await self.announce_address()
+        registered = {node.address for node in await list_nodes(self.etcd, "worker")}
+        deadline = time.monotonic() + _WORKER_WAIT_SECONDS
+        while registered - self._get_responsive_workers().keys() and time.monotonic() < deadline:
+            await asyncio.sleep(POLL_INTERVAL)
+
+    def get_free_threads(self) -> dict[str, int]:
+        """Return the number of idle threads of each responsive worker, which is negative if a spare one is busy."""
+        busy_threads = Counter(attempt.worker for task, attempt in self.attempts.items() if not task.done())
+        return {
+            name: worker.nthreads - SPARE_THREAD_COUNT - busy_threads[name]
+            for name, worker in self._get_responsive_workers().items()
+        }
+
+    def get_metric(self, metric: str) -> dict[str, Any]:
+        """Return the value in the last heartbeat of each responsive worker."""
+        workers = self._get_responsive_workers()
+        return {name: worker.metrics[metric] for name, worker in workers.items() if metric in worker.metrics}
+
+    def announce_peers(self, healthy: Collection[str]) -> None:
+        """Send the sets of responsive and of healthy workers to the workers that lack the current ones."""
+        workers, peers = self._get_responsive_workers(), self.exchange.peers
+        if (peers.responsive, peers.healthy) != (frozenset(workers), frozenset(healthy)):
+            peers.set_peers(workers, healthy)
+            self._peer_recipients.clear()
+        for worker in set(workers.values()) - self._peer_recipients:
+            self._send_message(worker, "set_peers", responsive=list(workers), healthy=list(healthy))
+            self._peer_recipients.add(worker)
+
+    def start_attempt(self, attempt: Attempt, stage: Stage) -> AttemptTask:
+        worker = self.scheduler.workers[self.scheduler.aliases[attempt.worker]]
+        if worker not in stage.recipients:
+            self._send_message(worker, "add_stage", stage_id=stage.stage_id, compressed_stage=stage.compressed_stage)
+            stage.recipients.add(worker)
+        task = asyncio.create_task(self._run_attempt(worker, stage, attempt.index))
+        self.attempts[task] = attempt
+        task.add_done_callback(self.attempts.pop)
+        return task
+
+    def remove_stage(self, stage: Stage) -> None:
+        """Make the remaining attempts of `stage` fail at their current or next transfer."""
+        for worker in stage.recipients & self.scheduler.running:
+            self._send_message(worker, "remove_stage", stage_id=stage.stage_id)
+
+    def _get_responsive_workers(self) -> dict[str, WorkerState]:
+        workers, now = self.scheduler.running, time.time()
+        # Relative to the newest heartbeat, so that a pause or clock jump of this process suspects nobody.
+        # After the clock was set back, older heartbeats have later times.
+        newest_time = min((worker.last_seen for worker in workers), key=lambda seen: abs(now - seen), default=0)
+        timeout = _MISSED_HEARTBEATS * heartbeat_interval(len(self.scheduler.workers))
+        return {str(worker.name): worker for worker in workers if abs(newest_time - worker.last_seen) < timeout}
+
+    def _send_message(self, worker: WorkerState, handler: str, **arguments: object) -> None:
+        """Use the stream that carries the worker's tasks, so that the message precedes later tasks."""
+        self.scheduler.worker_send(worker.address, {"op": handler, **arguments})
+
+    async def _run_attempt(self, worker: WorkerState, stage: Stage, index: int) -> TaskOutcome | Exception:
+        arguments = stage.stage_id, index, stage.build_id
+        future = self.client.submit(execute_task, *arguments, key=f"task-{uuid.uuid4().hex}", workers=worker.address)
+        outcome = asyncio.ensure_future(future)
+        try:
+            while worker in self.scheduler.running:
+                if (await asyncio.wait([outcome], timeout=1))[0]:
+                    return outcome.result()
+            return UnavailableError(f"worker {worker.name} disconnected")
+        except Exception as error:
+            return error
+        finally:
+            outcome.cancel()
+            future.release()
+
+
+@contextlib.asynccontextmanager
+async def _run_dask_scheduler(scheduler: Scheduler) -> AsyncIterator[Scheduler]:
+    await scheduler.start()
+    try:
+        yield scheduler
+    finally:
+        try:
+            await scheduler.close()
+        except RuntimeError:  # Dask cancelled a pending connection twice, and still holds its port.
+            await Server.close(scheduler)
+
+
+@contextlib.asynccontextmanager
+async def start_scheduler(config: Config, etcd: EtcdClient, files: FileClient) -> AsyncIterator[BuildScheduler]:
+    options = configure_dask(config)
+    directory = config.node.data_directory / "downloads"
+    shutil.rmtree(directory, ignore_errors=True)
+    disk = FileStore(directory, config.node.reserved_disk_mib << 20, {})
+    async with (
+        _run_dask_scheduler(Scheduler(**options)) as scheduler,
+        Client(scheduler.address, security=options["security"], asynchronous=True, set_as_default=False) as client,
+    ):
+        build_scheduler = BuildScheduler(scheduler, client, etcd, FileExchange(files, disk, None))
+        await build_scheduler.announce_address()
+        yield build_scheduler

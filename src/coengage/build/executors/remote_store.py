@@ -1,0 +1,103 @@
+"""A build's files on the workers' file services, with two copies of each."""
+
+import asyncio
+from collections.abc import Coroutine, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import xxhash
+
+from coengage.build.executor import Result, RowRequest, encode_output
+from coengage.build.executors.file_exchange import FileExchange
+from coengage.core.array_file import Arrays
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.files import FileReference
+from coengage.core.row_gather import locate_rows
+from coengage.core.row_ranges import RowRanges, concatenate_ranges
+from coengage.core.rows import Rows
+
+COPY_COUNT = 2
+_MAX_CACHE_DISK_SHARE = 0.5  # Of the free space. The stage that reads the cached files needs the rest.
+_ROW_OVERHEAD = 8  # Bytes of a row's index and length in a multi-get.
+
+
+@dataclass
+class RemoteStore:
+    """The blocking `Store` of one task attempt, or of the code that drives the stages."""
+
+    exchange: FileExchange
+    build_id: str
+    cancellation: Future[None] = field(default_factory=Future)  # Once it is done, transfers raise UnavailableError.
+    files: dict[str, FileReference] = field(default_factory=dict)  # Written and not deleted, by name.
+    network_bytes: int = 0
+
+    def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
+        file, chunks = encode_output(self.build_id, name, arrays)
+        self._check_cancellation()
+        holders = []
+        if self.exchange.address:
+            self.exchange.disk.write(file.name, chunks, sync=False)
+            holders.append(self.exchange.address)
+        # Rendezvous hashing spreads the copies, preferring other machines.
+        hosts = {address.rpartition(":")[0] for address in holders}
+        peers = sorted(
+            self.exchange.peers.healthy.difference(holders),
+            key=lambda peer: (peer.rpartition(":")[0] in hosts, xxhash.xxh3_64_intdigest((peer + name).encode())),
+        )
+        copies = self._run(self.exchange.upload_copies(file, chunks, peers, COPY_COUNT - len(holders)))
+        if not holders + copies:
+            raise UnavailableError(f"no worker stored file {file.name}")
+        self.network_bytes += file.size * len(copies)
+        self.files[file.name] = replace(file, addresses=tuple(holders + copies))
+        return self.files[file.name]
+
+    def read_arrays(self, file: FileReference) -> Arrays:
+        try:
+            return self.exchange.disk.open_arrays(file.name, file.checksum)
+        except (FileNotFoundError, CorruptFileError):
+            self._run(self.exchange.download_file(file))
+        self.network_bytes += file.size
+        return self.exchange.disk.open_arrays(file.name, file.checksum)
+
+    def cache_files(self, files: Sequence[FileReference]) -> None:
+        remote_files = [file for file in files if self.exchange.address not in file.addresses]
+        max_bytes = min(self.exchange.cache_limit, self.exchange.disk.get_free_bytes() * _MAX_CACHE_DISK_SHARE)
+        if remote_files and sum(file.size for file in files) <= max_bytes:
+            self.network_bytes += sum(file.size for file in remote_files if not self._is_local(file))
+            self._run(self.exchange.cache_files(remote_files))
+
+    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
+        is_local = [self._is_local(file) for file, _ in requests]
+        local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
+        remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
+        fetch = asyncio.run_coroutine_threadsafe(self.exchange.read_rows(remote_requests), self.exchange.loop)
+        local_rows = locate_rows([(Rows(**self.read_arrays(file)), indexes) for file, indexes in local_requests])
+        local_parts = iter(local_rows.split([len(indexes) for _, indexes in local_requests]))
+        remote_parts = iter(self._wait_for_result(fetch))
+        rows = concatenate_ranges([next(local_parts if local else remote_parts) for local in is_local])
+        self.network_bytes += int((rows.lengths + _ROW_OVERHEAD).sum() - (local_rows.lengths + _ROW_OVERHEAD).sum())
+        return rows
+
+    def delete_files(self, files: Sequence[FileReference]) -> None:
+        for file in files:
+            self.files.pop(file.name, None)
+        deletion = self.exchange.delete_files([file.name for file in files])
+        asyncio.run_coroutine_threadsafe(deletion, self.exchange.loop)  # No stage waits for it.
+
+    def _is_local(self, file: FileReference) -> bool:
+        return self.exchange.address in file.addresses or file.name in self.exchange.cached_names
+
+    def _run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        return self._wait_for_result(asyncio.run_coroutine_threadsafe(coroutine, self.exchange.loop))
+
+    def _wait_for_result(self, transfer: Future[Result]) -> Result:
+        futures: list[Future[Any]] = [transfer, self.cancellation]
+        wait(futures, return_when=FIRST_COMPLETED)
+        transfer.cancel()
+        self._check_cancellation()
+        return transfer.result()
+
+    def _check_cancellation(self) -> None:
+        if self.cancellation.done():
+            raise UnavailableError("the attempt's stage has ended")

@@ -1,0 +1,238 @@
+"""The stages that sample U-I edges, join them into I-I and U-U edges, and run PageRank."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.build.executor import Store
+from coengage.build.plan import Plan
+from coengage.build.stages.indexes import AggregateResult, IndexResult
+from coengage.build.tables import (
+    concatenate_columns,
+    fetch_rows,
+    read_lists,
+    read_messages,
+    select_columns,
+    split_columns,
+    write_columns,
+    write_lists,
+    write_messages,
+)
+from coengage.core.files import FileReference
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.graph.aggregation import Histories
+from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
+from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
+from coengage.graph.products import Operand, References
+from coengage.graph.records import sample_edges
+from coengage.graph.sampling import Engagements, ItemFeatures, sample_users
+from coengage.graph.sorting import sort_lexically
+
+_RECORDS_PER_EDGE_DIRECTION = 75_000
+
+
+def get_table_name(source_type: NodeType, target_type: NodeType, kind: str) -> str:
+    return f"{source_type.name}-{target_type.name}-{kind}".lower()
+
+
+def _open_operand(
+    store: Store, plan: Plan, files: Sequence[FileReference], row_counts: Sequence[int], column_type: NodeType
+) -> Operand:
+    fetch = partial(fetch_rows, store, files, compute_offsets(row_counts))
+    return Operand(fetch, plan.get_node_count(column_type), plan.block_size)
+
+
+def _read_degrees(store: Store, nodes: FileReference) -> NDArray[np.uint32]:
+    return store.read_arrays(nodes)["degrees"]
+
+
+class SampleInputs(NamedTuple):
+    plan: Plan
+    aggregates: Sequence[AggregateResult]
+    indexes: Sequence[IndexResult]
+
+
+class _ItemIndexes(NamedTuple):
+    indexes: NDArray[np.uint32]
+
+
+class HistoryFiles(NamedTuple):
+    histories: FileReference
+    item_indexes: FileReference  # The index of each item position that `histories` holds.
+
+
+def read_histories(store: Store, files: HistoryFiles) -> Histories:
+    [histories] = read_messages(store, [files.histories], 0, Histories)
+    [items] = read_messages(store, [files.item_indexes], 0, _ItemIndexes)
+    return histories._replace(items=items.indexes[histories.items])
+
+
+class SampleResult(NamedTuple):
+    histories: HistoryFiles
+    segments: FileReference
+    engagements: FileReference  # Their segments are relative to the partition.
+    window_references: FileReference
+    item_edges: FileReference
+    segment_count: int
+    referenced_bytes: int  # The sizes of all engagements' segments.
+
+
+def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> ItemFeatures:
+    replies = read_messages(store, [result.features for result in inputs.indexes], partition, ItemFeatures)
+    first_windows = compute_offsets([result.window_count for result in inputs.indexes])
+    features, lengths = concatenate_columns(replies), [len(reply.indexes) for reply in replies]
+    return features._replace(
+        indexes=features.indexes + np.repeat(inputs.plan.boundaries[NodeType.ITEM][:-1].astype(np.uint32), lengths),
+        first_windows=features.first_windows + np.repeat(first_windows[:-1], lengths),
+    )
+
+
+def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> SampleResult:
+    plan = inputs.plan
+    features = _read_item_features(store, inputs, partition)
+    history_file = inputs.aggregates[partition].histories
+    [histories] = read_messages(store, [history_file], 0, Histories)
+    first_user = plan.get_first_index(NodeType.USER, partition)
+    sample = sample_users(histories, first_user, features, plan.sampling, plan.lists.cross_type_edges, plan.config.seed)
+    engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
+    engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
+    messages = split_columns(engagements, np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM]))
+    return SampleResult(
+        HistoryFiles(history_file, write_messages(store, "item-indexes", partition, [_ItemIndexes(features.indexes)])),
+        write_columns(store, "segments", partition, sample.segments),
+        write_messages(store, "engagements", partition, messages),
+        write_messages(store, "window-references", partition, [sample.window_references]),
+        write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
+        sample.segments.row_count,
+        int(np.diff(sample.segments.offsets)[sample.engagements.segments].sum()),
+    )
+
+
+class GraphFiles(NamedTuple):
+    """The outgoing edges of one node type and partition. Lists are by the targets' NodeType."""
+
+    nodes: FileReference
+    edges: list[FileReference]
+    transitions: list[FileReference]
+    degrees: FileReference  # A row file.
+    sampled_edges: FileReference
+
+
+def _write_edges(store: Store, nodes: SourceNodes, target_type: NodeType, partition: int) -> FileReference:
+    name = get_table_name(nodes.node_type, target_type, "edges")
+    return write_lists(store, name, partition, nodes.edges[target_type])
+
+
+def _write_graph(
+    store: Store,
+    plan: Plan,
+    nodes: SourceNodes,
+    partition: int,
+    node_file: FileReference,
+    edge_files: list[FileReference],
+) -> GraphFiles:
+    """Write what PageRank and training read, in addition to the nodes and edges."""
+    transitions = [
+        write_columns(store, get_table_name(nodes.node_type, target_type, "transitions"), partition, rows)
+        for target_type, rows in zip(NodeType, pack_transitions(nodes, plan.lists), strict=True)
+    ]
+    degree_rows = Rows(np.arange(len(nodes.degrees) + 1) * nodes.degrees.itemsize, nodes.degrees.view(np.uint8))
+    generator = np.random.default_rng([plan.config.seed, partition, nodes.node_type])
+    record_count = -(-_RECORDS_PER_EDGE_DIRECTION // plan.partition_count)
+    edges = concatenate_columns([sample_edges(nodes, target_type, record_count, generator) for target_type in NodeType])
+    type_name = nodes.node_type.name.lower()
+    degree_file = write_columns(store, f"{type_name}-degrees", partition, degree_rows)
+    sample_file = write_messages(store, f"{type_name}-sampled-edges", partition, [edges])
+    return GraphFiles(node_file, edge_files, transitions, degree_file, sample_file)
+
+
+class ItemJoinInputs(NamedTuple):
+    plan: Plan
+    nodes: Sequence[FileReference]
+    samples: Sequence[SampleResult]
+
+
+class ItemJoinResult(NamedTuple):
+    graph: GraphFiles
+    windows: FileReference
+    window_count: int
+
+
+def _read_engagements(store: Store, samples: Sequence[SampleResult], partition: int) -> Engagements:
+    messages = read_messages(store, [sample.engagements for sample in samples], partition, Engagements)
+    first_segments = compute_offsets([sample.segment_count for sample in samples])
+    engagements = concatenate_columns(messages)
+    shifts = np.repeat(first_segments[:-1], [len(message.items) for message in messages])
+    return engagements._replace(segments=engagements.segments + shifts)
+
+
+def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoinResult:
+    plan, node_files, samples = inputs
+    items, degrees = plan.get_indexes(NodeType.ITEM, partition), _read_degrees(store, node_files[partition])
+    windows, references, user_edges = group_engagements(
+        _read_engagements(store, samples, partition),
+        plan.get_first_index(NodeType.ITEM, partition),
+        degrees,
+        plan.ranking,
+        plan.sampling,
+        plan.lists.cross_type_edges,
+        plan.config.seed,
+    )
+    files, row_counts = [sample.segments for sample in samples], [sample.segment_count for sample in samples]
+    segments = _open_operand(store, plan, files, row_counts, NodeType.ITEM)
+    item_edges = compute_item_edges(items, degrees, references, segments, plan.ranking, plan.lists)
+    nodes = SourceNodes(NodeType.ITEM, items, degrees, (user_edges, item_edges))
+    edge_files = [_write_edges(store, nodes, target_type, partition) for target_type in NodeType]
+    graph = _write_graph(store, plan, nodes, partition, node_files[partition], edge_files)
+    return ItemJoinResult(graph, write_columns(store, "windows", partition, windows), windows.row_count)
+
+
+class UserJoinInputs(NamedTuple):
+    plan: Plan
+    nodes: Sequence[FileReference]
+    samples: Sequence[SampleResult]
+    item_joins: Sequence[ItemJoinResult]
+
+
+def join_users(store: Store, inputs: UserJoinInputs, partition: int) -> GraphFiles:
+    plan, node_file, sample = inputs.plan, inputs.nodes[partition], inputs.samples[partition]
+    files, row_counts = [join.windows for join in inputs.item_joins], [join.window_count for join in inputs.item_joins]
+    windows = _open_operand(store, plan, files, row_counts, NodeType.USER)
+    users = plan.get_indexes(NodeType.USER, partition)
+    [references] = read_messages(store, [sample.window_references], 0, References)
+    edges = compute_user_edges(users, references, windows, plan.lists), read_lists(store, sample.item_edges)
+    nodes = SourceNodes(NodeType.USER, users, _read_degrees(store, node_file), edges)
+    edge_files = [_write_edges(store, nodes, NodeType.USER, partition), sample.item_edges]
+    return _write_graph(store, plan, nodes, partition, node_file, edge_files)
+
+
+class PageRankInputs(NamedTuple):
+    plan: Plan
+    graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
+
+
+class PageRankResult(NamedTuple):
+    neighbors: list[list[FileReference]]  # By the sources' and the targets' NodeType.
+
+
+def compute_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, target_type: NodeType) -> NeighborLists:
+    plan, files = inputs.plan, [graph.transitions[target_type] for graphs in inputs.graphs for graph in graphs]
+    operand = _open_operand(store, plan, files, np.diff(plan.boundaries).ravel().tolist(), target_type)
+    user_count = plan.get_node_count(NodeType.USER)
+    return compute_pagerank(nodes, target_type, operand, user_count, plan.ranking.restart_probability, plan.lists)
+
+
+def rank_partition(store: Store, inputs: PageRankInputs, partition: int) -> PageRankResult:
+    result = PageRankResult([[] for _ in NodeType])
+    for node_type in NodeType:
+        graph = inputs.graphs[node_type][partition]
+        degrees, edges = _read_degrees(store, graph.nodes), [read_lists(store, file) for file in graph.edges]
+        nodes = SourceNodes(node_type, inputs.plan.get_indexes(node_type, partition), degrees, edges)
+        for target_type in NodeType:
+            name = get_table_name(node_type, target_type, "neighbors")
+            lists = compute_neighbors(store, inputs, nodes, target_type)
+            result.neighbors[node_type].append(write_lists(store, name, partition, lists))
+    return result

@@ -1,0 +1,147 @@
+"""The stages that write the serving files without codes. They run while the models are trained."""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.build.executor import Store
+from coengage.build.plan import Plan
+from coengage.build.stages.edges import HistoryFiles, PageRankResult, read_histories
+from coengage.build.stages.indexes import Nodes, ScoredItems
+from coengage.build.tables import (
+    concatenate_columns,
+    read_columns,
+    read_lists,
+    read_messages,
+    select_columns,
+    write_messages,
+)
+from coengage.core.files import FileReference
+from coengage.core.ids import get_slots, hash_rows
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.core.slots import get_shard_slots
+from coengage.graph.budgets import get_lengths
+from coengage.graph.lists import (
+    concatenate_lists,
+    slice_rows,
+    take_rows,
+    truncate_rows,
+)
+from coengage.graph.pagerank import NodeType
+from coengage.graph.selection import select_top
+from coengage.graph.sorting import sort_lexically
+from coengage.index.encoders import (
+    encode_common,
+    encode_item_lists,
+    encode_user_lists,
+)
+from coengage.index.formats import POPULAR_LENGTH
+from coengage.model.quantizer import get_level_sizes
+
+HOT_SHARE = 0.01
+MAX_HOT_ITEMS = 250_000
+
+
+class _HotLists(NamedTuple):
+    items: NDArray[np.uint32]
+    lists: NeighborLists
+
+
+class ListInputs(NamedTuple):
+    plan: Plan
+    shard_count: int
+    nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
+    histories: Sequence[HistoryFiles]
+    ranks: Sequence[PageRankResult]
+
+
+class ShardFile(NamedTuple):
+    shard: int
+    node_count: int
+    file: FileReference
+
+
+class ListResult(NamedTuple):
+    users: list[ShardFile]
+    items: list[ShardFile]
+    hot_lists: FileReference
+
+
+def split_shards(ids: Rows, shard_count: int) -> Iterator[tuple[int, int, int]]:
+    """Yield the shard, start and end of each shard's non-empty range of `ids`, which are in index order."""
+    first_slots = [get_shard_slots(shard, shard_count).start for shard in range(shard_count + 1)]
+    ranges = enumerate(pairwise(np.searchsorted(get_slots(hash_rows(ids, 0)), first_slots).tolist()))
+    return ((shard, start, end) for shard, (start, end) in ranges if end > start)
+
+
+def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[ShardFile]:
+    plan, nodes = inputs.plan, read_columns(store, inputs.nodes[NodeType.USER][partition], Nodes)
+    neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.USER][NodeType.USER])
+    neighbors = truncate_rows(neighbors, get_lengths(nodes.degrees, plan.lists.min_served_users, plan.lists.neighbors))
+    histories = read_histories(store, inputs.histories[partition])
+    files = []
+    for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
+        offsets = histories.offsets[start : end + 1]
+        arrays = encode_user_lists(
+            plan.get_first_index(NodeType.USER, partition) + start,
+            select_columns(histories, slice(offsets[0], offsets[-1]))._replace(offsets=offsets - offsets[0]),
+            slice_rows(neighbors, start, end),
+        )
+        files.append(ShardFile(shard, end - start, store.write_arrays(f"user-lists/{partition}-{shard}", arrays)))
+    return files
+
+
+def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListResult:
+    nodes = read_columns(store, inputs.nodes[NodeType.ITEM][partition], Nodes)
+    neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.ITEM][NodeType.ITEM])
+    budget = inputs.plan.lists
+    lengths = get_lengths(nodes.degrees, budget.min_item_neighbors, budget.max_item_neighbors, budget.min_served_items)
+    neighbors = truncate_rows(neighbors, lengths)
+    first_item, item_files = inputs.plan.get_first_index(NodeType.ITEM, partition), []
+    for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
+        arrays = encode_item_lists(first_item + start, slice_rows(neighbors, start, end))
+        item_files.append(ShardFile(shard, end - start, store.write_arrays(f"item-lists/{partition}-{shard}", arrays)))
+    hot_count = min(int(len(nodes.degrees) * HOT_SHARE), MAX_HOT_ITEMS // inputs.plan.partition_count)
+    hot_rows = sort_lexically(nodes.degrees)[::-1][: hot_count if inputs.shard_count > 1 else 0]
+    hot_items = (hot_rows + first_item).astype(np.uint32)
+    hot_lists = _HotLists(hot_items, take_rows(neighbors, hot_rows, budget.max_item_neighbors))
+    hot_file = write_messages(store, "hot-lists", partition, [hot_lists])
+    return ListResult(_write_user_lists(store, inputs, partition), item_files, hot_file)
+
+
+class CommonInputs(NamedTuple):
+    plan: Plan
+    shard_count: int
+    lists: Sequence[ListResult]
+    popular: Sequence[FileReference]
+
+
+def _get_shard_boundaries(files: Sequence[ShardFile], shard_count: int) -> NDArray[np.int64]:
+    node_counts = np.zeros(shard_count, np.int64)
+    for file in files:
+        node_counts[file.shard] += file.node_count
+    return compute_offsets(node_counts)
+
+
+def write_common_file(store: Store, inputs: CommonInputs, task: int) -> FileReference:
+    messages = read_messages(store, inputs.popular, 0, ScoredItems)
+    for sender, message in enumerate(messages):
+        message.items[:] += inputs.plan.get_first_index(NodeType.ITEM, sender)
+    popular = concatenate_columns(messages)
+    hot_parts = read_messages(store, [part.hot_lists for part in inputs.lists], 0, _HotLists)
+    user_files = [file for part in inputs.lists for file in part.users]
+    item_files = [file for part in inputs.lists for file in part.items]
+    parent_count, branch_count = get_level_sizes(inputs.plan.get_node_count(NodeType.USER))
+    arrays = encode_common(
+        user_boundaries=_get_shard_boundaries(user_files, inputs.shard_count),
+        item_boundaries=_get_shard_boundaries(item_files, inputs.shard_count),
+        cluster_count=parent_count * branch_count,
+        branch_count=branch_count,
+        popular=select_top(NeighborLists(np.array([0, len(popular.items)]), *popular), POPULAR_LENGTH),
+        hot_items=np.concatenate([part.items for part in hot_parts]),
+        hot_lists=concatenate_lists([part.lists for part in hot_parts]),
+    )
+    return store.write_arrays(f"common/{task}", arrays)

@@ -1,0 +1,1 @@
+"""The capacity planner behind `coengage plan`."""

@@ -1,0 +1,1 @@
+"""Runs all nodes of a cluster on one machine."""

@@ -1,0 +1,61 @@
+"""One node as a child process that leads its own process group."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
+from coengage.cli.node_files import write_config
+from coengage.config import Config
+from coengage.config.cluster import Role
+
+
+class NodeProcess:
+    """The node's configuration and log are kept under `directory`, outside its own data directory."""
+
+    process: subprocess.Popen[bytes]
+
+    def __init__(self, role: Role, config: Config, directory: Path) -> None:
+        self.role, self.config = role, config
+        self.log_path = directory / "logs" / f"{config.node.name}.log"
+        self.log_path.parent.mkdir(parents=True, exist_ok=True)
+        self._config_path = directory / "config" / f"{config.node.name}.toml"
+        write_config(self._config_path, config)
+
+    def start(self) -> None:
+        """Start the node. It exits when this process does, because that closes its stdin."""
+        self.started_at = time.monotonic()
+        with self.log_path.open("ab") as log_file:
+            self.process = subprocess.Popen(
+                [sys.executable, "-Pm", "coengage", "node", self.role, "--config", self._config_path, "--supervised"],
+                stdin=subprocess.PIPE,
+                stdout=log_file,
+                stderr=log_file,
+                env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                process_group=0,
+            )
+
+    def request_stop(self) -> None:
+        self.process.terminate()
+        self.signal_group(signal.SIGCONT)
+
+    def wait_until_stopped(self) -> None:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.process.wait(SHUTDOWN_TIMEOUT)
+        self.kill()
+
+    def kill(self) -> None:
+        """End the node and any child that outlived it."""
+        self.signal_group(signal.SIGKILL)
+        self.process.wait()
+        assert self.process.stdin is not None
+        self.process.stdin.close()
+
+    def signal_group(self, signal_number: int) -> None:
+        if self.process.stdin and not self.process.stdin.closed:  # After `kill`, the group ID may be reused.
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                os.killpg(self.process.pid, signal_number)

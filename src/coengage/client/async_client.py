@@ -1,0 +1,299 @@
+"""The asyncio client. `Client` runs the same code on a background thread."""
+
+import asyncio
+import importlib
+import operator
+import os
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from coengage.client.connection import Endpoint, Request
+from coengage.client.failover import EndpointPool, get_body
+from coengage.client.routing import ShardRouter
+from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.results import (
+    MAX_BATCH_USERS,
+    MAX_DIRECTIVE_IDS,
+    Acknowledgement,
+    ImportProgress,
+    RecommendationBatch,
+    Recommendations,
+    SimilarItems,
+    SimilarUsers,
+)
+from coengage.core.tasks import map_concurrently
+from coengage.events.id_text import Id, format_id, format_ids
+from coengage.events.read_options import EventInput, ReadOptions
+
+Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
+
+DEFAULT_TIMEOUT_SECONDS = 10.0
+EVENT_TYPE_CACHE_SECONDS = 60.0  # A status costs etcd more than a batch of events does.
+READ_HEDGE_SECONDS = 0.015
+READ_HEDGE_FACTOR = 3  # Times the median latency. A server that batches is silent for up to twice that median.
+WRITE_HEDGE_SECONDS = 0.4  # With BUSY_HEDGE_FACTOR, a server that answers only reads delays a write by 4 s.
+BULK_HEDGE_SECONDS = 3.0
+PROBE_INTERVAL_SECONDS = 0.8
+MIN_BULK_BYTES = 64 << 10
+MIN_BULK_TIMEOUT_SECONDS = 60.0
+ROLLBACK_TIMEOUT_SECONDS = 600.0
+BUILD_POLL_SECONDS = 0.2
+BUILD_POLL_TIMEOUT_SECONDS = 60.0  # A build outlives a brief outage of the servers.
+CONCURRENT_BATCHES = 4
+
+
+def split_ids(values: Id | Iterable[Id], batch_size: int) -> list[list[str]]:
+    ids = format_ids(values)
+    return [ids[start : start + batch_size] for start in range(0, len(ids), batch_size)]
+
+
+def create_get_request(path: str, parameters: dict[str, Any]) -> Request:
+    pairs = [
+        f"{name}={quote(value, safe='') if isinstance(value, str) else str(value).lower()}"
+        for name, value in parameters.items()
+    ]
+    return Request("GET", f"{path}?{'&'.join(pairs)}")
+
+
+def create_post_request(path: str, parameters: dict[str, Any]) -> Request:
+    return Request("POST", path, msgspec.json.encode(parameters))
+
+
+def load_importer() -> None:
+    importlib.import_module("coengage.client.importer")
+    importlib.import_module("pyarrow").array([0])  # The first conversion imports pandas, if that is installed.
+
+
+class AsyncClient:
+    """A client of one cluster. The versions that it returns never decrease.
+
+    A call retries, fails over and hedges across `endpoints` for up to `timeout` seconds, and then raises
+    UnavailableError. A read that an overloaded server sheds raises it at once if the retry budget is spent.
+    An invalid request raises InvalidInputError.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        *,
+        api_key: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        urls = [endpoints] if isinstance(endpoints, str) else endpoints
+        servers = [Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls]
+        self._pool = EndpointPool(servers)
+        self._router = ShardRouter(servers)
+        self._timeout = timeout
+        self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
+        self._min_version = 0
+        self._event_types: list[str] = []
+        self._event_types_expiry = 0.0
+        self._is_importer_loaded = False
+        self._median_read_seconds = READ_HEDGE_SECONDS / READ_HEDGE_FACTOR
+        self._median_write_seconds = WRITE_HEDGE_SECONDS / 3
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self._pool.close()
+        await asyncio.sleep(0)  # Transports release their sockets in a callback.
+
+    async def recommend(
+        self,
+        user_id: Id | None = None,
+        count: int = 200,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+        seed_items: Iterable[Id] | None = None,
+        exclude_items: Iterable[Id] | None = None,
+    ) -> Recommendations:
+        """Return candidates for a user, for `seed_items`, or for both."""
+        parameters: dict[str, Any] = {} if user_id is None else {"user_id": format_id(user_id)}
+        parameters |= self._create_parameters(count, sources, exclude_seen)
+        for name, item_ids in (("seed_items", seed_items), ("exclude_items", exclude_items)):
+            if item_ids is not None:
+                parameters[name] = format_ids(item_ids)
+        create_request = create_get_request if seed_items is None and exclude_items is None else create_post_request
+        request = create_request("/v1/recommendations", parameters)
+        return await self._read(request, Recommendations, parameters.get("user_id"))
+
+    async def recommend_batch(
+        self,
+        user_ids: Iterable[Id],
+        count: int = 200,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+    ) -> list[Recommendations]:
+        """Return candidates for each user, in order. A long call can span versions."""
+
+        async def request_batch(ids: list[str]) -> list[Recommendations]:
+            parameters = {"user_ids": ids} | self._create_parameters(count, sources, exclude_seen)
+            body = await self._send(create_post_request("/v1/recommendations/batch", parameters), BULK_HEDGE_SECONDS)
+            results = msgspec.json.decode(body, type=RecommendationBatch).results
+            self._observe_version(results[0].version)
+            return results
+
+        batches = await map_concurrently(request_batch, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
+        return [result for batch in batches for result in batch]
+
+    async def get_similar_items(self, item_id: Id, count: int = 200) -> SimilarItems:
+        parameters = {"item_id": format_id(item_id)} | self._create_parameters(count)
+        return await self._read(create_get_request("/v1/similar-items", parameters), SimilarItems)
+
+    async def get_similar_users(self, user_id: Id, count: int = 200) -> SimilarUsers:
+        parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
+        return await self._read(create_get_request("/v1/similar-users", parameters), SimilarUsers)
+
+    async def explain(self, user_id: Id, count: int = 200) -> dict[str, Any]:
+        """Return a user's candidates with the seed items and the cluster behind each."""
+        parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
+        return self._decode_versioned(await self._send(create_get_request("/v1/explain", parameters)))
+
+    async def send_events(
+        self,
+        /,
+        events: EventInput,
+        *,
+        backfill: bool = False,
+        on_progress: Callable[[ImportProgress], None] | None = None,
+        **read_options: Any,
+    ) -> Acknowledgement:
+        """Save events. Large inputs are split into batches, each of which is saved whole or not at all.
+
+        `read_options` are the fields of ReadOptions. Events without a timestamp get the current time, or with
+        `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
+        """
+        # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
+        if not self._is_importer_loaded:
+            await asyncio.to_thread(load_importer)
+            self._is_importer_loaded = True
+        from coengage.client.importer import Importer
+
+        timeout = self._bulk_timeout if backfill else self._timeout
+
+        async def send_batch(request: Request) -> bytes:
+            if backfill and len(request.body) >= MIN_BULK_BYTES:
+                return await self._send(request._replace(is_bulk=True), PROBE_INTERVAL_SECONDS, timeout)
+            # All servers share the log, so hedging while the log is slow only multiplies its load.
+            hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
+            body, attempt = await self._pool.send(request, timeout, hedge_delay)
+            is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
+            self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2
+            return body
+
+        importer = Importer(send_batch, backfill, on_progress)
+        return await importer.send_events(events, ReadOptions(**read_options), self._get_event_types)
+
+    async def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Remove items from all responses, within a second and without a build."""
+        return await self._send_directives("/v1/items/hide", "item_ids", item_ids)
+
+    async def unhide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
+        return await self._send_directives("/v1/items/unhide", "item_ids", item_ids)
+
+    async def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Remove the users' events so far from responses, from later versions and from the log."""
+        return await self._send_directives("/v1/users/delete", "user_ids", user_ids)
+
+    async def get_status(self) -> dict[str, Any]:
+        return self._decode_versioned(await self._send(Request("GET", "/v1/status")))
+
+    async def build(self, on_progress: Callable[[dict[str, Any]], None] | None = None) -> dict[str, Any]:
+        """Return once a version that holds all events saved so far is served. `on_progress` receives each status."""
+        request_id = msgspec.json.decode(await self._send(Request("POST", "/v1/builds")))["request_id"]
+        while True:
+            request = Request("GET", "/v1/status")
+            status = self._decode_versioned(
+                await self._send(request, timeout=max(self._timeout, BUILD_POLL_TIMEOUT_SECONDS))
+            )
+            if on_progress:
+                on_progress(status)
+            if status["version"] and status["build"]["completed_request_id"] >= request_id:
+                return {name: status[name] for name in ("version", "log_offset", "event_count")}
+            failure = status["build"]["last_error"]
+            if failure and failure["request_id"] >= request_id:
+                raise CoengageError(f"the build failed in stage {failure['stage']}: {failure['cause']}")
+            await asyncio.sleep(BUILD_POLL_SECONDS)
+
+    async def rollback(self) -> dict[str, Any]:
+        """Republish the previous version. This is never retried, because a second rollback undoes the first."""
+        endpoint = await self._find_responsive_endpoint()
+        response = endpoint.send(Request("POST", "/v1/rollback"))
+        await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
+        if response.cancel():
+            raise UnavailableError(f"no response from {endpoint.url}; check the status before you roll back again")
+        return self._decode_versioned(get_body(response, endpoint))
+
+    async def send_request(self, method: str, target: str, body: bytes = b"") -> bytes:
+        """Call any idempotent route, and return the response body. `target` must be percent-encoded."""
+        return await self._send(Request(method, target, body), BULK_HEDGE_SECONDS, self._bulk_timeout)
+
+    async def _get_event_types(self) -> list[str]:
+        if not self._event_types or time.monotonic() > self._event_types_expiry:
+            self._event_types_expiry = time.monotonic() + EVENT_TYPE_CACHE_SECONDS
+            self._event_types = (await self.get_status())["event_types"]
+        return self._event_types
+
+    def _create_parameters(
+        self, count: int, sources: str | Iterable[str] | None = None, exclude_seen: bool = True
+    ) -> dict[str, Any]:
+        parameters: dict[str, Any] = {"count": operator.index(count)}
+        if sources is not None:
+            parameters["sources"] = sources if isinstance(sources, str) else ",".join(sources)
+        if not exclude_seen:
+            parameters["exclude_seen"] = False
+        if self._min_version:
+            parameters["min_version"] = self._min_version
+        return parameters
+
+    def _observe_version(self, version: int) -> None:
+        self._min_version = max(self._min_version, version)
+
+    def _decode_versioned(self, body: bytes) -> dict[str, Any]:
+        result = msgspec.json.decode(body)
+        self._observe_version(result["version"] or 0)
+        return result
+
+    async def _send(
+        self, request: Request, hedge_delay: float = WRITE_HEDGE_SECONDS, timeout: float | None = None
+    ) -> bytes:
+        return (await self._pool.send(request, timeout or self._timeout, hedge_delay)).body
+
+    async def _read(self, request: Request, result_type: type[Versioned], user_id: str | None = None) -> Versioned:
+        # Tracking the median keeps a distant client from hedging every request.
+        hedge_delay = max(READ_HEDGE_SECONDS, READ_HEDGE_FACTOR * self._median_read_seconds)
+        endpoint = self._router.acquire_endpoint(user_id)
+        try:
+            body, attempt = await self._pool.send(request, self._timeout, hedge_delay, endpoint)
+        finally:
+            self._router.release_endpoint(endpoint)
+        is_slower = time.monotonic() - attempt.started_at > self._median_read_seconds
+        self._median_read_seconds *= 1.05 if is_slower else 1 / 1.05
+        result = msgspec.json.decode(body, type=result_type)
+        self._observe_version(result.version)
+        if isinstance(result, Recommendations):
+            attempt.endpoint.record_degradation(result.pool_degraded)
+        return result
+
+    async def _find_responsive_endpoint(self) -> Endpoint:
+        return (await self._pool.send(Request("GET", "/healthz"), self._timeout, READ_HEDGE_SECONDS)).attempt.endpoint
+
+    async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Directives are not hedged: a paused server could apply an abandoned `hide` after a later `unhide`."""
+        total = Acknowledgement(0, 0)
+        for batch in split_ids(ids, MAX_DIRECTIVE_IDS):
+            request = create_post_request(path, {field: batch})
+            body, _ = await self._pool.send(request, self._timeout, first=await self._find_responsive_endpoint())
+            total = total.combine(msgspec.json.decode(body, type=Acknowledgement))
+        return total

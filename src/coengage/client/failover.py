@@ -1,0 +1,203 @@
+"""Load balancing, retries, failover and hedging across a cluster's servers."""
+
+import asyncio
+import math
+import random
+import ssl
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from coengage.client.connection import MAX_CONNECTIONS, Endpoint, Request, Response
+from coengage.client.retry_budget import RetryBudget
+from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, InvalidInputError, UnavailableError
+from coengage.events.read_options import describe_option
+
+RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+RETRIEVAL_PREFIXES = ("/v1/recommendations", "/v1/similar-")
+INITIAL_BACKOFF_SECONDS = 0.01
+MAX_BACKOFF_SECONDS = 1.0
+# A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
+BUSY_HEDGE_FACTOR = 10
+SILENT_PROBE_INTERVALS = 3
+
+
+class OverloadError(UnavailableError):
+    """A server shed the request, or a proxy limited its rate."""
+
+
+class Attempt(NamedTuple):
+    endpoint: Endpoint
+    started_at: float
+
+
+class Result(NamedTuple):
+    body: bytes
+    attempt: Attempt
+
+
+def describe_connection_error(error: OSError) -> str:
+    if isinstance(error, ConnectionRefusedError):
+        return "connection refused; check the URL, or start a cluster with `coengage up`"
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"certificate verify failed: {error.verify_message}; check the host and {describe_option('ca_file')}"
+    return str(error) or type(error).__name__
+
+
+def describe_problem(response: Response) -> str:
+    if response.status == 401:
+        return f"missing or unknown API key; set {describe_option('api_key')}"
+    try:
+        return str(msgspec.json.decode(response.body)["detail"])
+    except (ValueError, LookupError, TypeError):
+        return f"HTTP status {response.status}: {response.body[:200]!r}"
+
+
+def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
+    """Return a finished attempt's body. Only UnavailableError is worth a retry."""
+    try:
+        response = future.result()
+    except OSError as error:
+        raise UnavailableError(f"cannot reach {endpoint.url}: {describe_connection_error(error)}") from error
+    if response.status < 300:
+        endpoint.record_success()
+        return response.body
+    detail = describe_problem(response)
+    if response.status in RETRYABLE_STATUSES:
+        is_overloaded = response.status == 429 or detail == OVERLOAD_DETAIL
+        raise (OverloadError if is_overloaded else UnavailableError)(f"{endpoint.url} is unavailable: {detail}")
+    raise (InvalidInputError if response.status < 500 else CoengageError)(detail)
+
+
+def is_retrieval(request: Request) -> bool:
+    return request.target.startswith(RETRIEVAL_PREFIXES)
+
+
+class EndpointPool:
+    def __init__(self, endpoints: Sequence[Endpoint]) -> None:
+        if not endpoints:
+            raise InvalidInputError("endpoints must hold at least one URL")
+        self._endpoints = endpoints
+        self._next_index = random.randrange(len(endpoints))
+        self._retry_budget = RetryBudget()
+        # Excess calls wait here without timers, and without hedging against each other.
+        self._semaphores: dict[tuple[asyncio.AbstractEventLoop, bool], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONNECTIONS // 2 * len(endpoints))
+        )
+
+    def close(self) -> None:
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    async def send(
+        self, request: Request, timeout: float, hedge_delay: float = math.inf, first: Endpoint | None = None
+    ) -> Result:
+        """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
+        deadline, is_read = time.monotonic() + timeout, is_retrieval(request)
+        semaphore = self._semaphores[asyncio.get_running_loop(), is_read]  # Refused reads must not block writes.
+        if is_read and self._retry_budget.is_nearly_spent and semaphore.locked():
+            raise OverloadError("the servers are overloaded, and this client is at its limit of outstanding reads")
+        async with semaphore:
+            now = time.monotonic()
+            if is_read:
+                self._retry_budget.record_read(now)
+            if now < deadline and (result := await self._run_attempts(request, deadline, hedge_delay, first)):
+                return result
+        raise UnavailableError(f"no response to {request.method} {request.target:.100} within {timeout=} s")
+
+    async def _run_attempts(
+        self, request: Request, deadline: float, hedge_delay: float, first: Endpoint | None
+    ) -> Result | None:
+        """At `deadline`, raise the last failure, or return None if there was none."""
+        attempts: dict[asyncio.Future[Response], Attempt] = {}
+        now = time.monotonic()
+        tried = [first or self._choose_endpoint((), now)]
+        tried[0].renew_avoidance()
+        attempts[tried[0].send(request)] = Attempt(tried[0], now)
+        next_attempt_at = now + hedge_delay
+        failures: list[UnavailableError] = []
+        try:
+            while now < deadline:
+                for future in await wait_for_attempts(list(attempts), min(next_attempt_at, deadline) - now):
+                    attempt = attempts.pop(future)
+                    try:
+                        return Result(get_body(future, attempt.endpoint), attempt)
+                    except UnavailableError as error:
+                        failures.append(error)
+                        backoff_seconds = self._handle_failure(attempt.endpoint, failures)
+                        if self._acquire_retry(request, error):
+                            next_attempt_at = time.monotonic() + backoff_seconds
+                        elif not attempts:
+                            raise
+                now = time.monotonic()
+                if not next_attempt_at <= now < deadline:
+                    continue
+                if attempts:
+                    next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay, request.is_bulk)
+                    if now < next_attempt_at:
+                        continue
+                    for attempt in attempts.values():
+                        attempt.endpoint.record_failure()
+                    hedge_delay *= 2
+                tried.append(self._choose_endpoint(tried, now, [attempt.endpoint for attempt in attempts.values()]))
+                attempts[tried[-1].send(request)] = Attempt(tried[-1], now)
+                next_attempt_at = now + hedge_delay
+        finally:
+            for future in attempts:
+                if not future.cancel():
+                    future.exception()  # Otherwise asyncio logs a failure that arrived together with the result.
+        if failures:
+            raise failures[-1]
+        return None
+
+    def _acquire_retry(self, request: Request, error: UnavailableError) -> bool:
+        """Only shed reads use the budget, so that an outage or a version switch fails no call, and no write is lost."""
+        return not (isinstance(error, OverloadError) and is_retrieval(request)) or self._retry_budget.acquire_retry()
+
+    def _choose_endpoint(self, tried: Sequence[Endpoint], now: float, pending: Sequence[Endpoint] = ()) -> Endpoint:
+        """Rotate over the endpoints. Prefer those that this request has tried least, then those not avoided."""
+        self._next_index = (self._next_index + 1) % len(self._endpoints)
+        endpoint = self._endpoints[self._next_index]
+        if not tried and max(endpoint.avoided_until, endpoint.degraded_until) <= now:
+            return endpoint
+        return min(
+            self._endpoints,
+            key=lambda other: (
+                other in pending,
+                tried.count(other),
+                max(other.avoided_until, now),
+                other.degraded_until > now,
+                random.random(),
+            ),
+        )
+
+    def _handle_failure(self, endpoint: Endpoint, failures: Sequence[UnavailableError]) -> float:
+        """Return the seconds until the next attempt: none until every endpoint has failed once more."""
+        endpoint.record_failure()
+        round_count, remainder = divmod(len(failures), len(self._endpoints))
+        if remainder:
+            return 0.0
+        if not any(other.received_at for other in self._endpoints):
+            raise failures[-1]  # No server has ever answered, so the URLs are probably wrong.
+        return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
+
+
+def get_hedge_time(attempt: Attempt, hedge_delay: float, is_bulk: bool) -> float:
+    """Return a past time if `attempt` should be hedged now, or else the time of the next check."""
+    if is_bulk:
+        timeout = SILENT_PROBE_INTERVALS * hedge_delay
+        attempt.endpoint.send_probe(timeout)
+        silent_since = max(attempt.started_at, attempt.endpoint.probe_answered_at)
+        return min(silent_since + timeout, time.monotonic() + hedge_delay)
+    silent_since = max(attempt.started_at, attempt.endpoint.received_at)
+    return min(silent_since + hedge_delay, attempt.started_at + BUSY_HEDGE_FACTOR * hedge_delay)
+
+
+async def wait_for_attempts(futures: list[asyncio.Future[Response]], timeout: float) -> set[asyncio.Future[Response]]:
+    timeout += 0.001  # uvloop rounds timers to milliseconds, and waking early would spin.
+    if not futures:
+        return await asyncio.sleep(timeout, set())
+    return (await asyncio.wait(futures, timeout=timeout, return_when=asyncio.FIRST_COMPLETED))[0]

@@ -1,0 +1,76 @@
+"""Sends a user's request to a server of that user's shard, which saves a round. See journal/network-tail.md."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from coengage.client.connection import Endpoint, Request, Response
+from coengage.core.results import Readiness
+from coengage.core.slots import SLOT_COUNT, compute_slot
+
+# Each server is asked for its slots when both this time has passed and this many requests per server were sent.
+REFRESH_SECONDS = 5.0
+REFRESH_REQUEST_COUNT = 100
+# A server gets at most LOAD_MARGIN more than MAX_LOAD_RATIO times its share of the outstanding requests. The share
+# is that of their recent peak, because batching makes their number oscillate.
+MAX_LOAD_RATIO = 1.25
+LOAD_MARGIN = 4
+PEAK_DECAY = 0.05  # Per request.
+
+
+class ShardRouter:
+    """Any server answers any request, so an outdated route costs only time."""
+
+    def __init__(self, endpoints: Sequence[Endpoint]) -> None:
+        self._slots = dict.fromkeys(endpoints, range(0))
+        self._owners: list[list[Endpoint]] = [[]] * SLOT_COUNT
+        self._outstanding_counts: dict[Endpoint | None, int] = dict.fromkeys([*endpoints, None], 0)
+        self._total_count = self._count_since_refresh = 0
+        self._peak_count = self._next_refresh_at = 0.0
+
+    def acquire_endpoint(self, user_id: str | None) -> Endpoint | None:
+        """Return the least busy server of the user's shard, or None for any. Pass the result to `release_endpoint`."""
+        now, endpoint_count = time.monotonic(), len(self._slots)
+        self._count_since_refresh += endpoint_count > 1
+        if self._count_since_refresh > REFRESH_REQUEST_COUNT * endpoint_count and now > self._next_refresh_at:
+            self._refresh_slots(now)
+        self._total_count += 1
+        self._peak_count = max(self._total_count, self._peak_count - PEAK_DECAY)
+        limit = LOAD_MARGIN + MAX_LOAD_RATIO * self._peak_count / endpoint_count
+        candidates = [
+            (owner.degraded_until > now, self._outstanding_counts[owner], random.random(), owner)
+            for owner in (self._owners[compute_slot(user_id.encode())] if user_id else ())
+            if owner.avoided_until <= now
+        ]
+        endpoint = min(candidates)[-1] if candidates else None
+        if self._outstanding_counts[endpoint] > limit:
+            endpoint = None  # Rather than an owner whose responses are degraded.
+        self._outstanding_counts[endpoint] += 1
+        return endpoint
+
+    def release_endpoint(self, endpoint: Endpoint | None) -> None:
+        self._outstanding_counts[endpoint] -= 1
+        self._total_count -= 1
+
+    def _refresh_slots(self, now: float) -> None:
+        self._count_since_refresh, self._next_refresh_at = 0, now + REFRESH_SECONDS
+        for endpoint in self._slots:
+            response = endpoint.send(Request("GET", "/readyz"))
+            response.add_done_callback(functools.partial(self._update_slots, endpoint))
+            asyncio.get_running_loop().call_later(REFRESH_SECONDS, response.cancel)
+
+    def _update_slots(self, endpoint: Endpoint, response: asyncio.Future[Response]) -> None:
+        slots = range(0)
+        with contextlib.suppress(asyncio.CancelledError, OSError, ValueError):
+            slots = range(*msgspec.json.decode(response.result().body, type=Readiness).slots)
+        if slots != self._slots[endpoint]:
+            self._slots[endpoint] = slots
+            self._owners = [
+                [owner for owner, owned_slots in self._slots.items() if slot in owned_slots]
+                for slot in range(SLOT_COUNT)
+            ]

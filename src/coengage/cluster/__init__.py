@@ -1,1 +1,0 @@
-"""The etcd client, membership, credentials and the file service."""

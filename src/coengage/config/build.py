@@ -1,0 +1,23 @@
+"""The [build] section."""
+
+from pydantic import ByteSize, Field
+
+from coengage.config.base import Duration, Section
+
+
+class BuildConfig(Section):
+    refresh_interval: Duration = 3600.0
+    """Time between the log cuts of scheduled builds."""
+    history_window: Duration | None = None
+    """How far back a build reads, in acknowledgement time. Unlimited if unset."""
+    seed: int = Field(default=0, ge=0, lt=1 << 63)
+    """Seed of all sampling and training."""
+    encoder: str = "coengage.model.encoder:NeighborEncoder"
+    """The encoder class, as "module:Class"."""
+    task_memory: ByteSize = Field(default=ByteSize(2 << 30), ge=1 << 20)
+    """Memory that one build task may use, such as "2GiB". A worker runs one task per thread."""
+    # Set 0 if nobody exports: workers then need a third less disk space. See journal/disk-use.md.
+    exportable_versions: int = Field(default=2, ge=0, le=2)
+    """Versions whose export files workers keep. With 1, a publication or rollback breaks exports; 0 disables them."""
+    freshness_deadline: Duration = 4 * 3600.0
+    """Time within which a saved event must reach a published version. A build that would miss it gets lower budgets."""

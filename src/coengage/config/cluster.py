@@ -1,0 +1,66 @@
+"""The [cluster], [node] and [security] sections."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+from pydantic import AwareDatetime, Field, StringConstraints
+
+from coengage.config.base import Section
+
+Role = Literal["storage", "server", "controller", "worker"]
+Scope = Literal["read", "write", "admin"]
+Address = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9_.-]+:[0-9]{1,5}$")]
+
+PORTS_PER_NODE = 4
+_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]*$"
+
+
+class ClusterConfig(Section):
+    storage_nodes: tuple[Address, ...] = ()
+    """The "host:port" of every storage node, in the same order on all nodes."""
+    bootstrap_until: AwareDatetime | None = None
+    """Until this time, the storage nodes create a new cluster if all of them are empty. `coengage init` sets it."""
+    etcd_socket_directory: Path | None = None
+    """Set by `coengage up`: etcd members connect through Unix sockets here, so that their data names no ports."""
+
+    @property
+    def majority(self) -> int:
+        return len(self.storage_nodes) // 2 + 1
+
+
+class NodeConfig(Section):
+    name: str = Field(default="node", pattern=_NAME_PATTERN)
+    """The node's name, unique in the cluster."""
+    host: str = Field(default="127.0.0.1", pattern=_NAME_PATTERN)
+    """The host name or IPv4 address that the node binds and advertises."""
+    port: int = Field(default=8500, ge=1, le=65536 - PORTS_PER_NODE)
+    """The first of the node's consecutive internal ports. The file service listens on it."""
+    http_port: int = Field(default=8400, ge=1, le=65535)
+    """A server's public port."""
+    data_directory: Path = Path("data")
+    """Where the node stores its files."""
+    threads: int | None = Field(default=None, ge=1)
+    """A worker's concurrent tasks (one per core if unset), or the threads of a storage node's etcd (4 if unset)."""
+    etcd_path: Path | None = None
+    """A storage node's etcd executable. If unset, a supported one on PATH, or else one from conda-forge."""
+    reserved_disk_mib: int = Field(default=512, ge=0)
+    """Free disk space that the file service leaves unused, so that etcd keeps running on a full disk."""
+
+    @property
+    def address(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+class SecurityConfig(Section):
+    secrets_directory: Path | None = None
+    """The credentials of the internal ports, relative to the configuration file. Required to bind beyond loopback."""
+    # Off because TLS multiplies the CPU cost of file transfers and shard reads. Turn it on if others can read or
+    # alter the network's traffic. See journal/peer-authentication.md.
+    encrypt_data: bool = False
+    """Use mutual TLS for file transfers and shard reads, which are otherwise authenticated but not encrypted."""
+    api_keys: dict[Scope, tuple[str, ...]] = {}  # noqa: RUF012
+    """Bearer tokens by scope. Required to bind beyond loopback."""
+    tls_certificate: Path | None = None
+    """PEM certificate chain of the public port."""
+    tls_key: Path | None = None
+    """PEM private key of the public port."""

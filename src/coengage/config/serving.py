@@ -1,0 +1,33 @@
+"""The [serving] section."""
+
+from typing import Literal
+
+from pydantic import ByteSize, Field
+
+from coengage.config.base import Duration, Section
+from coengage.core.slots import SLOT_COUNT
+
+
+class ServingConfig(Section):
+    shards: int = Field(default=2, ge=1, le=SLOT_COUNT)
+    """Shard count of the next version. The servers are spread evenly over the shards."""
+    processes: int = Field(default=1, ge=1)
+    """Request processes per server."""
+    stale_after: Duration = 6 * 3600.0
+    """Graph age, from the log cut, after which responses are stale."""
+    stale_policy: Literal["flag", "refuse"] = "flag"
+    """Whether stale responses are flagged or refused with 503."""
+    pool_window: Duration = 900.0
+    """How long an event keeps its user in the active pool."""
+    pool_max_lag: Duration = 1.0
+    """Lag behind the log after which responses report a degraded pool."""
+    live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20)
+    """Upper bound on a server's live state per version, such as "8GiB". Most is allocated as events arrive."""
+    standby_duration: Duration = 900.0
+    """How long the previous version stays in memory, so that a rollback replays only the events since the switch."""
+    max_batch_delay: Duration = 0.025
+    """The longest time that a request waits for others to share its batch. An unloaded server doesn't wait."""
+    max_connections: int = Field(default=10_000, ge=1)
+    """Client connections per request process. Further connections get 503."""
+    client_timeout: Duration = 10.0
+    """How long a client may stall while it sends a request or reads a response."""

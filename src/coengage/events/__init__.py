@@ -1,0 +1,1 @@
+"""The event schema, and the decoding, reading and validation of events."""

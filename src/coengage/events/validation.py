@@ -1,0 +1,160 @@
+"""Validation of events, and their normalization to EVENT_SCHEMA."""
+
+import numbers
+import reprlib
+from collections.abc import Collection
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_SCHEMA, MAX_ID_BYTES, InvalidEventError
+from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, convert_timestamps
+
+_VIEW_TYPES = (pa.string_view(), pa.binary_view())
+_TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
+_EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
+_DICTIONARY_TYPES = (_EVENT_TYPE_TYPE, pa.dictionary(pa.int8(), pa.string()))
+_INTEGER_ID_RANGE = range(-(2**63), 2**64)
+_MISSING_VALUE = "a value is required"
+
+
+def normalize_events(table: pa.Table, event_types: Collection[str] | None, default_timestamp: int) -> pa.Table:
+    """Return `table` in EVENT_SCHEMA, or raise InvalidEventError. If `event_types` is None, every type is valid."""
+    if table.num_rows == 0:
+        return EVENT_SCHEMA.empty_table()
+    if event_types and _is_normalized(table, event_types):
+        return table
+    columns = [
+        _normalize_ids(_get_column(table, "user_id", is_required=True), "user_id"),
+        _normalize_ids(_get_column(table, "item_id", is_required=True), "item_id"),
+        _normalize_event_types(_get_column(table, "event_type"), event_types),
+        convert_timestamps(_decode_column(_get_column(table, "timestamp"), "timestamp"), default_timestamp),
+    ]
+    return pa.Table.from_arrays(columns, schema=EVENT_SCHEMA)
+
+
+def validate_id(value: object, field: str, row: int | None = None) -> str:
+    """Return the string form of a string or integer ID."""
+    if isinstance(value, str):
+        try:
+            byte_count = len(value.encode())
+        except UnicodeEncodeError as error:
+            raise InvalidEventError(row, field, f"expected valid Unicode, got {reprlib.repr(value)}") from error
+        if not 1 <= byte_count <= MAX_ID_BYTES:
+            raise InvalidEventError(row, field, _describe_invalid_length(byte_count))
+        return value
+    if isinstance(value, numbers.Integral) and not isinstance(value, bool) and int(value) in _INTEGER_ID_RANGE:
+        return str(int(value))
+    cause = f"expected a string or an integer of at most 64 bits, got {reprlib.repr(value)}"
+    raise InvalidEventError(row, field, _MISSING_VALUE if value is None else cause)
+
+
+def _describe_invalid_length(byte_count: int) -> str:
+    return f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes, got {byte_count or 'an empty string'}"
+
+
+def _get_column(table: pa.Table, field: str, *, is_required: bool = False) -> pa.ChunkedArray:
+    indexes = table.schema.get_all_field_indices(field)
+    if len(indexes) > 1 or (is_required and not indexes):
+        raise InvalidEventError(None, field, f"expected one column of this name, got {len(indexes)}")
+    return table.column(indexes[0]) if indexes else pa.chunked_array([pa.nulls(table.num_rows)])
+
+
+def _get_byte_lengths(array: pa.Array) -> pa.Array:
+    if pa.types.is_dictionary(array.type):
+        return _get_byte_lengths(array.dictionary).take(array.indices)
+    if array.type in _VIEW_TYPES:  # Arrow has no length kernel for views. A view is four int32, the length first.
+        views = np.frombuffer(array.buffers()[1] or b"", np.int32, 4 * len(array), 16 * array.offset)
+        return pc.if_else(array.is_valid(), views[::4], None)
+    return pc.binary_length(array)
+
+
+def _decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+    """Remove dictionary encoding, and convert every text type to `string`."""
+    is_dictionary = pa.types.is_dictionary(column.type)
+    value_type = column.type.value_type if is_dictionary else column.type
+    if value_type not in _TEXT_TYPES:
+        return column.cast(value_type) if is_dictionary and pa.types.is_primitive(value_type) else column
+    # Lengths are checked first, because decoding repeats a long dictionary value or view in every row.
+    lengths = pa.chunked_array([_get_byte_lengths(chunk) for chunk in column.chunks])
+    if (pc.max(lengths).as_py() or 0) > MAX_ID_BYTES:
+        row = pc.index(pc.greater(lengths, MAX_ID_BYTES), True).as_py()
+        raise InvalidEventError(row, field, _describe_invalid_length(lengths[row].as_py()))
+    if column.type == pa.string():
+        return column
+    if is_dictionary:
+        column = pa.chunked_array([chunk.dictionary.cast(pa.binary()).take(chunk.indices) for chunk in column.chunks])
+    try:
+        return column.cast(pa.string())
+    except pa.ArrowInvalid:
+        for row, value in enumerate(column.cast(pa.large_binary()).to_pylist()):
+            if value and value.decode(errors="ignore").encode() != value:
+                raise InvalidEventError(row, field, f"expected valid UTF-8, got {reprlib.repr(value)}") from None
+        raise
+
+
+def _is_normalized(table: pa.Table, event_types: Collection[str]) -> bool:
+    """Recognize a valid table as the client library sends it, with as few calls as possible."""
+    if not table.schema.equals(EVENT_SCHEMA, check_metadata=True) or len(batches := table.to_batches()) != 1:
+        return False
+    user_ids, item_ids, types, timestamps = batches[0].columns
+    if user_ids.null_count or item_ids.null_count or types.null_count or timestamps.null_count:
+        return False
+    values = np.frombuffer(timestamps.buffers()[1], np.int64, len(timestamps), 8 * timestamps.offset)
+    if values[values.argmin()] < MIN_TIMESTAMP or values[values.argmax()] > MAX_TIMESTAMP:
+        return False
+    return (
+        _has_valid_lengths(user_ids) and _has_valid_lengths(item_ids) and _has_only_types(types.dictionary, event_types)
+    )
+
+
+def _has_valid_lengths(array: pa.StringArray) -> bool:
+    """Check the offsets. An Arrow kernel call, and even NumPy's `max`, would cost more than all of this."""
+    offsets = np.frombuffer(array.buffers()[1], np.uint32, len(array) + 1, 4 * array.offset)
+    lengths = offsets[1:] - offsets[:-1]
+    return lengths[lengths.argmin()] > 0 and lengths[lengths.argmax()] <= MAX_ID_BYTES
+
+
+def _convert_to_strings(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+    """Return `column` as strings of 1 to MAX_ID_BYTES bytes. Nulls are kept."""
+    if column.type == pa.string() and column.num_chunks == 1 and _has_valid_lengths(column.chunk(0)):
+        return column
+    column = _decode_column(column, field)
+    if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
+        return column.cast(pa.string())
+    if column.type != pa.string():
+        raise InvalidEventError(None, field, f"expected strings or integers, got a column of type {column.type}")
+    lengths = pc.binary_length(column)
+    if pc.min(lengths).as_py() == 0:
+        raise InvalidEventError(pc.index(lengths, 0).as_py(), field, _describe_invalid_length(0))
+    return column
+
+
+def _normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+    # Nulls are reported before the type, because one null turns a pandas integer column into floats.
+    ids = column if column.null_count else _convert_to_strings(column, field)
+    if ids.null_count:
+        raise InvalidEventError(pc.index(ids.is_null(), True).as_py(), field, _MISSING_VALUE)
+    return ids
+
+
+def _normalize_event_types(column: pa.ChunkedArray, event_types: Collection[str] | None) -> pa.DictionaryArray:
+    is_encoded = column.type in _DICTIONARY_TYPES and column.num_chunks == 1 and not column.null_count
+    if is_encoded and event_types and _has_only_types((types := column.chunk(0)).dictionary, event_types):
+        return types if types.type == _EVENT_TYPE_TYPE else types.cast(_EVENT_TYPE_TYPE)
+    if column.null_count == len(column):
+        encoded = pa.DictionaryArray.from_arrays(np.zeros(len(column), np.int32), [DEFAULT_EVENT_TYPE])
+    else:
+        names = _convert_to_strings(column, "event_type")
+        encoded = (names.fill_null(DEFAULT_EVENT_TYPE) if names.null_count else names).dictionary_encode()
+        encoded = encoded.combine_chunks()
+    if event_types is not None and not _has_only_types(encoded.dictionary, event_types):
+        row = pc.index(pc.is_in(encoded.dictionary_decode(), pa.array(list(event_types))), False).as_py()
+        cause = f"expected one of {', '.join(event_types)}, got {encoded[row].as_py()!r}"
+        raise InvalidEventError(row, "event_type", cause)
+    return encoded
+
+
+def _has_only_types(dictionary: pa.Array, event_types: Collection[str]) -> bool:
+    return len(dictionary) <= len(event_types) and all(name in event_types for name in dictionary.to_pylist())

@@ -1,0 +1,1 @@
+"""The serving files: format, writing and validation."""

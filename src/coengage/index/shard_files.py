@@ -1,0 +1,74 @@
+"""One shard's memory-mapped serving files, grouped by table."""
+
+import itertools
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from coengage.core.array_file import Arrays, decode_arrays, map_file
+from coengage.core.errors import CorruptFileError
+from coengage.core.files import FileReference
+from coengage.core.manifest import Manifest
+from coengage.index.formats import FORMAT_VERSION, TABLE_NAMES
+from coengage.jit.memory import CACHE_LINE_SIZE, map_aligned_file
+
+
+class Part(NamedTuple):
+    first_index: int
+    end_index: int
+    arrays: Arrays
+
+
+class ShardFiles:
+    def __init__(self, manifest: Manifest, shard: int, files_path: Path) -> None:
+        """`files_path` is the directory of the files, or their image."""
+        references = manifest.get_serving_files(shard)
+        self.files = list(map(_decode_file, references, map_files(references, files_path)))
+        common_files = [arrays for arrays in self.files if "cluster_shape" in arrays]
+        if len(common_files) != 1:
+            raise CorruptFileError(f"expected 1 file with the common arrays, got {len(common_files)}")
+        self.common = common_files[0]
+        self.cluster_count, self.branch_count = map(int, self.common["cluster_shape"])
+
+    def get_parts(self, table: int) -> list[Part]:
+        """Return the non-empty parts of `table`, in index order."""
+        prefix = f"{TABLE_NAMES[table]}."
+        tables = [
+            {name.removeprefix(prefix): array for name, array in arrays.items() if name.startswith(prefix)}
+            for arrays in self.files
+        ]
+        parts = [Part(int(arrays["range"][0]), int(arrays["range"][1]), arrays) for arrays in tables if arrays]
+        return sorted((part for part in parts if part.first_index != part.end_index), key=lambda part: part[:2])
+
+    def is_replicated(self, table: int) -> bool:
+        """Return whether this shard holds all rows of `table`."""
+        return (
+            sum(part.end_index - part.first_index for part in self.get_parts(table)) == self.get_boundaries(table)[-1]
+        )
+
+    def get_boundaries(self, table: int) -> list[int]:
+        """Return each shard's first index in `table`, then the row count."""
+        name = TABLE_NAMES[table]
+        if name == "cluster_lists":
+            return [0, self.cluster_count]
+        return self.common["item_boundaries" if name.startswith("item") else "user_boundaries"].tolist()
+
+
+def compute_image_offsets(files: Sequence[FileReference]) -> list[int]:
+    """Return the offset of each of `files` in their image, which is their concatenation, and then its size."""
+    return [0, *itertools.accumulate(file.size + -file.size % CACHE_LINE_SIZE for file in files)]
+
+
+def map_files(files: Sequence[FileReference], files_path: Path) -> list[memoryview]:
+    if files_path.is_dir():
+        return [map_file(files_path / file.name) for file in files]
+    image, offsets = map_aligned_file(files_path, writable=False).data, compute_image_offsets(files)
+    return [image[offset : offset + file.size] for file, offset in zip(files, offsets, strict=False)]
+
+
+def _decode_file(file: FileReference, content: memoryview) -> Arrays:
+    arrays = decode_arrays(content)
+    format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
+    if format_version != [FORMAT_VERSION]:
+        raise CorruptFileError(f"serving file {file.name} has {format_version=}, expected {FORMAT_VERSION}")
+    return arrays

@@ -1,0 +1,1 @@
+"""Support for numba kernels: compilation, intrinsics, vectors, memory and system calls."""

@@ -1,0 +1,200 @@
+"""A vector of 16 int32 lanes for kernels, which LLVM maps to the SIMD instructions of the host.
+
+`+`, `-`, `*`, `&` and `>>` (logical) work by lane, and an integer operand is broadcast. The signed comparisons
+`>=`, `<=` and `!=` return an integer with one bit per lane.
+"""
+
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.core.registry import cpu_target
+from numba.extending import lower_builtin, models, register_model, type_callable
+
+from coengage.jit.intrinsics import cast_pointer, define_intrinsic
+
+LANE_COUNT = 16
+VECTOR_SIZE = 4 * LANE_COUNT
+
+_INT32, _INT64 = ir.IntType(32), ir.IntType(64)
+_LANES, _FLOATS, _MASK = (ir.VectorType(lane, LANE_COUNT) for lane in (_INT32, ir.FloatType(), ir.IntType(1)))
+_BYTES = ir.VectorType(ir.IntType(8), VECTOR_SIZE)
+_VectorType = type("_VectorType", (types.Type,), {"__module__": __name__})
+VECTOR = _VectorType("int32x16")
+_pair = types.UniTuple(VECTOR, 2)
+register_model(_VectorType)(lambda manager, vector_type: models.PrimitiveModel(manager, vector_type, _LANES))
+
+
+def has_cpu_feature(name: str) -> bool:
+    _, _, features = cpu_target.target_context.codegen().magic_tuple()
+    return f"+{name}" in features.split(",")
+
+
+def emit_shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any = None) -> Any:
+    """Select elements of `first`, followed by those of `second` or by zeros."""
+    indexes = list(indexes)
+    return builder.shuffle_vector(first, second or first.type(None), ir.VectorType(_INT32, len(indexes))(indexes))
+
+
+def _broadcast(builder: Any, value: Any) -> Any:
+    vector = builder.insert_element(ir.VectorType(value.type, LANE_COUNT)(None), value, _INT32(0))
+    return emit_shuffle(builder, vector, [0] * LANE_COUNT)
+
+
+def _emit_comparison(symbol: str, builder: Any, left: Any, right: Any) -> Any:
+    return builder.zext(builder.bitcast(builder.icmp_signed(symbol, left, right), ir.IntType(LANE_COUNT)), _INT64)
+
+
+def _define_operator(function: Any, result_type: Any, generate: Callable[[Any, Any, Any], Any]) -> None:
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        operands = [
+            value
+            if value_type == VECTOR
+            else _broadcast(builder, context.cast(builder, value, value_type, types.int32))
+            for value, value_type in zip(arguments, signature.args, strict=True)
+        ]
+        return generate(builder, *operands)
+
+    type_callable(function)(lambda _context: lambda left, right: result_type if VECTOR in (left, right) else None)
+    for operand_types in ((VECTOR, VECTOR), (VECTOR, types.Integer), (types.Integer, VECTOR)):
+        lower_builtin(function, *operand_types)(emit)
+
+
+for _name, _instruction in {"add": "add", "sub": "sub", "mul": "mul", "and_": "and_", "rshift": "lshr"}.items():
+    _define_operator(getattr(operator, _name), VECTOR, getattr(ir.IRBuilder, _instruction))
+for _name, _symbol in {"ge": ">=", "le": "<=", "ne": "!="}.items():
+    _define_operator(getattr(operator, _name), types.int64, partial(_emit_comparison, _symbol))
+
+
+def emit_load(builder: Any, address: Any, vector_type: Any = _LANES) -> Any:
+    return builder.load(cast_pointer(builder, address, vector_type), align=1)
+
+
+def emit_store(builder: Any, address: Any, vector: Any) -> None:
+    builder.store(vector, cast_pointer(builder, address, vector.type), align=1)
+
+
+def _emit_load_halves(builder: Any, address: Any) -> Any:
+    words = emit_load(builder, address, ir.VectorType(_INT32, 2 * LANE_COUNT))
+    return cgutils.pack_array(
+        builder, [emit_shuffle(builder, words, range(half, 2 * LANE_COUNT, 2)) for half in (0, 1)]
+    )
+
+
+def _emit_load_quarters(builder: Any, address: Any, start: int, stride: int) -> Any:
+    """Return the bytes of four 16-byte loads."""
+    addresses = (builder.add(address, _INT64(start + stride * quarter)) for quarter in range(4))
+    quarters = [emit_load(builder, source, ir.VectorType(ir.IntType(8), 16)) for source in addresses]
+    low, high = (emit_shuffle(builder, quarters[index], range(32), quarters[index + 1]) for index in (0, 2))
+    return emit_shuffle(builder, low, range(VECTOR_SIZE), high)
+
+
+def _emit_load_packed(builder: Any, address: Any) -> Any:
+    """Two overlapping vectors cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
+    if has_cpu_feature("avx512vbmi"):
+        head, tail = (emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
+        positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
+    else:  # Other CPUs shuffle bytes only within each 16.
+        head, tail = (_emit_load_quarters(builder, address, start, 20) for start in (0, 4))
+        offsets = [*range(16), *range(VECTOR_SIZE + 12, VECTOR_SIZE + 16)]
+        positions = [start + offset for start in range(0, VECTOR_SIZE, 16) for offset in offsets]
+    words, next_words = (
+        builder.bitcast(
+            emit_shuffle(builder, head, (positions[start + index + index // 4] for index in range(VECTOR_SIZE)), tail),
+            _LANES,
+        )
+        for start in (0, 1)
+    )
+    return cgutils.pack_array(builder, [words, builder.lshr(next_words, _LANES([24] * LANE_COUNT))])
+
+
+def _emit_load_fourths(builder: Any, address: Any) -> Any:
+    words = emit_load(builder, address, ir.VectorType(_INT32, 4 * LANE_COUNT))
+    return emit_shuffle(builder, words, range(3, 4 * LANE_COUNT, 4))
+
+
+def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
+    """Return the intrinsic `store(address, first, second)`, which writes a record per lane.
+
+    Byte `n` of a record is `template[n]` plus byte `positions[n]` of the lane's 8 bytes in the two vectors.
+    """
+    indexes = [
+        4 * lane + position % 4 + position // 4 * VECTOR_SIZE for lane in range(LANE_COUNT) for position in positions
+    ]
+
+    def emit_records(builder: Any, address: Any, first: Any, second: Any) -> None:
+        for start in range(0, len(indexes), VECTOR_SIZE):
+            part = slice(start, start + VECTOR_SIZE)
+            records = emit_shuffle(
+                builder, builder.bitcast(first, _BYTES), indexes[part], builder.bitcast(second, _BYTES)
+            )
+            records = builder.add(records, records.type(list((template * LANE_COUNT)[part])))
+            emit_store(builder, builder.add(address, _INT64(start)), records)
+
+    return define_intrinsic(types.void(types.int64, VECTOR, VECTOR), emit_records)
+
+
+def expand_mask(builder: Any, mask: Any) -> Any:
+    return builder.bitcast(builder.trunc(mask, ir.IntType(LANE_COUNT)), _MASK)
+
+
+def _emit_scale(builder: Any, vector: Any, factor: Any) -> Any:
+    return builder.fptosi(builder.fmul(builder.sitofp(vector, _FLOATS), _broadcast(builder, factor)), _LANES)
+
+
+def _emit_order(builder: Any, left: Any, right: Any) -> list[Any]:
+    is_greater = builder.icmp_signed(">", left, right)
+    return [builder.select(is_greater, left, right), builder.select(is_greater, right, left)]
+
+
+def _emit_network(distances: tuple[int, ...], builder: Any, vector: Any) -> Any:
+    """For each distance, order every lane with lane `lane ^ distance`."""
+    for distance in distances:
+        partners = [lane ^ distance for lane in range(LANE_COUNT)]
+        larger, smaller = _emit_order(builder, vector, emit_shuffle(builder, vector, partners))
+        vector = builder.select(_MASK([lane < partner for lane, partner in enumerate(partners)]), larger, smaller)
+    return vector
+
+
+load_vector = define_intrinsic(VECTOR(types.int64), emit_load)
+store_vector = define_intrinsic(types.void(types.int64, VECTOR), emit_store)
+# The low and the high halves of 16 consecutive 64-bit words.
+load_halves = define_intrinsic(_pair(types.int64), _emit_load_halves)
+# 16 consecutive records of a 32-bit word and a byte.
+load_packed = define_intrinsic(_pair(types.int64), _emit_load_packed)
+# The last words of 16 consecutive records of four 32-bit words.
+load_fourths = define_intrinsic(VECTOR(types.int64), _emit_load_fourths)
+# The lanes `first`, `first + 1`, and so on.
+number_lanes = define_intrinsic(
+    VECTOR(types.int32),
+    lambda builder, first: builder.add(_broadcast(builder, first), _LANES(list(range(LANE_COUNT)))),
+)
+# Sets the lanes of a bit mask to -1.
+invalidate_lanes = define_intrinsic(
+    VECTOR(VECTOR, types.int64),
+    lambda builder, vector, mask: builder.select(expand_mask(builder, mask), _LANES([-1] * LANE_COUNT), vector),
+)
+scale_lanes = define_intrinsic(VECTOR(VECTOR, types.float32), _emit_scale)
+reverse_lanes = define_intrinsic(
+    VECTOR(VECTOR), lambda builder, vector: emit_shuffle(builder, vector, reversed(range(LANE_COUNT)))
+)
+limit_lanes = define_intrinsic(
+    VECTOR(VECTOR, types.int32),
+    lambda builder, vector, limit: _emit_order(builder, vector, _broadcast(builder, limit))[1],
+)
+# The maximum and the minimum of each lane.
+order_vectors = define_intrinsic(
+    _pair(VECTOR, VECTOR), lambda builder, left, right: cgutils.pack_array(builder, _emit_order(builder, left, right))
+)
+# Both sort in descending order.
+sort_lanes = define_intrinsic(VECTOR(VECTOR), partial(_emit_network, (1, 3, 1, 7, 2, 1, 15, 4, 2, 1)))
+sort_bitonic_lanes = define_intrinsic(VECTOR(VECTOR), partial(_emit_network, (8, 4, 2, 1)))
+count_lanes = define_intrinsic(types.int64(types.int64), ir.IRBuilder.ctpop)
+find_first_lane = define_intrinsic(types.int64(types.int64), lambda builder, mask: builder.cttz(mask, cgutils.true_bit))
+find_last_lane = define_intrinsic(
+    types.int64(types.int64), lambda builder, mask: builder.sub(_INT64(63), builder.ctlz(mask, cgutils.true_bit))
+)

@@ -1,0 +1,1 @@
+"""Merging, repair and removal of segments."""

@@ -1,0 +1,1 @@
+"""Reads of newly committed segments."""

@@ -1,0 +1,105 @@
+"""Periodic linearizable reads of the newly committed segments."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import asdict
+from typing import Any, NamedTuple
+
+import structlog
+
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks
+from coengage.etcd.client import EtcdClient, Range, RangeResult
+from coengage.log.catalog import COMMIT_COUNTER_KEY, RECENT_PREFIX, Catalog, decode_catalog, read_catalog
+from coengage.log.epoch import AttachedRead
+
+_MAX_POLL_INTERVAL = 0.2
+_POLLS_PER_MAX_LAG = 5
+_COMMIT_TOLERANCE = 0.4  # A commit carries the next poll if it is at most this many intervals early or late.
+
+logger = structlog.get_logger(__name__)
+
+
+class Poll(NamedTuple):
+    started_at: float  # Monotonic. Every commit that was acknowledged earlier is at or below `catalog.revision`.
+    after_revision: int
+    catalog: Catalog  # The segments that hold the offsets above `after_revision`.
+
+
+class EtcdPoller:
+    def __init__(self, config: Config, etcd: EtcdClient) -> None:
+        self.interval = min(_MAX_POLL_INTERVAL, config.serving.pool_max_lag / _POLLS_PER_MAX_LAG)
+        self._etcd = etcd
+        self._started_at = -math.inf
+        self._revision = self._commit_count = 0
+        self._attached_at = -math.inf  # The start of the last poll that a commit carried.
+        self._attached_result: asyncio.Future[tuple[float, RangeResult]] | None = None
+
+    def create_attached_read(self) -> AttachedRead | None:
+        """Return the waiting poll as part of a commit that starts now, which saves etcd a request."""
+        future, now = self._attached_result, time.monotonic()
+        if future is None or future.done() or now - self._attached_at < (1 - _COMMIT_TOLERANCE) * self.interval:
+            return None
+
+        def receive_result(result: RangeResult) -> None:
+            if not future.done():
+                future.set_result((now, result))
+
+        return AttachedRead(self._create_range(), receive_result)
+
+    async def read_poll(self, after_revision: int) -> Poll:
+        """Wait until `interval` after the previous read, and read. An `after_revision` of 0 asks for no segments."""
+        self._started_at, result = await self._read_recent_keys()
+        items = {item.key: item for item in result.items}
+        counter = items.pop(COMMIT_COUNTER_KEY, None)
+        commit_count = counter.version if counter else self._commit_count
+        # The counts differ if recent descriptors were overwritten since the previous read.
+        is_complete = len(items) == commit_count - self._commit_count and self._revision == after_revision
+        self._revision, self._commit_count = result.revision, commit_count
+        if not after_revision:
+            return Poll(self._started_at, result.revision, Catalog(result.revision, [], []))
+        if is_complete:
+            return Poll(self._started_at, after_revision, decode_catalog(result.revision, items.values()))
+        return Poll(self._started_at, after_revision, await read_catalog(self._etcd, after_revision))
+
+    async def _read_recent_keys(self) -> tuple[float, RangeResult]:
+        future = self._attached_result = asyncio.get_running_loop().create_future()
+        due_time = max(self._started_at + self.interval, self._attached_at + (1 + _COMMIT_TOLERANCE) * self.interval)
+        await asyncio.wait([future], timeout=max(due_time - time.monotonic(), 0))
+        if not future.cancel():
+            self._attached_at = future.result()[0]
+            return future.result()
+        return time.monotonic(), await self._etcd.range(**asdict(self._create_range()))
+
+    def _create_range(self) -> Range:
+        return Range(RECENT_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
+
+
+class SharedPolls:
+    """Calls `read_poll` once for all waiting callers, each time with the revision of the previous poll."""
+
+    def __init__(self, read_poll: Callable[[int], Coroutine[Any, Any, Poll]]) -> None:
+        self._read_poll = read_poll
+        self._task: asyncio.Task[Poll] | None = None
+        self._revision = 0
+
+    async def wait_for_poll(self) -> Poll:
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._read_with_retries())
+        return await asyncio.shield(self._task)
+
+    async def close(self) -> None:
+        await cancel_tasks(self._task)
+
+    async def _read_with_retries(self) -> Poll:
+        while True:
+            try:
+                poll = await self._read_poll(self._revision)
+            except UnavailableError as error:
+                logger.warning("cannot poll the log", error=str(error))
+            else:
+                self._revision = poll.catalog.revision
+                return poll

@@ -1,0 +1,169 @@
+"""Replay and tailing of the live events of a range of slots, and of all directives."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple, NoReturn, Self, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import structlog
+
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import EtcdClient
+from coengage.events.schema import LOGGED_EVENT_SCHEMA
+from coengage.log.catalog import Catalog, read_catalog
+from coengage.log.directives import LOGGED_DIRECTIVE_SCHEMA, decode_directives, remove_deleted, select_deletions
+from coengage.log.reader import SegmentReader, Window
+from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
+from coengage.log.tail.commit_times import PollHistory
+from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.client import FileClient
+
+MAX_CHUNK_ROWS = 250_000
+_PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
+_NO_DIRECTIVES, _NO_EVENTS = LOGGED_DIRECTIVE_SCHEMA.empty_table(), LOGGED_EVENT_SCHEMA.empty_table()
+
+logger = structlog.get_logger(__name__)
+
+
+class LogChunk(NamedTuple):
+    directives: pa.Table  # LOGGED_DIRECTIVE_SCHEMA. They apply before `events`.
+    events: pa.Table  # LOGGED_EVENT_SCHEMA in offset order, without backfill and without deleted events.
+    read_at: float | None  # If set, the log is applied up to this monotonic time once this chunk is.
+
+
+_Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
+
+
+class LogTailer:
+    """Polls for new segments, once per interval for all its subscriptions."""
+
+    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
+        self._config, self._etcd, self._files = config, etcd, files
+        self._relay = RelayChannel(config, TAIL_PATH, TailResponse)
+        self._poller = EtcdPoller(config, etcd)
+        self._polls = SharedPolls(self._read_poll)
+        self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
+        self._prefetched: RangeContents = {}
+        self._history = PollHistory(config.serving.pool_window, ClusterClock(config, files))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._polls.close()
+        await self._relay.close()
+
+    def subscribe(self, slots: range, log_offset: int) -> "Subscription":
+        """Subscribe to the events above `log_offset` or within the pool window."""
+        storage_nodes = self._config.cluster.storage_nodes
+        event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched)
+        directive_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
+        wait_for_segments = functools.partial(self._wait_for_segments, slots)
+        return Subscription(wait_for_segments, event_reader, directive_reader, log_offset, self._history)
+
+    async def _wait_for_segments(self, slots: range, after_revision: int) -> Poll:
+        self._slot_ranges.add((slots.start, slots.stop))
+        poll = await self._polls.wait_for_poll()
+        self._history.record_poll(poll.catalog.revision, poll.started_at)
+        if poll.after_revision <= after_revision:
+            return poll
+        return Poll(time.monotonic(), after_revision, await read_catalog(self._etcd, after_revision))
+
+    async def _read_poll(self, after_revision: int) -> Poll:
+        request = TailRequest(after_revision, list(self._slot_ranges))
+        self._slot_ranges.clear()
+        if result := await self._relay.send_request(request):
+            response, send_time = result
+            self._prefetched.clear()
+            self._prefetched.update(response.contents)
+            return response.poll._replace(started_at=min(send_time + response.poll.started_at, time.monotonic()))
+        return await self._poller.read_poll(after_revision)
+
+
+class Subscription:
+    def __init__(
+        self,
+        wait_for_segments: Callable[[int], Awaitable[Poll]],
+        event_reader: SegmentReader,
+        directive_reader: SegmentReader,
+        log_offset: int,
+        history: PollHistory,
+    ) -> None:
+        self.applied_at = -math.inf  # The monotonic start time of the last read that was fully applied.
+        self.caught_up = asyncio.Event()
+        self._has_priority = False
+        self._replay_count = 0
+        self._wait_for_segments, self._history = wait_for_segments, history
+        self._window = Window(log_offset)
+        self._event_reader, self._directive_reader = event_reader, directive_reader
+        self._event_offset = self._directive_offset = 0  # Everything up to these offsets is applied.
+        self._deletions = _NO_DIRECTIVES  # The applied deletions above `_event_offset`, newest first.
+
+    def start_replay(self) -> None:
+        """Treat the next read like the first one, after `apply` has blocked for long. It sets `caught_up` again."""
+        self.caught_up.clear()
+        self._has_priority = False
+        self._replay_count += 1
+
+    async def run(self, apply: _Apply) -> NoReturn:
+        """Pass the log to `apply` until cancelled. A failed read is repeated, because it may have met compaction."""
+        while True:
+            replay_count = self._replay_count
+            try:
+                if not self._event_offset:
+                    self._window = await self._history.create_window(self._window.after_offset)
+                poll = await self._wait_for_segments(self._event_offset)
+                await self._apply_directives(poll.catalog, apply)
+                await self._apply_events(poll.catalog, apply)
+                await apply(LogChunk(_NO_DIRECTIVES, _NO_EVENTS, poll.started_at))
+            except UnavailableError as error:
+                logger.warning("cannot read the log", offset=self._event_offset, error=str(error))
+            else:
+                self.applied_at = poll.started_at
+                if replay_count == self._replay_count:
+                    self.caught_up.set()
+                    self._has_priority |= time.monotonic() - poll.started_at < _PRIORITY_LAG
+
+    async def _apply_directives(self, catalog: Catalog, apply: _Apply) -> None:
+        unapplied = Window(self._directive_offset)
+        if segments := unapplied.select_segments(catalog.directive_segments):
+            rows = await self._directive_reader.read_rows(segments)
+            directives = await asyncio.to_thread(decode_directives, unapplied.select_rows(rows))
+            for chunk in _split_table(directives):
+                await apply(LogChunk(chunk, _NO_EVENTS, None))
+            self._deletions = pa.concat_tables([select_deletions(directives), self._deletions])
+        self._directive_offset = max(self._directive_offset, catalog.revision)
+
+    async def _apply_events(self, catalog: Catalog, apply: _Apply) -> None:
+        segments = self._window.select_segments(Window(self._event_offset).select_segments(catalog.event_segments))
+        live_segments = [segment for segment in segments if segment.holds_live_events]
+        groups = self._event_reader.read_groups(live_segments, is_bulk=not self._has_priority)
+        async with contextlib.aclosing(groups):
+            async for group, rows in groups:
+                if not group or group[0].is_merged:
+                    rows = await asyncio.to_thread(self._select_merged_rows, rows)
+                if not self.caught_up.is_set():
+                    rows = self._history.correct_times(rows)
+                for chunk in _split_table(remove_deleted(rows, self._deletions).drop_columns("slot")):
+                    await apply(LogChunk(_NO_DIRECTIVES, chunk, None))
+                if group:
+                    self._event_offset = group[-1].last_offset
+        self._event_offset = max(self._event_offset, catalog.revision)
+        if self._event_offset >= self._directive_offset:
+            self._deletions = _NO_DIRECTIVES
+
+    def _select_merged_rows(self, rows: pa.Table) -> pa.Table:
+        selected_rows = self._window.select_rows(Window(self._event_offset).select_rows(rows))
+        return selected_rows.filter(pc.invert(selected_rows["backfill"])).sort_by("offset")
+
+
+def _split_table(table: pa.Table) -> Sequence[pa.Table]:
+    return [table.slice(start, MAX_CHUNK_ROWS).combine_chunks() for start in range(0, len(table), MAX_CHUNK_ROWS)]

@@ -1,0 +1,1 @@
+"""Commits of new segments."""

@@ -1,0 +1,132 @@
+"""Encoding, upload and commit of new segments."""
+
+import math
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Literal
+
+import msgspec
+import pyarrow as pa
+
+from coengage.core.rows import Buffer
+from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import EtcdClient, Operation, Put
+from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
+from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
+from coengage.log.segment import (
+    WRITTEN_DIRECTORY,
+    Segment,
+    choose_block_width,
+    describe_blocks,
+    encode_blocks,
+    unite_event_types,
+)
+from coengage.log.write.fence import FencedWrite
+from coengage.log.write.quorum import QuorumUploader
+from coengage.transport.cluster_clock import SYNC_TIMEOUT, ClusterClock
+
+_RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
+
+SegmentKind = Literal["live", "backfill", "directives"]
+
+
+def _choose_written_width(row_count: int) -> int:
+    """Each task of a build reads one slot, so the build reads every block as often as the block is wide."""
+    return choose_block_width(row_count) if row_count < 12_288 else 4 if row_count < 49_152 else 1
+
+
+def encode_segment(
+    rows: pa.Table, kind: SegmentKind, configured_types: Iterable[str], block_width: int | None = None
+) -> tuple[Segment, list[Buffer]]:
+    """Encode one chunk of events with a `slot` column. The descriptor has no name and no time yet."""
+    used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
+    # Readers need not remap the type indexes of segments that list the same types.
+    event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
+    width = block_width or _choose_written_width(len(rows))
+    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_merged=False)
+    segment = Segment(
+        *describe_blocks("", blocks),
+        event_types=event_types,
+        holds_directives=kind == "directives",
+        holds_live_events=kind == "live",
+        row_count=len(rows),
+        decoded_size=sum(map(len, blocks)),
+        acknowledged_at=0,
+    )
+    return segment, [b"".join(blocks)]  # Otherwise each block would take a system call at each copy.
+
+
+class Committer:
+    """Saves one segment at a time."""
+
+    def __init__(
+        self,
+        etcd: EtcdClient,
+        uploader: QuorumUploader,
+        storage_nodes: Sequence[str],
+        clock: ClusterClock,
+        attach_read: Callable[[], AttachedRead | None] = lambda: None,
+    ) -> None:
+        self._etcd, self._uploader, self._storage_nodes = etcd, uploader, storage_nodes
+        self._clock, self._attach_read = clock, attach_read
+        self._epoch: Epoch | None = None
+        self._is_epoch_usable = False
+        self._commit_count = 0
+        self._commit_time = -math.inf
+
+    def get_recent_epoch(self, max_age: float) -> Epoch | None:
+        """Return the epoch if the last commit succeeded within `max_age` seconds. The next commit changes it."""
+        return self._epoch if self._is_epoch_usable and time.monotonic() - self._commit_time < max_age else None
+
+    def record_relayed_commit(self, offset: int) -> None:
+        assert self._epoch is not None
+        self._epoch.revision, self._commit_time = offset, time.monotonic()
+
+    def discard_epoch(self) -> None:
+        """Start a new epoch at the next commit, so that no relay's commit of other content is mistaken for it."""
+        self._is_epoch_usable = False
+
+    async def convert_time(self, monotonic_time: float) -> int:
+        """Return a lower bound on the cluster's time in Unix milliseconds at `monotonic_time`."""
+        now = await self._clock.read_time()
+        # A round trip widens the bounds by at most SYNC_TIMEOUT. Any further difference is that of a wrong clock.
+        now_ms = max(now.earliest_ms, now.latest_ms - int(1000 * SYNC_TIMEOUT))
+        return now_ms - int(1000 * (time.monotonic() - monotonic_time))
+
+    async def save_segment(self, write: FencedWrite) -> int:
+        """Return the offset, which is a relay's if that has committed the same events for this epoch."""
+        try:
+            return await self.attempt_save(write)
+        except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
+            return await self.attempt_save(write)
+
+    async def attempt_save(self, write: FencedWrite, senders: Sequence[Epoch] = ()) -> int:
+        """Return the offset. The commit requires that the epochs in `senders` are unchanged, and advances them."""
+        if self._epoch is None or not self._is_epoch_usable:
+            self._epoch = await start_epoch(self._etcd, self._epoch)
+        self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
+        segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
+        await self._uploader.upload_file(segment.get_file(self._storage_nodes), write.blocks)
+        acknowledged_at = segment.acknowledged_at or (await self._clock.read_time()).latest_ms
+        segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
+        recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
+        operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
+        if not segment.holds_directives or segment.holds_deletions:
+            operations.append(Put(NEWEST_KEY, b""))
+        if segment.holds_directives:
+            operations += write.create_fence(segment.name, acknowledged_at)
+        operations += [sender.relayed_commit_operation for sender in senders]
+        conditions = [sender.unchanged_condition for sender in senders]
+        offset = 0
+        while not offset:
+            try:
+                offset = await self._epoch.commit_segment(
+                    self._etcd, segment, operations, [*conditions, write.condition], self._attach_read()
+                )
+            except CommitRejectedError:
+                if not await write.check_new_fences(self._etcd, self._clock):
+                    raise
+        self._is_epoch_usable = True
+        self._commit_count += 1
+        self._commit_time = time.monotonic()
+        return offset

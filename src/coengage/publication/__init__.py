@@ -1,0 +1,1 @@
+"""The version switch protocol between controllers and servers."""

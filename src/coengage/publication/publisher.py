@@ -1,0 +1,200 @@
+"""The controller's side of the version switch: a state machine without I/O or clocks.
+
+A version is proposed, loaded by the servers, announced and committed. The commit is safe once no
+server holds a lease on the old version (server/versions/lease.py). Every decision follows from an
+observed snapshot, never from a write's reply, so a write that is lost or applied late is harmless.
+See journal/version-switch.md.
+"""
+
+from collections.abc import Collection, Hashable
+from dataclasses import dataclass, replace
+
+from coengage.publication.assignment import balance_assignments, extend_assignments
+from coengage.publication.records import GraphSummary, Holding, Publication, ServerReport, Snapshot, VersionRecord
+
+LEASE_SECONDS = 5.0  # Longer than an etcd election, so that one refuses no request.
+LEASE_WAIT_SECONDS = LEASE_SECONDS * 1.1  # Allows for different clock rates.
+EVICTION_TIMEOUT = 3.0  # For a server that is not a member, or doesn't react to a candidate.
+REASSIGNMENT_TIMEOUT = 5.0  # For a shard without a server.
+LOAD_ERROR_TIMEOUT = 5.0  # For a server whose attempts to load fail.
+STRAGGLER_TIMEOUT = 60.0  # For a slow server, at least, once all shards are ready elsewhere.
+REJECTION_TIMEOUT = 20.0  # For a candidate with a shard that no server can load.
+CANDIDATE_TIMEOUT = 3600.0
+
+
+@dataclass(frozen=True)
+class Proposal:
+    proposal_id: str
+    graph: GraphSummary
+
+
+@dataclass(frozen=True)
+class Change:
+    """One transaction, conditional on leadership and on the snapshot's `publication_revision`."""
+
+    publication: Publication
+    evicted_instances: tuple[str, ...] = ()
+
+
+class Publisher:
+    """The decisions of one term of leadership."""
+
+    def __init__(self) -> None:
+        self.is_shard_lost = False  # Servers fail to load a shard of the current graph, so only a build helps.
+        self.min_version = 0  # Clients may have seen it before the storage nodes continued from an old disk.
+        self._snapshot = Snapshot()
+        self._servers: dict[str, ServerReport] = {}
+        self._now = 0.0
+        self._evicted_lease_deadline = float("-inf")
+        self._timers: dict[Hashable, float] = {}
+        self._previous_timers: dict[Hashable, float] = {}
+
+    def decide_change(
+        self, snapshot: Snapshot, members: Collection[str], proposal: Proposal | None, now: float
+    ) -> Change | None:
+        """Return the next write, if any. `now` is a monotonic time taken after `snapshot` was received."""
+        self._observe_snapshot(snapshot, now)
+        publication = snapshot.publication
+        evicted = tuple(
+            instance for instance, report in snapshot.reports.items() if self._should_evict(instance, report, members)
+        )
+        if proposal and proposal.proposal_id == publication.settled_proposal_id:
+            proposal = None
+        extended = replace(
+            publication,
+            current=self._assign_new_servers(publication.current),
+            candidate=self._assign_new_servers(publication.candidate),
+        )
+        self.is_shard_lost = self._detect_lost_shard(extended)
+        advanced = self._advance_publication(extended, proposal)
+        if evicted:
+            advanced = replace(advanced, eviction_count=publication.eviction_count + 1)
+        return None if advanced == publication else Change(advanced, evicted)
+
+    def _observe_snapshot(self, snapshot: Snapshot, now: float) -> None:
+        # A new leader starts from eviction_count=0, so it also waits out its predecessors' evictions.
+        if snapshot.publication.eviction_count != self._snapshot.publication.eviction_count:
+            self._evicted_lease_deadline = now + LEASE_WAIT_SECONDS
+        self._snapshot, self._now = snapshot, now
+        self._servers = {name: report for name, report in snapshot.get_servers().items() if not report.leaving}
+        self._previous_timers, self._timers = self._timers, {}
+
+    def _measure_duration(self, *key: Hashable) -> float:
+        """Return for how long consecutive decisions have called this method with `key`."""
+        return self._now - self._timers.setdefault(key, self._previous_timers.get(key, self._now))
+
+    def _should_evict(self, instance: str, report: ServerReport, members: Collection[str]) -> bool:
+        if self._servers.get(report.name, report) is not report:
+            return True  # The server has restarted.
+        candidate = self._snapshot.publication.candidate
+        ignores_candidate = (
+            candidate is not None and report.name in candidate.assignments and candidate.version not in report.holdings
+        )
+        is_unresponsive = report.name not in members or ignores_candidate
+        return is_unresponsive and self._measure_duration("unresponsive", instance) >= EVICTION_TIMEOUT
+
+    def _assign_new_servers(self, record: VersionRecord | None) -> VersionRecord | None:
+        if record is None:
+            return None
+        assignments = extend_assignments(record.assignments, self._servers, record.graph.shard_count)
+        return replace(record, assignments=assignments)
+
+    def _group_holdings(self, record: VersionRecord) -> list[list[Holding]]:
+        """Return the holdings of each shard's servers."""
+        groups: list[list[Holding]] = [[] for _ in range(record.graph.shard_count)]
+        for name, report in self._servers.items():
+            shard = record.assignments[name]
+            groups[shard].append(report.holdings.get(record.version) or Holding(shard))
+        return groups
+
+    def _detect_lost_shard(self, publication: Publication) -> bool:
+        current = publication.current
+        return current is not None and any(
+            group and all(holding.error and holding.phase == "loading" for holding in group)
+            for record in (current, publication.candidate)
+            if record and record.graph == current.graph
+            for group in self._group_holdings(record)
+        )
+
+    def _needs_reassignment(self, record: VersionRecord) -> bool:
+        return (
+            len(self._servers) >= record.graph.shard_count
+            and not all(self._group_holdings(record))
+            and self._measure_duration("unassigned", record.version) >= REASSIGNMENT_TIMEOUT
+        )
+
+    def _advance_publication(self, publication: Publication, proposal: Proposal | None) -> Publication:
+        current, candidate = publication.current, publication.candidate
+        if proposal:
+            graph = proposal.graph
+        elif current and (current.version < self.min_version or self._needs_reassignment(current)):
+            graph = current.graph
+        else:
+            return _drop_candidate(publication)
+        if candidate is None or candidate.graph != graph or self._needs_reassignment(candidate):
+            return self._propose_graph(publication, graph)
+        groups = self._group_holdings(candidate)
+        if rejection := self._find_rejection(candidate.version, groups):
+            return _settle_proposal(publication, proposal, rejection)
+        if not self._covers_all_shards(groups):
+            # An announcement is never withdrawn, because its acknowledgements would remain.
+            return self._propose_graph(publication, graph) if publication.switching else publication
+        if not publication.switching:
+            return replace(publication, switching=self._should_announce(candidate.version, groups))
+        if not self._have_leases_ended(candidate.version):
+            return publication
+        previous = publication.previous if current and current.graph == graph else current
+        return _settle_proposal(replace(publication, current=candidate, previous=previous), proposal, None)
+
+    def _propose_graph(self, publication: Publication, graph: GraphSummary) -> Publication:
+        # Servers keep the files of the previous version, so a rollback prefers its assignments.
+        previous = publication.previous
+        template = previous if previous and previous.graph == graph else publication.current
+        assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
+        candidate = VersionRecord(max(publication.last_version + 1, self.min_version + 1), graph, assignments)
+        return replace(publication, candidate=candidate, switching=False, last_version=candidate.version)
+
+    def _find_rejection(self, version: int, groups: list[list[Holding]]) -> str | None:
+        if self._measure_duration("candidate", version) >= CANDIDATE_TIMEOUT:
+            return f"the servers did not load version={version} within {CANDIDATE_TIMEOUT:.0f} s"
+        for shard, group in enumerate(groups):
+            if malformed := [holding.error for holding in group if holding.malformed]:
+                return malformed[0]
+            is_unloadable = all(holding.error for holding in group)
+            if is_unloadable and self._measure_duration("unloadable", version, shard) >= REJECTION_TIMEOUT:
+                cause = group[0].error if group else f"server_count={len(self._servers)}, shard_count={len(groups)}"
+                return f"no server can load shard={shard}: {cause}"
+        return None
+
+    def _covers_all_shards(self, groups: list[list[Holding]]) -> bool:
+        return all(any(holding.phase == "ready" for holding in group) for group in groups)
+
+    def _should_announce(self, version: int, groups: list[list[Holding]]) -> bool:
+        """Decide whether the switch would be short and keep all servers in service. Safety doesn't depend on it."""
+        covered_seconds = self._measure_duration("covered", version)
+        if covered_seconds >= max(STRAGGLER_TIMEOUT, self._measure_duration("candidate", version) / 2):
+            return True
+        pending = [holding for group in groups for holding in group if holding.phase != "ready"]
+        if not all(holding.error for holding in pending):
+            return False
+        if pending and self._measure_duration("failing", version) < LOAD_ERROR_TIMEOUT:
+            return False
+        return self._now >= self._evicted_lease_deadline
+
+    def _have_leases_ended(self, version: int) -> bool:
+        # No read after the announcement grants a lease.
+        if self._measure_duration("announced", version) >= LEASE_WAIT_SECONDS:
+            return True
+        return self._now >= self._evicted_lease_deadline and all(
+            report.acknowledged_version == version for report in self._snapshot.reports.values()
+        )
+
+
+def _drop_candidate(publication: Publication) -> Publication:
+    return replace(publication, candidate=None, switching=False)
+
+
+def _settle_proposal(publication: Publication, proposal: Proposal | None, rejection: str | None) -> Publication:
+    if proposal:
+        publication = replace(publication, settled_proposal_id=proposal.proposal_id, rejection=rejection)
+    return _drop_candidate(publication)

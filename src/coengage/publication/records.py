@@ -1,0 +1,123 @@
+"""The values that controllers and servers exchange through etcd."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from coengage.publication.progress import StageProgress
+
+
+@dataclass(frozen=True)
+class GraphSummary:
+    """The fields of a manifest whose size doesn't grow with the graph."""
+
+    build_id: str
+    log_offset: int
+    cut_time_ms: int
+    event_count: int
+    event_checksum: str
+    user_count: int
+    item_count: int
+    shard_count: int
+    budget_scale: float
+
+
+@dataclass(frozen=True)
+class VersionRecord:
+    version: int
+    graph: GraphSummary
+    assignments: dict[str, int]  # Server name -> shard. Entries are added, never changed.
+
+
+@dataclass(frozen=True)
+class Publication:
+    """Written only by the leading controller, by compare-and-swap."""
+
+    current: VersionRecord | None = None
+    previous: VersionRecord | None = None  # The target of a rollback.
+    candidate: VersionRecord | None = None
+    switching: bool = False  # The switch to `candidate` is announced.
+    last_version: int = 0  # The number of a dropped candidate is never reused.
+    eviction_count: int = 0
+    settled_proposal_id: str = ""
+    rejection: str | None = None  # Why the settled proposal was not published.
+    ages: dict[str, float] = field(default_factory=dict)  # Build ID -> seconds since its cut, at this write.
+    switch_time: float = 0.0  # While `switching`, the Unix time at which busy servers acknowledge. Only a hint.
+
+    def get_records(self) -> list[VersionRecord]:
+        """Return the versions whose files must be kept."""
+        return [record for record in (self.current, self.previous, self.candidate) if record]
+
+
+@dataclass(frozen=True)
+class Holding:
+    """A server's progress on its shard of one version."""
+
+    shard: int
+    phase: Literal["loading", "mapped", "ready"] = "loading"
+    error: str | None = None  # The cause of the last failed attempt, until one succeeds.
+    malformed: bool = False  # The files match their checksums, but fail validation.
+
+
+@dataclass(frozen=True)
+class ServerReport:
+    """Written by one server process. Only the controller deletes it, which is called an eviction."""
+
+    name: str
+    address: str
+    holdings: dict[int, Holding] = field(default_factory=dict)  # By version.
+    acknowledged_version: int = 0  # The candidate for whose switch the server gave up its lease.
+    leaving: bool = False
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The publication and all reports at one etcd revision."""
+
+    publication: Publication = field(default_factory=Publication)
+    publication_revision: int = 0
+    reports: dict[str, ServerReport] = field(default_factory=dict)  # By process instance ID, oldest first.
+
+    def get_servers(self) -> dict[str, ServerReport]:
+        """Return the report of each server's newest process, by server name."""
+        return {report.name: report for report in self.reports.values()}
+
+
+@dataclass(frozen=True)
+class BuildFailure:
+    stage: str
+    cause: str
+    failed_at: float
+    request_id: int
+
+
+@dataclass(frozen=True)
+class BuildStatus:
+    """The running build, or else the last one."""
+
+    state: Literal["idle", "building", "publishing"] = "idle"
+    build_id: str | None = None
+    started_at: float | None = None
+    stage: str | None = None
+    progress: float = 0.0
+    budget_scale: float = 1.0
+    projected_seconds: float | None = None
+    full_budget_seconds: float | None = None  # The estimated duration of a build with budget_scale=1.
+    stages: list[StageProgress] = field(default_factory=list)
+    completed_request_id: int = 0
+    failure_count: int = 0  # Since the last success.
+    last_error: BuildFailure | None = None
+
+
+@dataclass(frozen=True)
+class RollbackRequest:
+    version: int  # The request applies only while this version is current.
+    error: str | None = None
+
+
+@dataclass(frozen=True)
+class ControllerStatus:
+    leader: str | None
+    current: VersionRecord | None
+    previous: VersionRecord | None
+    build: BuildStatus
+    servers: list[ServerReport]

@@ -1,0 +1,122 @@
+"""The etcd keys of publication and builds, and the encoding of their values."""
+
+import uuid
+import zlib
+from dataclasses import replace
+from typing import TypeVar
+
+import msgspec
+
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.manifest import Manifest
+from coengage.etcd.client import EtcdClient, Put, Range, RangeResult
+from coengage.etcd.shared_keys import PUBLICATION_KEY as PUBLICATION_KEY
+from coengage.publication.records import Publication, ServerReport, Snapshot
+
+Record = TypeVar("Record")
+
+CONTROLLER_PREFIX = "/controller/"
+LEADER_KEY = "/controller/leader"
+BUILD_STATUS_KEY = "/controller/build-status"
+BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the request ID.
+ROLLBACK_REQUEST_KEY = "/controller/rollback-request"
+MANIFESTS_PREFIX = "/manifests/"
+_PARTIAL_NAME_PREFIX = "partial-"  # Such a manifest lists files of a running build, for the servers to prefetch.
+REPORTS_PREFIX = "/publication/reports/"
+# Part of every transaction that writes the publication or a report, so that a poll reads one empty key.
+MARK_CHANGED = Put("/publication/changed", b"")
+
+FORMAT_VERSION = 1
+MANIFEST_CHUNK_BYTES = 256 << 10
+
+
+def encode_record(record: object) -> bytes:
+    return msgspec.json.encode((FORMAT_VERSION, record))
+
+
+def decode_record(value: bytes, record_type: type[Record]) -> Record:
+    format_version, body = msgspec.json.decode(value, type=tuple[int, msgspec.Raw])
+    if format_version != FORMAT_VERSION:
+        raise CorruptFileError(f"unsupported format_version={format_version} of {record_type.__name__} in etcd")
+    return msgspec.json.decode(body, type=record_type)
+
+
+def decode_optional(result: RangeResult, record_type: type[Record]) -> Record | None:
+    """Decode the result of reading one key, which may be missing."""
+    return decode_record(result.items[0].value, record_type) if result.items else None
+
+
+def get_mod_revision(result: RangeResult) -> int:
+    return result.items[0].mod_revision if result.items else 0
+
+
+def encode_manifest(manifest: Manifest, *, is_partial: bool = False) -> list[Put]:
+    """Return the writes that store `manifest`, each small enough for a transaction of its own."""
+    data = zlib.compress(manifest.model_dump_json().encode())
+    name = _PARTIAL_NAME_PREFIX + uuid.uuid4().hex if is_partial else manifest.build_id
+    return [
+        Put(f"{MANIFESTS_PREFIX}{name}/{start:012}", data[start : start + MANIFEST_CHUNK_BYTES])
+        for start in range(0, len(data), MANIFEST_CHUNK_BYTES)
+    ]
+
+
+async def list_partial_manifests(etcd: EtcdClient) -> set[str]:
+    """Return the names under which `read_manifest` finds them."""
+    chunks = await etcd.range(MANIFESTS_PREFIX + _PARTIAL_NAME_PREFIX, prefix=True, keys_only=True)
+    return {item.key.removeprefix(MANIFESTS_PREFIX).partition("/")[0] for item in chunks.items}
+
+
+async def read_manifest(etcd: EtcdClient, build_id: str) -> Manifest:
+    result = await etcd.range(f"{MANIFESTS_PREFIX}{build_id}/", prefix=True)
+    if not result.items:
+        raise UnavailableError(f"the manifest of build_id={build_id} was removed")
+    return Manifest.model_validate_json(zlib.decompress(b"".join(item.value for item in result.items)))
+
+
+class SnapshotReader:
+    """Makes linearizable reads of the snapshot that transfer only what has changed. Reads must not overlap."""
+
+    def __init__(self, etcd: EtcdClient, timeout: float) -> None:
+        self.snapshot = Snapshot()
+        self._etcd = etcd
+        self._timeout = timeout
+        self._revision = 0
+        self._reports: dict[str, tuple[int, ServerReport]] = {}  # Instance ID -> (create_revision, report)
+
+    async def read_snapshot(self) -> Snapshot:
+        # During a switch, changes are likely and requests wait for this read, so it takes one round trip.
+        if self.snapshot.publication.switching or await self._has_changed():
+            await self._read_changes(self._revision)
+        return self.snapshot
+
+    async def read_publication(self) -> Snapshot:
+        """Return the current publication with the reports of the last snapshot. None of those has been deleted."""
+        result = await self._etcd.range(PUBLICATION_KEY, timeout=self._timeout)
+        if (revision := get_mod_revision(result)) != self.snapshot.publication_revision:
+            publication = decode_optional(result, Publication) or Publication()
+            if publication.eviction_count == self.snapshot.publication.eviction_count:
+                self.snapshot = replace(self.snapshot, publication=publication, publication_revision=revision)
+            else:
+                await self._read_changes(0)
+        return self.snapshot
+
+    async def _has_changed(self) -> bool:
+        marker = await self._etcd.get(MARK_CHANGED.key, timeout=self._timeout)
+        return marker is not None and marker.mod_revision > self._revision
+
+    async def _read_changes(self, after_revision: int) -> None:
+        ranges = [Range(PUBLICATION_KEY), Range(REPORTS_PREFIX, prefix=True, min_mod_revision=after_revision + 1)]
+        result = await self._etcd.txn([], ranges, timeout=self._timeout)
+        state, changed_reports = result.ranges
+        publication = decode_optional(state, Publication) or Publication()
+        if after_revision == 0:
+            self._reports = {}
+        elif publication.eviction_count != self.snapshot.publication.eviction_count:
+            await self._read_changes(0)  # An incremental read doesn't show deletions.
+            return
+        for item in changed_reports.items:
+            report = decode_record(item.value, ServerReport)
+            self._reports[item.key.removeprefix(REPORTS_PREFIX)] = (item.create_revision, report)
+        ordered = sorted(self._reports.items(), key=lambda entry: entry[1][0])
+        reports = {instance: report for instance, (_, report) in ordered}
+        self.snapshot, self._revision = Snapshot(publication, get_mod_revision(state), reports), result.revision

@@ -1,0 +1,160 @@
+"""The embedded recommender: a cluster's builder and kernels in one process."""
+
+import os
+import tempfile
+import threading
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NoReturn, Self
+
+import msgspec
+from pydantic import ValidationError
+
+from coengage.build.local_build import build_locally
+from coengage.config import load_config, parse_config
+from coengage.core.errors import CorruptFileError, InvalidInputError
+from coengage.core.files import compute_file_checksum, write_atomically
+from coengage.core.manifest import Manifest
+from coengage.core.results import Acknowledgement, Recommendations, SimilarItems, SimilarUsers
+from coengage.events.id_text import Id, format_id, format_ids
+from coengage.events.read_options import EventInput, ReadOptions
+from coengage.events.schema import add_log_columns
+from coengage.events.tables import read_event_table
+from coengage.events.timestamps import get_time_ms
+from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.requests import DEFAULT_COUNT, Request, parse_sources
+from coengage.retrieval.warmup import compile_in_background
+
+_MANIFEST_NAME = "manifest.json"
+_DECODER = msgspec.json.Decoder(Recommendations)
+
+
+def _encode_ids(ids: Iterable[Id] | None) -> list[bytes]:
+    return [] if ids is None else [node_id.encode() for node_id in format_ids(ids)]
+
+
+def _read_manifest(directory: Path) -> Manifest:
+    path = directory / _MANIFEST_NAME
+    try:
+        manifest = Manifest.model_validate_json(path.read_bytes())
+    except ValidationError as error:
+        raise CorruptFileError(f"{path} is not a manifest that this release reads") from error
+    for file in manifest.get_serving_files(0):
+        if not (directory / file.name).resolve().is_relative_to(directory.resolve()):
+            raise CorruptFileError(f"{path} names the file {file.name}, which is outside its directory")
+    return manifest
+
+
+class Recommender:
+    """Create one with `fit` or `load`. The methods match those of `Client`; results have version 0.
+
+    >>> recommender = Recommender.fit("events.parquet")
+    >>> recommender.recommend("user-1").items
+    """
+
+    def __init__(self, manifest: Manifest, directory: Path) -> None:
+        self.manifest = manifest
+        self._directory = directory
+        self._engine = LocalEngine(manifest, directory)
+        self._temporary_directory: tempfile.TemporaryDirectory[str] | None = None
+        self._offset = manifest.log_offset
+        self._write_lock = threading.Lock()
+        self._request_lock = threading.Lock()
+
+    def __reduce__(self) -> NoReturn:
+        # Without this, pickle copies gigabytes of untouched live state before it fails.
+        raise TypeError("a Recommender can't be pickled or copied: use save(path) and Recommender.load(path)")
+
+    @classmethod
+    def fit(
+        cls, events: EventInput, config: Mapping[str, Any] | str | os.PathLike[str] | None = None, **read_options: Any
+    ) -> Self:
+        """Build a graph from dicts, a pandas, Polars or Arrow table, or paths.
+
+        `config` is a configuration file or its values. `read_options` are the fields of ReadOptions.
+        """
+        settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
+        table = read_event_table(events, ReadOptions(**read_options), event_types=settings.events.weights)
+        if not table:
+            raise InvalidInputError("events must hold at least one event")
+        directory = tempfile.TemporaryDirectory(prefix="coengage-")
+        with compile_in_background():
+            recommender = cls(build_locally(table, settings, Path(directory.name)), Path(directory.name))
+        recommender._temporary_directory = directory
+        return recommender
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Self:
+        """Verify and map the directory that `save` wrote."""
+        directory = Path(path).absolute()
+        manifest = _read_manifest(directory)
+        for file in manifest.get_serving_files(0):
+            if compute_file_checksum(directory / file.name) != file.checksum:
+                raise CorruptFileError(f"{directory} has no file {file.name} with checksum {file.checksum}")
+        return cls(manifest, directory)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the fitted graph, without live events, to a directory. An earlier graph there is replaced."""
+        directory, files = Path(path), self.manifest.get_serving_files(0)
+        try:
+            previous_files = _read_manifest(directory).get_serving_files(0)
+        except FileNotFoundError:
+            previous_files = []
+        for file in files:
+            write_atomically(directory / file.name, [(self._directory / file.name).read_bytes()])
+        manifest = self.manifest.model_copy(update={"export_files": []})
+        write_atomically(directory / _MANIFEST_NAME, [manifest.model_dump_json().encode()])
+        for file in set(previous_files) - set(files):
+            (directory / file.name).unlink(missing_ok=True)
+
+    def recommend(
+        self,
+        user_id: Id | None = None,
+        count: int = DEFAULT_COUNT,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+        seed_items: Iterable[Id] | None = None,
+        exclude_items: Iterable[Id] | None = None,
+    ) -> Recommendations:
+        """Return candidates for a user, for `seed_items`, or for both."""
+        user, seeds = b"" if user_id is None else format_id(user_id).encode(), _encode_ids(seed_items)
+        if not user and not seeds:
+            raise InvalidInputError("user_id is required without seed_items")
+        request = Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))
+        with self._request_lock:  # Otherwise other threads take the GIL at each kernel call, which triples the time.
+            return self._answer([request])[0]
+
+    def recommend_batch(
+        self,
+        user_ids: Iterable[Id],
+        count: int = DEFAULT_COUNT,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+    ) -> list[Recommendations]:
+        """Return candidates for each user, in order."""
+        source_mask = parse_sources(sources)
+        return self._answer([Request(user, count, source_mask, exclude_seen) for user in _encode_ids(user_ids)])
+
+    def get_similar_items(self, item_id: Id, count: int = DEFAULT_COUNT) -> SimilarItems:
+        return SimilarItems(0, False, *self._engine.find_similar_items(format_id(item_id).encode(), count))
+
+    def get_similar_users(self, user_id: Id, count: int = DEFAULT_COUNT) -> SimilarUsers:
+        return SimilarUsers(0, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
+
+    def explain(self, user_id: Id, count: int = DEFAULT_COUNT) -> dict[str, Any]:
+        """Return a user's candidates with the seed items and the cluster behind each."""
+        return self._engine.explain(Request(format_id(user_id).encode(), count), get_time_ms())
+
+    def send_events(self, events: EventInput, **read_options: Any) -> Acknowledgement:
+        """Apply live events: they become seeds, seen items and pool entries, but don't change the graph."""
+        now_ms, options = get_time_ms(), ReadOptions(**read_options)
+        table = read_event_table(events, options, event_types=self.manifest.event_weights, default_timestamp=now_ms)
+        with self._write_lock:
+            self._offset += 1
+            self._engine.apply_events(add_log_columns(table, self._offset, now_ms), now_ms)
+            return Acknowledgement(len(table), self._offset)
+
+    def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:
+        return [_DECODER.decode(body) for body in self._engine.recommend(requests, get_time_ms())]

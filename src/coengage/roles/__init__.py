@@ -1,0 +1,1 @@
+"""The node roles. No role imports another."""

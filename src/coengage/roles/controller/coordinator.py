@@ -1,0 +1,141 @@
+"""The leading controller's main loop: it starts builds, rollbacks and cleanups, one at a time."""
+
+import asyncio
+from dataclasses import replace
+from typing import NoReturn
+
+import structlog
+
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks, wait_for_event
+from coengage.etcd.client import Compare, KeyValue, Put
+from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.etcd.shared_keys import SALVAGED_PUBLICATIONS_PREFIX
+from coengage.log.cut import read_newest_offset
+from coengage.publication.ages import read_clock
+from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
+from coengage.publication.progress import BuildError
+from coengage.publication.records import BuildStatus, Publication, RollbackRequest
+from coengage.publication.store import (
+    BUILD_REQUEST_KEY,
+    BUILD_STATUS_KEY,
+    CONTROLLER_PREFIX,
+    ROLLBACK_REQUEST_KEY,
+    decode_record,
+    encode_record,
+)
+from coengage.roles.controller.build_runner import BuildRunner
+from coengage.roles.controller.leadership import Leadership, LeadershipLostError
+from coengage.roles.controller.publication import PublicationLoop
+from coengage.roles.controller.schedule import Schedule
+
+MAX_TERM_FAILURES = 3  # The cause may be this controller, for example if it is cut off from the workers.
+CLEANUP_INTERVAL = 60.0  # For workers that missed the cleanup after a build.
+
+logger = structlog.get_logger(__name__)
+
+
+class Coordinator:
+    def __init__(
+        self, config: Config, leadership: Leadership, publication_loop: PublicationLoop, runner: BuildRunner
+    ) -> None:
+        self._leadership = leadership
+        self._publication_loop = publication_loop
+        self._runner = runner
+        self._schedule = Schedule(config.build.refresh_interval)
+        self._keys: dict[str, KeyValue] = {}  # Those under CONTROLLER_PREFIX, as of `_revision`.
+        self._revision = 0
+        self._term_failure_count = 0
+        self._cleanup_time = float("-inf")
+        self._build_ended = asyncio.Event()
+        self._tasks = asyncio.TaskGroup()
+        self._job: asyncio.Task[None] | None = None
+
+    async def run(self) -> NoReturn:
+        await self._publication_loop.wait_until(lambda publication: True)
+        await self._read_keys()
+        if stored := self._keys.get(BUILD_STATUS_KEY):
+            self._runner.status = replace(decode_record(stored.value, BuildStatus), state="idle", stage=None)
+        self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
+        async with self._tasks:
+            while True:
+                try:
+                    await self._read_keys()
+                    should_resign = self._term_failure_count >= MAX_TERM_FAILURES
+                    await self._write_status()
+                    if should_resign:
+                        raise LeadershipLostError(f"resigned after {MAX_TERM_FAILURES} consecutive failed builds")
+                    await self._start_job()
+                except UnavailableError as error:
+                    logger.warning("cannot schedule builds", cause=str(error))
+                await wait_for_event(self._build_ended, get_aligned_delay(MAX_ACTIVE_POLL_INTERVAL))
+                self._build_ended.clear()
+
+    async def _read_keys(self) -> None:
+        result = await self._leadership.etcd.range(CONTROLLER_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
+        self._keys |= {item.key: item for item in result.items}
+        self._revision = result.revision
+        publisher = self._publication_loop.publisher
+        for item in result.items:
+            if item.key.startswith(SALVAGED_PUBLICATIONS_PREFIX):
+                current = decode_record(item.value, Publication).current
+                publisher.min_version = max(publisher.min_version, current.version if current else 0)
+
+    async def _write_status(self) -> None:
+        stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(self._runner.status)
+        if stored is None or stored.value != value:
+            is_unchanged = Compare(BUILD_STATUS_KEY, "mod_revision", "==", stored.mod_revision if stored else 0)
+            await self._leadership.write([Put(BUILD_STATUS_KEY, value)], [is_unchanged])
+
+    async def _start_job(self) -> None:
+        if self._get_rollback_request():
+            await self._roll_back()
+        if self._job and not self._job.done():
+            return
+        graph_age = self._publication_loop.get_newest_age()
+        if graph_age is None:
+            self._schedule.observe_log(await read_newest_offset(self._leadership.etcd), read_clock())
+        request, status = self._keys.get(BUILD_REQUEST_KEY), self._runner.status
+        request_id = request.mod_revision if request else 0
+        answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
+        is_shard_lost = self._publication_loop.publisher.is_shard_lost
+        if reason := self._schedule.get_build_reason(read_clock(), graph_age, request_id > answered_id, is_shard_lost):
+            self._job = self._tasks.create_task(self._run_build(reason, request_id))
+        elif read_clock() >= self._cleanup_time:
+            self._job = self._tasks.create_task(self._delete_unused_builds())
+
+    async def _run_build(self, reason: str, request_id: int) -> None:
+        await self._runner.run_build(reason, request_id)
+        self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
+        self._term_failure_count = min(self._term_failure_count + 1, self._runner.status.failure_count)
+        self._build_ended.set()
+        await self._delete_unused_builds()
+
+    async def _delete_unused_builds(self) -> None:
+        self._cleanup_time = read_clock() + CLEANUP_INTERVAL
+        try:
+            await self._runner.delete_unused_builds()
+        except UnavailableError as error:
+            logger.warning("cannot delete unused builds", cause=str(error))
+
+    def _get_rollback_request(self) -> RollbackRequest | None:
+        """Return the request to roll back the current version, if one is pending."""
+        stored, current = self._keys.get(ROLLBACK_REQUEST_KEY), self._publication_loop.publication.current
+        request = decode_record(stored.value, RollbackRequest) if stored else None
+        return request if current and request == RollbackRequest(current.version) else None
+
+    async def _roll_back(self) -> None:
+        await cancel_tasks(self._job)  # A cancelled build is still due, so it restarts afterward.
+        await self._publication_loop.wait_until(lambda publication: not publication.switching)
+        request, previous = self._get_rollback_request(), self._publication_loop.publication.previous
+        if request is None or previous is None:
+            return  # The cancelled build's commit was already sent.
+        try:
+            await self._publication_loop.publish_graph(previous.graph)
+            logger.info("rolled back", from_version=request.version, build_id=previous.graph.build_id)
+        except BuildError as error:
+            logger.error("rollback failed", from_version=request.version, cause=error.cause)
+            await self._leadership.write(
+                [Put(ROLLBACK_REQUEST_KEY, encode_record(replace(request, error=error.cause)))]
+            )

@@ -1,0 +1,48 @@
+"""The controller role: it leads, or waits to."""
+
+import asyncio
+
+import structlog
+
+from coengage.build.executors.dask_scheduler import start_scheduler
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.membership import Registration
+from coengage.log.maintenance.schedule import run_maintenance
+from coengage.roles.controller.build_runner import BuildRunner
+from coengage.roles.controller.coordinator import Coordinator
+from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
+from coengage.roles.controller.publication import PublicationLoop
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.client import FileClient
+
+logger = structlog.get_logger(__name__)
+
+
+async def run_node(config: Config) -> None:
+    async with EtcdClient(config) as etcd, FileClient(config) as files, asyncio.TaskGroup() as tasks:
+        tasks.create_task(Registration(etcd, config, "controller").run())
+        while True:
+            try:
+                async with acquire_leadership(etcd, config.node.name) as leadership:
+                    logger.info("leadership acquired")
+                    await _run_term(config, leadership, files)
+            except* (LeadershipLostError, UnavailableError) as errors:
+                logger.warning("not leading", cause=repr(errors.exceptions[0]))
+            await asyncio.sleep(RENEWAL_INTERVAL)
+
+
+async def _run_term(config: Config, leadership: Leadership, files: FileClient) -> None:
+    publication_loop = PublicationLoop(leadership, ClusterClock(config, files))
+
+    def get_retained_offset() -> int:
+        return min((graph.log_offset for graph in publication_loop.get_published_graphs()), default=0)
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(leadership.renew_lease())
+        tasks.create_task(publication_loop.run())
+        tasks.create_task(run_maintenance(config, leadership.etcd, files, leadership.fence, get_retained_offset))
+        async with start_scheduler(config, leadership.etcd, files) as scheduler:
+            runner = BuildRunner(config, leadership, scheduler, publication_loop)
+            await Coordinator(config, leadership, publication_loop, runner).run()

@@ -1,0 +1,122 @@
+"""Runs the Publisher state machine against etcd."""
+
+import asyncio
+import time
+import uuid
+from collections.abc import Callable
+from dataclasses import replace
+from typing import NoReturn
+
+import structlog
+
+from coengage.core.errors import UnavailableError
+from coengage.core.tasks import wait_for_event
+from coengage.etcd.client import Compare, Delete, Put
+from coengage.etcd.membership import list_nodes
+from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.publication.ages import estimate_cut_times, read_clock
+from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
+from coengage.publication.progress import BuildError
+from coengage.publication.publisher import Change, Proposal, Publisher
+from coengage.publication.records import GraphSummary, Publication
+from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, REPORTS_PREFIX, SnapshotReader, encode_record
+from coengage.roles.controller.leadership import Leadership
+from coengage.transport.cluster_clock import ClusterClock
+
+PUBLICATION_STAGE = "publish"
+MEMBERSHIP_POLL_INTERVAL = 2.0
+AGE_WRITE_INTERVAL = 10.0
+
+logger = structlog.get_logger(__name__)
+
+
+class PublicationLoop:
+    def __init__(self, leadership: Leadership, clock: ClusterClock) -> None:
+        self.publisher = Publisher()
+        self.publication = Publication()
+        self._leadership = leadership
+        self._clock = clock
+        self._reader = SnapshotReader(leadership.etcd, timeout=5.0)
+        self._proposal: Proposal | None = None
+        self._members: set[str] = set()
+        self._cut_times: dict[str, float] = {}
+        self._new_cut_times: dict[str, float] = {}
+        self._members_read_at = self._written_at = float("-inf")
+        self._proposal_changed = asyncio.Event()
+        self._snapshot_read = asyncio.Event()
+
+    async def run(self) -> NoReturn:
+        while True:
+            self._proposal_changed.clear()
+            is_active = False
+            try:
+                is_active = await self._advance_publisher()
+            except UnavailableError as error:
+                logger.warning("cannot update the publication", cause=str(error))
+            active_interval = SWITCH_POLL_INTERVAL if self.publication.switching else MIN_POLL_INTERVAL
+            await wait_for_event(
+                self._proposal_changed, active_interval if is_active else get_aligned_delay(IDLE_POLL_INTERVAL)
+            )
+
+    async def publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
+        """Return once a new version of `graph` is current. Cancellation withdraws the proposal.
+
+        `cut_clock_time` is the `read_clock` time of the cut, for a graph that was never published.
+        """
+        self._new_cut_times = {} if cut_clock_time is None else {graph.build_id: cut_clock_time}
+        self._proposal = proposal = Proposal(uuid.uuid4().hex, graph)
+        self._proposal_changed.set()
+        try:
+            await self.wait_until(lambda publication: publication.settled_proposal_id == proposal.proposal_id)
+        finally:
+            self._proposal = None
+        if self.publication.rejection:
+            raise BuildError(PUBLICATION_STAGE, self.publication.rejection)
+
+    async def wait_until(self, predicate: Callable[[Publication], bool]) -> None:
+        """Return after the next read whose publication satisfies `predicate`."""
+        while True:
+            self._snapshot_read.clear()
+            await self._snapshot_read.wait()
+            if predicate(self.publication):
+                return
+
+    def get_published_graphs(self) -> list[GraphSummary]:
+        """Return the current and the previous graph, oldest cut first. After a rollback, that is the current one."""
+        graphs = [record.graph for record in (self.publication.previous, self.publication.current) if record]
+        return sorted(graphs, key=lambda graph: graph.log_offset)
+
+    def get_newest_age(self) -> float | None:
+        """Return the seconds since the newest published cut, if there is one."""
+        graphs = self.get_published_graphs()
+        return read_clock() - self._cut_times[graphs[-1].build_id] if graphs else None
+
+    async def _advance_publisher(self) -> bool:
+        """Read the snapshot and apply one decision. Return whether another one is expected soon."""
+        if read_clock() - self._members_read_at >= MEMBERSHIP_POLL_INTERVAL:
+            self._members = {node.name for node in await list_nodes(self._leadership.etcd, "server")}
+            self._members_read_at = read_clock()
+        snapshot = await self._reader.read_snapshot()
+        known_times = self._new_cut_times | self._cut_times
+        self._cut_times = await estimate_cut_times(known_times, snapshot.publication, self._clock)
+        now = read_clock()
+        self.publication = snapshot.publication
+        change = self.publisher.decide_change(snapshot, self._members, self._proposal, now)
+        self._snapshot_read.set()
+        if change is None and self.publication.current and now - self._written_at >= AGE_WRITE_INTERVAL:
+            change = Change(self.publication)
+        if change is None:
+            return self.publication.candidate is not None
+        for instance in change.evicted_instances:
+            logger.info("evicting server process", server=snapshot.reports[instance].name, instance=instance)
+        await self._write_change(change, snapshot.publication_revision)
+        return True
+
+    async def _write_change(self, change: Change, publication_revision: int) -> None:
+        self._written_at = read_clock()
+        ages = {build_id: self._written_at - cut_time for build_id, cut_time in self._cut_times.items()}
+        publication = replace(change.publication, ages=ages, switch_time=time.time() + SWITCH_DELAY)
+        put = Put(PUBLICATION_KEY, encode_record(publication))
+        evictions = [Delete(REPORTS_PREFIX + instance) for instance in change.evicted_instances]
+        is_unchanged = Compare(PUBLICATION_KEY, "mod_revision", "==", publication_revision)
+        await self._leadership.write([put, MARK_CHANGED, *evictions], [is_unchanged])

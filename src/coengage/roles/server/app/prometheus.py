@@ -1,0 +1,91 @@
+"""Prometheus metrics. deploy/alerts.yml has the alert rules for them."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+from typing import get_args
+
+from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from coengage.config.cluster import Role
+from coengage.log.status import LogStatus
+from coengage.roles.server.app.status import NodeState, Status
+from coengage.roles.server.context import ServerContext
+from coengage.roles.server.metrics import LATENCY_BOUNDS
+
+
+def create_gauge(name: str, description: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"coengage_{name}", description, value)
+
+
+class ServerCollector(Collector):
+    """One scrape. `status` is None if etcd did not answer; the server's own metrics don't depend on it."""
+
+    def __init__(self, context: ServerContext, status: Status | None, is_ready: bool) -> None:
+        self._context = context
+        self._status = status
+        self._is_ready = is_ready
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._collect_request_metrics()
+        yield from self._collect_serving_metrics()
+        yield create_gauge("etcd_up", "1 if this server reaches an etcd majority.", self._status is not None)
+        if self._status:
+            yield from collect_cluster_metrics(self._status)
+        if self._status and self._status.log:
+            yield from collect_log_metrics(self._status.log)
+
+    def _collect_request_metrics(self) -> Iterator[Metric]:
+        metrics = self._context.read_metrics()
+        responses = CounterMetricFamily("coengage_responses", "Responses of the retrieval routes.", labels=["status"])
+        for status, count in sorted(({200: 0, 503: 0} | metrics.responses).items()):
+            responses.add_metric([str(status)], count)
+        yield responses
+        bounds = [*map(str, LATENCY_BOUNDS), "+Inf"]
+        buckets = list(zip(bounds, itertools.accumulate(metrics.latency_counts), strict=True))
+        yield HistogramMetricFamily(
+            "coengage_request_duration_seconds", "Latency of the retrieval routes.", buckets, metrics.latency_sum
+        )
+        for counter, count in metrics.counters.items():
+            yield CounterMetricFamily(f"coengage_{counter.name.lower()}", counter.value, count)
+
+    def _collect_serving_metrics(self) -> Iterator[Metric]:
+        serving = self._context.get_serving_status()
+        yield create_gauge("ready", "1 if this server has confirmed that its version is current.", self._is_ready)
+        yield create_gauge("version", "The served version, or 0.", serving.version if serving else 0)
+        if serving:
+            yield create_gauge("graph_age_seconds", "Time since the served graph's log cut.", serving.age_seconds)
+            yield create_gauge("stale", "1 if the graph is older than serving.stale_after.", serving.stale)
+            yield create_gauge("pool_lag_seconds", "The active pool's lag behind the log.", serving.pool_lag_seconds)
+            yield create_gauge("pool_degraded", "1 if responses report a degraded pool.", serving.pool_degraded)
+
+
+def collect_log_metrics(log: LogStatus) -> Iterator[Metric]:
+    missing_count = sum(log.segment_count if count is None else count for count in log.missing_segment_counts.values())
+    yield create_gauge("log_bytes", "The size of one copy of the event log.", log.byte_count)
+    yield create_gauge("log_segments", "Segments in the event log.", log.segment_count)
+    yield create_gauge("log_missing_copies", "Segment copies that are missing or unreachable.", missing_count)
+
+
+def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
+    nodes = GaugeMetricFamily("coengage_nodes", "The cluster's nodes.", labels=["role", "state"])
+    node_counts = Counter((node.role, node.state) for node in status.nodes)
+    for labels in itertools.product(get_args(Role), get_args(NodeState)):
+        nodes.add_metric(labels, node_counts[labels])
+    yield nodes
+    stages = GaugeMetricFamily("coengage_build_stage_seconds", "Durations in the latest build.", labels=["stage"])
+    for name, seconds in {stage.name: stage.seconds for stage in status.build.stages}.items():
+        stages.add_metric([name], seconds)
+    yield stages
+    yield create_gauge("controller_up", "1 if a controller leads.", status.leader is not None)
+    yield create_gauge("build_running", "1 during a build or its publication.", status.build.state != "idle")
+    yield create_gauge("build_failures", "Failed builds since the last success.", status.build.failure_count)
+    for name, description, value in (
+        ("graph_budget_scale", "Below 1 if the build was cut to meet its deadline.", status.budget_scale),
+        ("graph_events", "Distinct events that the current version has read.", status.event_count),
+        ("graph_users", "Users in the current version.", status.user_count),
+        ("graph_items", "Items in the current version.", status.item_count),
+    ):
+        if value is not None:
+            yield create_gauge(name, description, value)

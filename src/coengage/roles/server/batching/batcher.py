@@ -1,0 +1,118 @@
+"""Groups recommendation requests into batches, and sheds those that exceed the process's capacity."""
+
+import asyncio
+import math
+import time
+
+from coengage.core.errors import OVERLOAD_DETAIL, UnavailableError
+from coengage.core.tasks import start_task
+from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
+from coengage.roles.server.batching.interval import BatchInterval
+from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.http.direct_sockets import DirectSockets
+from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress, RequestQueue
+
+_MAX_RUNNING_BATCHES = 2
+# A burst may queue for this long. After that, requests beyond one batch are shed, until none was for _OVERLOAD_SECONDS.
+_BACKLOG_SECONDS = 0.1
+_OVERLOAD_SECONDS = 1.0
+
+
+class Batcher:
+    """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
+
+    def __init__(self, sockets: DirectSockets, responder: Responder, interval: BatchInterval) -> None:
+        self._sockets = sockets
+        self._responder = responder
+        self._loop = asyncio.get_running_loop()
+        self._interval = interval
+        self._queue = RequestQueue()
+        self._running_count = 0
+        self._read_at = self._interval_start = self._overloaded_until = 0.0
+        self._backlog_since = math.inf
+        self._is_watching = self._is_scheduled = False
+        self._watch_sockets(True)
+
+    def submit_request(self, address: ReplyAddress, request: Request, min_version: int | None) -> None:
+        if self._queue.length >= MAX_QUEUE_LENGTH:
+            raise UnavailableError(OVERLOAD_DETAIL)
+        self._queue.append_request(address, request, min_version)
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._read_at = time.monotonic()
+            self._loop.call_soon(self._run_cycle)
+
+    def _watch_sockets(self, is_watching: bool) -> None:
+        if is_watching and not self._is_watching:
+            self._loop.add_reader(self._sockets.epoll.fileno(), self._handle_readable)
+        elif self._is_watching and not is_watching:
+            self._loop.remove_reader(self._sockets.epoll.fileno())
+        self._is_watching = is_watching
+
+    def _handle_readable(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._read_at = time.monotonic()
+            self._run_cycle()
+
+    def _read_requests(self) -> None:
+        now = time.monotonic()
+        self._sockets.read_requests(self._queue, arrival_time=(self._read_at + now) / 2)
+        self._read_at = now
+
+    def _finish_first_half(self, interval_end: float) -> None:
+        self._read_requests()
+        self._loop.call_later(interval_end - time.monotonic(), self._finish_interval)
+
+    def _finish_interval(self) -> None:
+        early_count, previous_read_at = self._queue.length, self._read_at
+        self._read_requests()
+        count = self._queue.length
+        late_share = (self._read_at - previous_read_at) / (self._read_at - self._interval_start)
+        is_full = count > MAX_BATCH_SIZE or count == self._sockets.socket_count
+        self._interval.observe_interval(count, count - early_count, late_share, is_full)
+        self._dispatch_requests()
+
+    def _run_cycle(self) -> None:
+        self._read_requests()
+        self._dispatch_requests()
+
+    def _dispatch_requests(self) -> None:
+        queue, now = self._queue, self._read_at
+        if queue.length <= MAX_BATCH_SIZE:
+            self._backlog_since = math.inf
+        elif now < self._overloaded_until or now - self._backlog_since > _BACKLOG_SECONDS:
+            self._overloaded_until = now + _OVERLOAD_SECONDS
+            self._responder.shed_batch(queue.pop_batch(queue.length - MAX_BATCH_SIZE))
+        else:
+            self._backlog_since = min(self._backlog_since, now)
+        if queue.length and self._running_count < _MAX_RUNNING_BATCHES:
+            self._interval.observe_batch(now, queue.length, self._running_count > 0)
+            self._running_count += 1
+            start_task(self._answer_batch(queue.pop_batch(MAX_BATCH_SIZE)))
+        self._schedule_cycle()
+
+    def _schedule_cycle(self) -> None:
+        # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
+        is_polling = self._queue.length > 0 or self._read_at < self._overloaded_until
+        seconds = self._interval.seconds
+        self._is_scheduled = is_polling or seconds > 0
+        self._watch_sockets(not self._is_scheduled)
+        if is_polling:
+            can_start = self._queue.length and self._running_count < _MAX_RUNNING_BATCHES
+            self._loop.call_later(0 if can_start else 0.001, self._run_cycle)
+        elif seconds:
+            # Intervals end at multiples of the system time. All servers then exchange their messages together,
+            # so that no message waits while its receiver ranks a batch.
+            delay = seconds / 4 + -(time.time() + seconds / 4) % seconds
+            self._interval_start = self._read_at
+            if self._interval.start_interval():
+                self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
+            else:
+                self._loop.call_later(delay, self._run_cycle)
+
+    async def _answer_batch(self, batch: Batch) -> None:
+        try:
+            await self._responder.answer_batch(batch)
+        finally:
+            self._running_count -= 1

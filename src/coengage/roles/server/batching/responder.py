@@ -1,0 +1,125 @@
+"""Answers a batch of recommendation requests on the connections that they came from."""
+
+import ctypes
+from collections import deque
+from concurrent.futures import Future
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.errors import OVERLOAD_DETAIL
+from coengage.core.tasks import start_task
+from coengage.jit.intrinsics import get_address
+from coengage.retrieval.engine import PackedResponses
+from coengage.roles.server.http.connection import ConnectionGroup
+from coengage.roles.server.http.problems import HttpError, convert_error, encode_error_response
+from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, NO_MIN_VERSION, RECORD_SIZE, Batch
+from coengage.roles.server.metrics import Counter
+from coengage.roles.server.retriever import Retriever, ServingSnapshot
+
+_OVERLOAD_RESPONSE = encode_error_response(HttpError(503, OVERLOAD_DETAIL))
+
+
+class _ShedRequests(NamedTuple):
+    records: NDArray[np.void]
+    vectors: NDArray[np.int64]
+    is_written: Future[bool]
+    preceding_batch_count: int
+
+
+def _repeat_response(response: bytes, count: int) -> NDArray[np.int64]:
+    return np.full((count, 2), (get_address(response), len(response)))
+
+
+def _decode_min_version(value: int) -> int | None:
+    return None if value == NO_MIN_VERSION else value
+
+
+class Responder:
+    def __init__(self, retriever: Retriever, clients: ConnectionGroup) -> None:
+        self._retriever = retriever
+        self._clients = clients
+        self._metrics = clients.metrics
+        self._shed_requests: deque[_ShedRequests] = deque()
+        self._started_batch_count = self._finished_batch_count = 0
+        self._metrics.record_latencies(0, 0, 0)  # Compiles its kernel before the first request.
+
+    async def answer_batch(self, batch: Batch) -> None:
+        self._started_batch_count += 1
+        try:
+            await self._answer_by_version(batch)
+        finally:
+            self._finished_batch_count += 1
+            self._finish_shedding()
+
+    def shed_batch(self, batch: Batch) -> None:
+        """Refuse `batch` from another thread. A call of `answer_batch` must follow, which sends what that could not."""
+        vectors = _repeat_response(_OVERLOAD_RESPONSE, len(batch.records))
+        is_written = self._clients.sockets.write_in_background(batch.records, vectors)
+        self._shed_requests.append(_ShedRequests(batch.records, vectors, is_written, self._started_batch_count))
+        self._metrics.increment(Counter.SHED_REQUESTS, len(batch.records))
+
+    def _finish_shedding(self) -> None:
+        """Send the refusals that had to wait for an earlier response on their connection, or that need Python."""
+        while self._shed_requests and self._shed_requests[0].preceding_batch_count <= self._finished_batch_count:
+            records, vectors, is_written, _ = self._shed_requests.popleft()
+            is_written.result()
+            self._send_responses(records, vectors, 503)
+
+    async def _answer_by_version(self, batch: Batch) -> None:
+        """Answer together all requests that need no confirmation of the version, and the others by `min_version`."""
+        min_versions = batch.records["min_version"]
+        newest_snapshot, waiting_values = None, []
+        for value in set(min_versions.tolist()):
+            if snapshot := self._retriever.get_snapshot(_decode_min_version(value)):
+                newest_snapshot = snapshot
+            else:
+                waiting_values.append(value)
+        for value in waiting_values:
+            # They wait in the background, so that an outage of etcd doesn't delay the requests that don't need it.
+            start_task(self._answer_after_confirmation(batch.select_rows(min_versions == value), value))
+        if newest_snapshot:
+            permitted = batch.select_rows(~np.isin(min_versions, waiting_values)) if waiting_values else batch
+            await self._answer_group(permitted, newest_snapshot)
+
+    async def _answer_after_confirmation(self, batch: Batch, min_version: int) -> None:
+        try:
+            snapshot = await self._retriever.confirm_snapshot(_decode_min_version(min_version))
+        except Exception as error:
+            self._refuse_requests(batch.records, convert_error(error))
+        else:
+            await self._answer_group(batch, snapshot)
+
+    async def _answer_group(self, batch: Batch, snapshot: ServingSnapshot) -> None:
+        remaining = batch.records
+
+        def send_slice(responses: PackedResponses) -> None:
+            nonlocal remaining
+            vectors = responses.vectors
+            records, remaining = remaining[: len(vectors)], remaining[len(vectors) :]
+            self._send_responses(records, vectors, 200)
+            self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
+
+        try:
+            await snapshot.recommend_packed(batch, send_slice)
+        except Exception as error:
+            self._refuse_requests(remaining, convert_error(error))
+        else:
+            self._metrics.increment(Counter.BATCHES)
+            self._metrics.increment(Counter.STALE_RESPONSES, len(batch.records) * snapshot.is_stale())
+
+    def _refuse_requests(self, records: NDArray[np.void], error: HttpError) -> None:
+        response = encode_error_response(error)
+        self._send_responses(records, _repeat_response(response, len(records)), error.status)
+
+    def _send_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> None:
+        """Send one response per record. `vectors` has the address and size of each."""
+        records_address = get_address(records)
+        if not self._clients.sockets.write_responses(records_address, vectors) and vectors[:, 1].any():
+            reply_addresses = records[["connection_id", "sequence"]].tolist()
+            for (connection_id, sequence), (address, size) in zip(reply_addresses, vectors.tolist(), strict=True):
+                if size and (connection := self._clients.connections.get(connection_id)):
+                    connection.send_response(sequence, ctypes.string_at(address, size))
+        self._metrics.increment(status, len(records))
+        self._metrics.record_latencies(records_address + ARRIVAL_TIME_OFFSET, len(records), RECORD_SIZE)

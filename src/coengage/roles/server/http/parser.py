@@ -1,0 +1,116 @@
+"""Turns a connection's bytes into requests, within limits on the size of their heads."""
+
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import httptools
+
+from coengage.roles.server.http.problems import HttpError
+
+MAX_URL_BYTES = 8 << 10
+MAX_HEADER_BYTES = 32 << 10
+
+
+@dataclass(slots=True)
+class HttpRequest:
+    method: str
+    path: str  # Not percent-decoded.
+    query: bytes
+    headers: dict[bytes, bytes]  # By lowercase name.
+    header_lines: list[tuple[bytes, bytes]]  # As received.
+    keep_alive: bool
+    body: bytearray = field(default_factory=bytearray)
+
+
+class RequestReceiver(Protocol):
+    """Its methods may raise HttpError, which ends the parsing."""
+
+    def receive_head(self, request: HttpRequest) -> None: ...
+    def receive_body_chunk(self, request: HttpRequest, chunk: bytes) -> None: ...
+    def receive_request(self, request: HttpRequest) -> None: ...
+
+
+class RequestParser:
+    """The methods whose names start with `on_` are httptools callbacks."""
+
+    def __init__(self, receiver: RequestReceiver) -> None:
+        self.is_idle = True  # Whether the input so far ends between two requests.
+        self._receiver = receiver
+        self._parser = httptools.HttpRequestParser(self)
+        self._url = b""
+        self._header_lines: list[tuple[bytes, bytes]] = []
+        self._header_size = 0
+        self._unreported_size = 0  # Bounds what httptools buffers of an unfinished header or trailer.
+        self._request: HttpRequest | None = None
+
+    def feed_data(self, data: bytes) -> None:
+        """Parse `data`. After an HttpError, the parser must not be used again."""
+        while data:
+            self._unreported_size += len(data)
+            try:
+                self._parser.feed_data(data)
+                data = b""
+            except httptools.HttpParserUpgrade as upgrade:
+                data = self._restart_without_upgrade() + data[upgrade.args[0] :]
+            except httptools.HttpParserCallbackError as error:
+                raise error.__context__ or error from None
+            except httptools.HttpParserError as error:
+                raise HttpError(400, f"malformed HTTP request: {error}") from error
+        _check_header_size(self._unreported_size)
+
+    def _restart_without_upgrade(self) -> bytes:
+        """Return the current head without its Upgrade header, for which httptools would skip the body."""
+        method = self._parser.get_method()
+        lines = [b": ".join(line) for line in self._header_lines if line[0].lower() != b"upgrade"]
+        if len(lines) == len(self._header_lines):
+            raise HttpError(400, f"method {method.decode()} is not supported")
+        request_line = b"%b %b HTTP/%b" % (method, self._url, self._parser.get_http_version().encode())
+        self._parser = httptools.HttpRequestParser(self)
+        return b"\r\n".join([request_line, *lines, b"", b""])
+
+    def on_message_begin(self) -> None:
+        self.is_idle = False
+        self._url, self._header_lines = b"", []
+        self._header_size = self._unreported_size = 0
+
+    def on_url(self, fragment: bytes) -> None:
+        self._url += fragment
+        if len(self._url) > MAX_URL_BYTES:
+            raise HttpError(414, f"the URL exceeds the limit of {MAX_URL_BYTES} bytes")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._header_size += len(name) + len(value) + 4
+        _check_header_size(self._header_size)
+        if self._request is None:  # Otherwise it is a trailer.
+            self._header_lines.append((name, value))
+
+    def on_headers_complete(self) -> None:
+        parser = self._parser
+        if parser.should_upgrade():
+            return
+        try:
+            url = httptools.parse_url(self._url)
+        except httptools.HttpParserInvalidURLError as error:
+            raise HttpError(400, f"malformed HTTP request: {error}") from error
+        keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
+        path = (url.path or b"/").decode("latin-1")
+        method, headers = parser.get_method().decode(), {name.lower(): value for name, value in self._header_lines}
+        self._request = HttpRequest(method, path, url.query or b"", headers, self._header_lines, keep_alive)
+        self._receiver.receive_head(self._request)
+
+    def on_body(self, chunk: bytes) -> None:
+        assert self._request
+        self._unreported_size = 0
+        self._receiver.receive_body_chunk(self._request, chunk)
+
+    def on_message_complete(self) -> None:
+        request, self._request = self._request, None
+        if request:
+            self.is_idle = True
+            self._unreported_size = 0
+            self._receiver.receive_request(request)
+
+
+def _check_header_size(size: int) -> None:
+    if size > MAX_HEADER_BYTES:
+        raise HttpError(431, f"the request headers exceed the limit of {MAX_HEADER_BYTES} bytes")

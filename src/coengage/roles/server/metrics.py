@@ -1,0 +1,78 @@
+"""Request counters in shared memory. Each request process writes its own row, and the main process sums the rows."""
+
+import struct
+import time
+from enum import StrEnum
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from coengage.jit.intrinsics import compile_entry, get_address, view_array
+from coengage.roles.server.shared_memory import map_shared_file
+
+LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
+
+
+class Counter(StrEnum):
+    BATCHES = "Batches of recommendation requests."
+    STALE_RESPONSES = "Responses flagged as stale."
+    DEGRADED_RESPONSES = "Responses that reported a degraded pool."
+    SHED_REQUESTS = "Requests refused because of overload."
+    SHARD_READS = "Messages sent to other shards."
+    HEDGED_SHARD_READS = "Messages repeated to another replica after a delay or failure."
+    SHARD_READ_BYTES = "Bytes received from other shards."
+    CONNECTIONS = "Accepted client connections."
+
+
+_STATUSES = (200, 400, 401, 403, 405, 408, 413, 414, 431, 500, 503)
+_COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*_STATUSES, *Counter))}
+_LATENCY_SUM_COLUMN = len(_COLUMNS)  # In microseconds.
+_FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1
+_COLUMN_COUNT = _FIRST_BUCKET_COLUMN + len(LATENCY_BOUNDS) + 1
+METRICS_ROW_BYTES = 8 * _COLUMN_COUNT
+
+
+class RequestMetrics(NamedTuple):
+    responses: dict[int, int]  # By HTTP status.
+    latency_counts: list[int]  # Per bucket of LATENCY_BOUNDS, then the overflow bucket.
+    latency_sum: float
+    counters: dict[Counter, int]
+
+
+@compile_entry
+def _add_latencies(row_address: int, arrival_times: int, count: int, stride: int, now: float) -> None:
+    row = view_array(row_address, np.int64)
+    for index in range(count):
+        latency, column = now - view_array(arrival_times + stride * index, np.float64)[0], _FIRST_BUCKET_COLUMN
+        for bound in LATENCY_BOUNDS:
+            column += latency > bound
+        row[column] += 1
+        row[_LATENCY_SUM_COLUMN] += int(1e6 * latency)
+
+
+class SharedMetrics:
+    def __init__(self, path: Path, row: int) -> None:
+        self._table = map_shared_file(path).cast("q")
+        self._row = self._table[row * _COLUMN_COUNT : (row + 1) * _COLUMN_COUNT]
+        self._row_address = np.asarray(self._row).ctypes.data
+
+    def increment(self, status_or_counter: int | Counter, amount: int = 1) -> None:
+        self._row[_COLUMNS[status_or_counter]] += amount
+
+    def record_latencies(self, arrival_times: int, count: int, stride: int) -> None:
+        """Record `count` requests that are answered now. `arrival_times` is the address of their monotonic times."""
+        _add_latencies(self._row_address, arrival_times, count, stride, time.monotonic())
+
+    def record_latency(self, arrival_time: float) -> None:
+        encoded_time = struct.pack("d", arrival_time)
+        self.record_latencies(get_address(encoded_time), 1, 0)
+
+    def read_totals(self) -> RequestMetrics:
+        totals = [sum(self._table[column::_COLUMN_COUNT]) for column in range(_COLUMN_COUNT)]
+        return RequestMetrics(
+            responses={status: totals[_COLUMNS[status]] for status in _STATUSES},
+            latency_counts=totals[_FIRST_BUCKET_COLUMN:],
+            latency_sum=totals[_LATENCY_SUM_COLUMN] / 1e6,
+            counters={counter: totals[_COLUMNS[counter]] for counter in Counter},
+        )

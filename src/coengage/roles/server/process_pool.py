@@ -1,0 +1,91 @@
+"""Starts the request processes, restarts those that die, and keeps their versions and routes current."""
+
+import asyncio
+import socket
+import subprocess
+import sys
+from collections.abc import Awaitable
+
+import structlog
+
+from coengage.roles.server.control_channel import ControlChannel, Handlers
+from coengage.roles.server.request_process import ProcessSettings
+from coengage.roles.server.versions.loaded_version import VersionLocation
+from coengage.roles.server.versions.routes import ShardRoute
+
+_RESTART_DELAY = 0.2
+_logger = structlog.get_logger(__name__)
+
+
+class ProcessPool:
+    def __init__(self, settings: ProcessSettings) -> None:
+        self._settings = settings
+        self._listeners = (settings.http_listener, settings.shard_listener)
+        self._descriptors = [descriptor for listener in self._listeners for descriptor in listener.list_descriptors()]
+        self._channels: set[ControlChannel] = set()
+        self._versions: dict[int, VersionLocation] = {}
+        self._routes: dict[int, list[ShardRoute]] = {}
+
+    async def run(self, handlers: Handlers) -> None:
+        """Run until cancelled. The processes call `handlers` by name."""
+        async with asyncio.TaskGroup() as tasks:
+            for process_index in range(self._settings.config.serving.processes):
+                tasks.create_task(self._supervise_process(process_index, handlers))
+
+    async def load_version(self, files: VersionLocation) -> None:
+        """Return when every process that accepts connections has loaded the version."""
+        self._versions[files.version] = files
+        await self._broadcast("load_version", files)
+
+    async def warm_version(self, version: int) -> None:
+        await self._broadcast("warm_version", version)
+
+    async def unload_version(self, version: int) -> None:
+        self._versions.pop(version, None)
+        await self._broadcast("unload_version", version)
+
+    def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        self._routes = routes
+        self._broadcast("set_routes", routes)
+
+    async def drain(self) -> None:
+        await self._broadcast("drain")
+
+    def _broadcast(self, name: str, *arguments: object) -> Awaitable[object]:
+        return asyncio.gather(*(channel.call(name, *arguments) for channel in self._channels))
+
+    async def _supervise_process(self, process_index: int, handlers: Handlers) -> None:
+        while True:
+            channel = ControlChannel(handlers)
+            own_socket, child_socket = socket.socketpair()
+            with child_socket:
+                process = self._start_process(child_socket.fileno())
+            try:
+                await channel.attach_socket(own_socket)
+                await self._initialize_process(channel, process_index)
+                await channel.closed.wait()
+            finally:
+                self._channels.discard(channel)
+                for listener in self._listeners:
+                    listener.set_accepting(process_index, False)
+                process.kill()
+                exit_code = await asyncio.to_thread(process.wait)
+            _logger.warning("restarting request process", process_index=process_index, exit_code=exit_code)
+            await asyncio.sleep(_RESTART_DELAY)
+
+    def _start_process(self, control_descriptor: int) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", "coengage.roles.server.request_process", str(control_descriptor)],
+            stdin=subprocess.DEVNULL,
+            pass_fds=[control_descriptor, *self._descriptors],
+        )
+
+    async def _initialize_process(self, channel: ControlChannel, process_index: int) -> None:
+        # These calls are sent without yielding, so that no broadcast is missed or precedes them.
+        self._channels.add(channel)
+        await asyncio.gather(
+            channel.call("configure", self._settings, process_index),
+            channel.call("set_routes", self._routes),
+            *(channel.call("load_version", files) for files in self._versions.values()),
+            channel.call("start_serving"),
+        )

@@ -1,0 +1,178 @@
+"""A request process: serves clients and peers until its control channel closes."""
+
+import asyncio
+import contextlib
+import fcntl
+import gc
+import os
+import signal
+import socket
+import ssl
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import uvloop
+
+from coengage.config import Config
+from coengage.config.cluster import SecurityConfig
+from coengage.core.errors import InvalidInputError
+from coengage.core.logging import configure_logging
+from coengage.core.tasks import start_task
+from coengage.retrieval.warmup import compile_event_loop_kernels, compile_kernels
+from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.batching.interval import BatchInterval
+from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.control_channel import ControlChannel
+from coengage.roles.server.http.access import AccessPolicy
+from coengage.roles.server.http.connection import ConnectionGroup, HttpConnection
+from coengage.roles.server.http.proxy import ApplicationProxy
+from coengage.roles.server.http.socket_kernels import DESCRIPTOR_LIMIT
+from coengage.roles.server.listener import Acceptor, ListenerHandles
+from coengage.roles.server.metrics import SharedMetrics
+from coengage.roles.server.node_state import NodeState
+from coengage.roles.server.retriever import Retriever
+from coengage.roles.server.router import Router
+from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shards.service import ShardService
+from coengage.roles.server.shared_memory import map_shared_file
+from coengage.roles.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
+from coengage.roles.server.versions.routes import ShardRoute
+from coengage.transport.peer_transport import PeerTransport
+
+_DRAIN_TIMEOUT = 3.0
+_BACKGROUND_NICENESS = 10
+
+
+class ProcessSettings(NamedTuple):
+    config: Config
+    node_state: NodeState
+    application_socket_path: str
+    http_listener: ListenerHandles
+    shard_listener: ListenerHandles
+    arrival_sums_path: Path
+
+
+def lower_background_priority() -> None:
+    """Let requests preempt the default executor's threads, which load versions and replay the log."""
+    executor = ThreadPoolExecutor(initializer=os.nice, initargs=(_BACKGROUND_NICENESS,))  # Per thread on Linux.
+    asyncio.get_running_loop().set_default_executor(executor)
+
+
+def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None:
+    if security.tls_certificate is None:
+        if security.tls_key:
+            raise InvalidInputError("security.tls_key is set without security.tls_certificate")
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(security.tls_certificate, security.tls_key)
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot load security.tls_certificate={security.tls_certificate} with tls_key={security.tls_key}: {error}"
+        ) from error
+    return context
+
+
+class RequestProcess:
+    """The main process calls the public methods through the control channel, `configure` first."""
+
+    def __init__(self) -> None:
+        methods = (
+            self.configure,
+            self.set_routes,
+            self.load_version,
+            self.warm_version,
+            self.unload_version,
+            self.start_serving,
+            self.drain,
+        )
+        self.channel = ControlChannel({method.__name__: method for method in methods})
+        self._versions: dict[int, LoadedVersion] = {}
+        self._version_lock = asyncio.Lock()
+
+    async def configure(self, settings: ProcessSettings, process_index: int) -> None:
+        config = self._config = settings.config
+        configure_logging(config.node.name)
+        metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
+        self._shards = ShardClient(config, metrics)
+        self._shard_service = ShardService(self._shards.streams)
+        retriever = Retriever(
+            config.serving, settings.node_state, self._versions, self._shards, lambda: self.channel.call("confirm")
+        )
+        proxy = ApplicationProxy(settings.application_socket_path, self.channel)
+        self._clients = ConnectionGroup(metrics, config.serving.max_connections, config.serving.client_timeout)
+        arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
+        interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
+        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients), interval)
+        self._router = Router(AccessPolicy(config.security.api_keys), retriever, batcher, proxy, metrics)
+        self._tls_context = create_public_tls_context(config.security)
+        self._peer_transport = PeerTransport(config)
+        self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
+        self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
+
+    async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        self._shards.set_routes(routes)
+
+    async def load_version(self, files: VersionLocation) -> None:
+        async with self._version_lock:
+            self._versions[files.version] = await open_version(files, self._config.serving)
+            self._shard_service.set_versions(self._versions.values())
+
+    async def warm_version(self, version: int) -> None:
+        """Map the replayed live state now, so that the first requests have no page faults."""
+        async with self._version_lock:
+            await asyncio.to_thread(self._versions[version].engine.warm)
+
+    async def unload_version(self, version: int) -> None:
+        async with self._version_lock:
+            self._shard_service.set_versions(loaded for loaded in self._versions.values() if loaded.version != version)
+            await release_version(self._versions, version)
+
+    async def start_serving(self) -> None:
+        async with self._version_lock:  # A restarted process first loads the server's versions.
+            compile_event_loop_kernels()
+            self._client_acceptor.start()
+            self._peer_acceptor.start()
+            start_task(self._clients.enforce_timeouts())
+            start_task(asyncio.to_thread(compile_kernels))  # In a new cluster, this overlaps the first build.
+
+    async def drain(self) -> None:
+        self._client_acceptor.stop()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._clients.drain_connections(), _DRAIN_TIMEOUT)
+
+    async def _serve_client(self, connection: socket.socket) -> None:
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: HttpConnection(self._clients, self._router),
+            connection,
+            ssl=self._tls_context,
+            ssl_handshake_timeout=self._clients.timeout if self._tls_context else None,
+        )
+
+    async def _serve_peer(self, connection: socket.socket) -> None:
+        await self._peer_transport.accept(self._shard_service.create_protocol, connection)
+
+
+async def _run_process(control_socket: socket.socket) -> None:
+    lower_background_priority()
+    channel = RequestProcess().channel
+    await channel.attach_socket(control_socket)
+    await channel.closed.wait()
+    os._exit(0)  # An orderly exit would wait for a thread that is loading a version.
+
+
+def main() -> None:
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates the shutdown.
+    sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
+    # In a process with threads, each doubling of the descriptor table blocks for an RCU grace period. Grow it now.
+    os.close(fcntl.fcntl(0, fcntl.F_DUPFD, min(os.sysconf("SC_OPEN_MAX"), DESCRIPTOR_LIMIT) - 1))
+    gc.freeze()  # A collection that scans the imported modules takes longer than the latency budget.
+    gc.set_threshold(700, 10, 1000)  # So does one that scans thousands of connections: make those rare.
+    uvloop.run(_run_process(socket.socket(fileno=int(sys.argv[1]))))
+
+
+if __name__ == "__main__":
+    main()

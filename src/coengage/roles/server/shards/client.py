@@ -1,0 +1,174 @@
+"""Reads from other shards: one message per shard and round, hedged to another replica."""
+
+import asyncio
+import random
+import time
+from collections.abc import Mapping, Sequence
+
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.core.rows import Buffer
+from coengage.roles.server.frames import FRAME_HEADER_SIZE
+from coengage.roles.server.metrics import Counter, SharedMetrics
+from coengage.roles.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
+from coengage.roles.server.shards.peer import AVOIDED, HEALTHY, SLOW, SLOW_SECONDS, UNRESPONSIVE, ShardPeer
+from coengage.roles.server.shards.read_kernels import FRESH, LAGGING
+from coengage.roles.server.shards.streams import PeerStreams, ReceivedReplies
+from coengage.roles.server.versions.routes import ShardRoute
+from coengage.transport.peer_transport import PeerTransport
+
+READ_TIMEOUT = 2.0
+_REORDER_INTERVAL = 0.1
+_LATENCY_DECAY = 0.95  # Per reordering, so that a replica that was slow is tried again.
+_LATENCY_JITTER = 2.0  # Spreads the reads over replicas whose latencies differ by less than this factor.
+
+
+class _Round:
+    """The concurrent reads of one round."""
+
+    def __init__(
+        self,
+        streams: PeerStreams,
+        version: int,
+        kind: int,
+        messages: Mapping[int, Buffer],
+        replicas: Sequence[Sequence[ShardPeer]],
+    ) -> None:
+        self._streams = streams
+        self._version, self._kind, self._messages, self._replicas = version, kind, messages, replicas
+        self._tried_peers: set[ShardPeer] = set()
+        self._outstanding_counts = dict.fromkeys(messages, 0)
+        self._loop = asyncio.get_running_loop()
+        self._completion: asyncio.Future[None] = self._loop.create_future()
+        self.replies = ReceivedReplies()
+        self._spans = self.replies.spans
+        self._lagging_replies: dict[int, tuple[int, int]] = {}  # Used unless a fresh one arrives promptly.
+        self.is_lagging, self.byte_count = False, 0
+
+    @property
+    def message_count(self) -> int:
+        return len(self._tried_peers)
+
+    async def run(self, hedge_delay: float) -> None:
+        # The timeout is counted in timer expirations, so that a pause of this process doesn't exhaust it.
+        self._timer = self._loop.call_later(hedge_delay, self._hedge_reads, hedge_delay)
+        self._streams.deliver_replies()  # They determine the peers' health.
+        self._streams.waiters.add(self._count_missing_replies)
+        try:
+            for shard in self._messages:
+                if not self._queue_read(shard, UNRESPONSIVE):
+                    self._fail(shard)
+            self._streams.send_queued_reads()
+            await self._completion
+        finally:
+            self._timer.cancel()
+            self._streams.waiters.remove(self._count_missing_replies)
+
+    def _count_missing_replies(self) -> int:
+        return len(self._messages) - len(self._spans)
+
+    def _queue_read(self, shard: int, worst_health: int) -> bool:
+        """Read from the healthiest untried replica. Return False if none has `worst_health` or better."""
+        now, chosen_peer = time.monotonic(), None
+        for peer in self._replicas[shard]:
+            if peer not in self._tried_peers and (health := peer.check_health(now)) <= worst_health:
+                chosen_peer, worst_health = peer, health - 1
+                if health == HEALTHY:
+                    break
+        if chosen_peer is None:
+            return False
+        self._tried_peers.add(chosen_peer)
+        self._outstanding_counts[shard] += 1
+        chosen_peer.queue_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
+        return True
+
+    def _receive_reply(self, shard: int, kind: int, frame: int, payload_size: int) -> None:
+        self.replies.frames.append(frame)
+        self.byte_count += payload_size
+        span = frame + FRAME_HEADER_SIZE, payload_size
+        self._outstanding_counts[shard] -= 1
+        if shard in self._spans or self._completion.done():
+            return
+        if kind == FRESH:
+            self._accept_reply(shard, span, is_lagging=False)
+            return
+        if kind == LAGGING:
+            self._lagging_replies[shard] = span
+        has_fallback = shard in self._lagging_replies
+        if self._outstanding_counts[shard] or self._queue_read(shard, SLOW if has_fallback else UNRESPONSIVE):
+            return
+        if has_fallback:
+            self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
+        else:
+            self._fail(shard)
+
+    def _accept_reply(self, shard: int, span: tuple[int, int], is_lagging: bool) -> None:
+        self._spans[shard] = span
+        self.is_lagging |= is_lagging
+        if len(self._spans) == len(self._messages) and not self._completion.done():
+            self._completion.set_result(None)
+
+    def _hedge_reads(self, elapsed: float) -> None:
+        delay = min(elapsed, MAX_HEDGE_DELAY)
+        self._timer = self._loop.call_later(delay, self._hedge_reads, elapsed + delay)
+        self._streams.deliver_replies()
+        for shard in self._messages.keys() - self._spans.keys():
+            if elapsed < SLOW_SECONDS:
+                self._queue_read(shard, SLOW)
+            elif shard in self._lagging_replies:
+                self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
+            elif elapsed < READ_TIMEOUT:
+                self._queue_read(shard, AVOIDED)
+            else:
+                self._fail(shard)
+        self._streams.send_queued_reads()
+
+    def _fail(self, shard: int) -> None:
+        if not self._completion.done():
+            error = UnavailableError(f"no replica of shard {shard} answered for version {self._version}")
+            self._completion.set_exception(error)
+
+
+class ShardClient:
+    def __init__(self, config: Config, metrics: SharedMetrics) -> None:
+        self._transport = PeerTransport(config)
+        self._metrics = metrics
+        self.streams = PeerStreams()
+        self._peers: dict[str, ShardPeer] = {}
+        self._replicas: dict[int, list[list[ShardPeer]]] = {}  # By version and shard, in order of preference.
+        self._reordered_at = 0.0
+        self._hedge_delay = HedgeDelay()
+
+    def set_routes(self, routes: Mapping[int, Sequence[ShardRoute]]) -> None:
+        addresses = {address for shards in routes.values() for route in shards for address in route.mapped}
+        for address in self._peers.keys() - addresses:
+            asyncio.get_running_loop().call_later(2 * READ_TIMEOUT, self._peers.pop(address).close)
+        for address in addresses - self._peers.keys():
+            self._peers[address] = ShardPeer(address, self._transport, self.streams, self._hedge_delay)
+        self._replicas = {
+            version: [[self._peers[address] for address in route.ready or route.mapped] for route in shards]
+            for version, shards in routes.items()
+        }
+
+    async def read_shards(
+        self, version: int, kind: int, messages: Mapping[int, Buffer]
+    ) -> tuple[Mapping[int, Buffer], bool]:
+        """Return every shard's reply, and whether any came from a replica whose live state lags."""
+        if version not in self._replicas:
+            raise UnavailableError(f"version {version} is no longer loaded")
+        if (now := time.monotonic()) - self._reordered_at > _REORDER_INTERVAL:
+            self._reordered_at = now
+            self._reorder_replicas()
+        read_round = _Round(self.streams, version, kind, messages, self._replicas[version])
+        await read_round.run(self._hedge_delay.seconds)
+        self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
+        self._metrics.increment(Counter.HEDGED_SHARD_READS, read_round.message_count - len(messages))
+        self._metrics.increment(Counter.SHARD_READ_BYTES, read_round.byte_count)
+        return read_round.replies, read_round.is_lagging
+
+    def _reorder_replicas(self) -> None:
+        for peer in self._peers.values():
+            peer.mean_latency *= _LATENCY_DECAY
+        for shards in self._replicas.values():
+            for replicas in shards:
+                replicas.sort(key=lambda peer: (peer.mean_latency + 0.001) * random.uniform(1, _LATENCY_JITTER))

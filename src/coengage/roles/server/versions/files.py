@@ -1,0 +1,103 @@
+"""A server's copies of graph files, in one directory per build."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import structlog
+
+from coengage.core.errors import CorruptFileError
+from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
+from coengage.core.tasks import get_path_lock, map_concurrently
+from coengage.index.shard_files import map_files
+from coengage.publication.store import decode_record, encode_record
+from coengage.transport.files.client import FileClient
+
+CONCURRENT_DOWNLOADS = 8
+MODIFICATION_CHECK_INTERVAL = 2.0
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+logger = structlog.get_logger(__name__)
+
+
+class VersionFiles:
+    def __init__(self, directory: Path, client: FileClient) -> None:
+        self.directory = directory
+        self._client = client
+        self._cut_times_path = directory / "cut-times.json"
+        self._boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
+        directory.mkdir(parents=True, exist_ok=True)
+        for path in directory.rglob(f"*{TEMPORARY_SUFFIX}"):
+            path.unlink()
+
+    async def fetch_files(self, files: Sequence[FileReference], peers: Sequence[str]) -> None:
+        """Verify the local copy of each of `files`, and download the missing and corrupt ones."""
+        pending_counts: Counter[str] = Counter()  # By holder, so that a slow one does not get all downloads.
+
+        async def fetch_file(file: FileReference) -> None:
+            path = self.directory / file.name
+            async with get_path_lock(path):  # A prefetch and a publication can need the same file.
+                if await asyncio.to_thread(_is_intact, path, file):
+                    return
+                holders = sorted(random.sample(file.addresses, len(file.addresses)), key=pending_counts.__getitem__)
+                pending_counts.update(holders[:1])
+                await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
+                pending_counts.subtract(holders[:1])
+
+        # In a random order, so that all servers don't read from the same worker at once.
+        await map_concurrently(fetch_file, random.sample(files, len(files)), CONCURRENT_DOWNLOADS)
+
+    async def restore_files(self, files: Sequence[FileReference], image_path: Path) -> NoReturn:
+        """Rewrite each of `files` from their image whenever it is deleted or modified, for peers and restarts."""
+        modification_times = {file: _get_modification_time(self.directory / file.name) for file in files}
+
+        def restore_modified_files() -> None:
+            for index, file in enumerate(files):
+                path = self.directory / file.name
+                modification_time = _get_modification_time(path)
+                if not modification_time or modification_time != modification_times[file]:
+                    if not _is_intact(path, file):  # Another version may have the same files.
+                        write_atomically(path, [map_files(files, image_path)[index]])
+                        logger.warning("restored a corrupt file", name=file.name)
+                    modification_times[file] = modification_time
+
+        while True:
+            await asyncio.sleep(MODIFICATION_CHECK_INTERVAL)
+            with contextlib.suppress(OSError):  # A full disk must not stop serving.
+                await asyncio.to_thread(restore_modified_files)
+
+    def delete_builds(self, keep: Collection[str]) -> None:
+        """Start to remove the files of all builds but those in `keep`."""
+        for path in self.directory.glob("*/"):
+            if path.name not in keep:
+                asyncio.get_running_loop().run_in_executor(None, shutil.rmtree, path, True)
+
+    def load_cut_times(self) -> dict[str, float]:
+        """Return what `save_cut_times` stored since this machine booted."""
+        try:
+            saved = decode_record(self._cut_times_path.read_bytes(), dict[str, dict[str, float]])
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError, CorruptFileError):
+            return {}
+        return saved.get(self._boot_id, {})
+
+    def save_cut_times(self, cut_times: dict[str, float]) -> None:
+        with contextlib.suppress(OSError):  # A full disk must not stop serving.
+            write_atomically(self._cut_times_path, [encode_record({self._boot_id: cut_times})], sync=False)
+
+
+def _get_modification_time(path: Path) -> int:
+    return path.stat().st_mtime_ns if path.exists() else 0
+
+
+def _is_intact(path: Path, file: FileReference) -> bool:
+    try:
+        return compute_file_checksum(path) == file.checksum
+    except OSError:
+        return False

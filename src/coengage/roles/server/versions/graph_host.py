@@ -1,0 +1,110 @@
+"""Loads and unloads versions in all processes of a server, as its version agent directs."""
+
+import asyncio
+import time
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+from coengage.config.serving import ServingConfig
+from coengage.core.manifest import Manifest
+from coengage.core.slots import get_shard_slots
+from coengage.core.tasks import cancel_tasks
+from coengage.log.tail.tailer import LogTailer, Subscription
+from coengage.roles.server.node_state import SteadyClock
+from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.process_pool import ProcessPool
+from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.versions.live_feed import LiveFeed
+from coengage.roles.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
+from coengage.roles.server.versions.routes import ShardRoute
+
+_CATCH_UP_TIMEOUT = 30.0
+
+
+class _LiveFiles(NamedTuple):
+    """The live state of an image, which outlasts its version while the image is on standby."""
+
+    state: SharedFile
+    freshness: SharedFile
+    subscription: Subscription
+
+
+class GraphHost:
+    """Implements VersionHost. The log is followed in `tasks`, so that an unexpected error stops the node."""
+
+    def __init__(
+        self,
+        config: ServingConfig,
+        clock: SteadyClock,
+        pool: ProcessPool,
+        shards: ShardClient,
+        tailer: LogTailer,
+        pacer: Pacer,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self.versions: dict[int, LoadedVersion] = {}
+        self._config = config
+        self._clock = clock
+        self._pool = pool
+        self._shards = shards
+        self._tailer = tailer
+        self._pacer = pacer
+        self._tasks = tasks
+        self._image_paths: dict[int, Path] = {}  # By version.
+        self._live_files: dict[Path, _LiveFiles] = {}
+        self._feeds: dict[Path, LiveFeed] = {}
+        self._feed_tasks: dict[Path, asyncio.Task[None]] = {}
+
+    async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
+        if image_path not in self._live_files:
+            self._live_files[image_path] = _LiveFiles(
+                self._pacer.create_file(f"live-{manifest.build_id}"),
+                SharedFile(f"freshness-{manifest.build_id}", 8),
+                self._tailer.subscribe(get_shard_slots(shard, manifest.shard_count), manifest.log_offset),
+            )
+        live = self._live_files[image_path]
+        files = VersionLocation(version, manifest, shard, image_path, live.state.path, live.freshness.path)
+        if image_path not in self._feeds:
+            # This process goes first, so that the request processes find the kernels in the disk cache.
+            writable = await open_version(files, self._config)
+            self._feeds[image_path] = await asyncio.to_thread(
+                LiveFeed, writable, self._shards, self._clock, self._pacer
+            )
+        self._image_paths[version] = image_path
+        self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
+        await self._pool.load_version(files)
+
+    async def replay(self, version: int) -> None:
+        loaded, image_path = self.versions[version], self._image_paths[version]
+        live, feed = self._live_files[image_path], self._feeds[image_path]
+        live.subscription.start_replay()
+        feed.resume(version)
+        if image_path not in self._feed_tasks:
+            self._feed_tasks[image_path] = self._tasks.create_task(live.subscription.run(feed.apply_chunk))
+        await live.subscription.caught_up.wait()
+        await self._pool.warm_version(version)
+        # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
+        deadline = time.monotonic() + _CATCH_UP_TIMEOUT
+        while loaded.get_pool_lag() > self._config.pool_max_lag / 2 and time.monotonic() < deadline:
+            await asyncio.sleep(0.02)
+
+    async def unload(self, version: int) -> None:
+        if image_path := self._image_paths.pop(version, None):
+            self._feeds[image_path].pause()
+            await asyncio.gather(self._pool.unload_version(version), release_version(self.versions, version))
+
+    async def release_live_state(self, image_path: Path) -> None:
+        if live := self._live_files.pop(image_path, None):
+            live.freshness.close()
+            self._pacer.release_memory(live.state)
+            async with AsyncExitStack() as cleanup:  # Also if cancelled, because a later image can get the same path.
+                cleanup.push_async_callback(release_version, self._feeds, image_path)
+                if image_path in self._feed_tasks:
+                    cleanup.push_async_callback(lambda: self._feeds[image_path].close())
+                    await cancel_tasks(self._feed_tasks.pop(image_path))
+
+    def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        self._shards.set_routes(routes)
+        self._pool.set_routes(routes)

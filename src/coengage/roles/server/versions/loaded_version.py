@@ -1,0 +1,80 @@
+"""One process's view of a graph version that its server has loaded."""
+
+import asyncio
+import gc
+import math
+import time
+import weakref
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+from coengage.config.serving import ServingConfig
+from coengage.core.manifest import Manifest
+from coengage.retrieval.engine import Engine
+from coengage.roles.server.shared_memory import map_shared_file
+
+Key = TypeVar("Key")
+
+_COLLECTION_DELAY = 10.0  # Longer than any request.
+
+
+class VersionLocation(NamedTuple):
+    """What a process needs to open a version."""
+
+    version: int
+    manifest: Manifest
+    shard: int
+    files_path: Path
+    live_path: Path
+    freshness_path: Path  # One float64: `time.monotonic` at the start of the last applied log read, or 0.
+
+
+class LoadedVersion:
+    def __init__(self, files: VersionLocation, config: ServingConfig) -> None:
+        self.version = files.version
+        self.manifest = files.manifest
+        self.shard = files.shard
+        self.engine = Engine(
+            files.manifest,
+            files.shard,
+            files.files_path,
+            files.live_path,
+            pool_window=config.pool_window,
+            live_bytes=config.live_memory,
+        )
+        self.applied_at = map_shared_file(files.freshness_path).cast("d")
+        self.max_lag = config.pool_max_lag
+
+    def set_applied_time(self, applied_at: float) -> None:
+        self.applied_at[0] = applied_at
+
+    def is_replayed(self) -> bool:
+        return self.applied_at[0] > 0
+
+    def get_pool_lag(self) -> float:
+        """Return the seconds by which the live state may trail the log. It grows if the main process stops."""
+        return time.monotonic() - self.applied_at[0] if self.is_replayed() else math.inf
+
+    def is_lagging(self) -> bool:
+        return self.get_pool_lag() > self.max_lag
+
+
+async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedVersion:
+    """Map a version's pages and compile its kernels, off the event loop."""
+    loaded = await asyncio.to_thread(LoadedVersion, files, config)
+    await asyncio.to_thread(loaded.engine.warm)
+    return loaded
+
+
+async def release_version(versions: dict[Key, Any], key: Key) -> None:
+    """Remove the entry of `key`, and unmap it off the event loop unless a request still uses it."""
+    if key in versions:
+        references = [versions.pop(key)]
+        asyncio.get_running_loop().call_later(_COLLECTION_DELAY, _collect_if_alive, weakref.ref(references[0]))
+        await asyncio.to_thread(references.clear)
+
+
+def _collect_if_alive(reference: weakref.ref[Any]) -> None:
+    """Free a version that only reference cycles retain, such as the tracebacks of failed requests."""
+    if reference() is not None:
+        gc.collect()

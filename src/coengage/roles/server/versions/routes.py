@@ -1,0 +1,30 @@
+"""Which servers hold each shard of a version."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from coengage.publication.records import ServerReport
+
+
+class ShardRoute(NamedTuple):
+    """File service addresses. `ready` is a subset of `mapped`."""
+
+    mapped: tuple[str, ...] = ()
+    ready: tuple[str, ...] = ()
+
+
+def update_routes(routes: list[ShardRoute], version: int, reports: Iterable[ServerReport]) -> list[ShardRoute]:
+    """Return the route of each shard of `version`.
+
+    A shard without a holder keeps its entry of `routes`: a server that is leaving, or is cut off
+    from etcd, still answers shard reads.
+    """
+    updated = [ShardRoute()] * len(routes)
+    for report in reports:
+        holding = report.holdings.get(version)
+        if holding and holding.phase != "loading" and not report.leaving:
+            mapped, ready = updated[holding.shard]
+            if holding.phase == "ready":
+                ready = (*ready, report.address)
+            updated[holding.shard] = ShardRoute((*mapped, report.address), ready)
+    return [new if new.mapped else old for new, old in zip(updated, routes, strict=True)]

@@ -1,0 +1,77 @@
+"""Loads shards into memory, and keeps the previous version's on standby for a rollback. See journal/rollback.md."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+from coengage.core.errors import CoengageError, CorruptFileError
+from coengage.core.manifest import Manifest
+from coengage.core.tasks import start_task
+from coengage.index.validation import validate_shard
+from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.files import VersionFiles
+from coengage.roles.server.versions.image import create_image
+
+
+class MalformedGraphError(CoengageError):
+    """The files are what the build wrote, so fetching them again can't help."""
+
+
+class LoadedShard(NamedTuple):
+    manifest: Manifest
+    shard: int
+    image_path: Path
+    restoration: asyncio.Task[NoReturn]  # Keeps the files on disk equal to the image.
+    resources: AsyncExitStack
+
+
+class ShardLoader:
+    def __init__(
+        self,
+        files: VersionFiles,
+        pacer: Pacer,
+        release_live_state: Callable[[Path], Awaitable[None]],
+        standby_duration: float,
+    ) -> None:
+        self._files, self._pacer = files, pacer
+        self._release_live_state = release_live_state
+        self._standby_duration = standby_duration
+        self._standby: LoadedShard | None = None
+
+    async def load_shard(self, manifest: Manifest, shard: int, peers: Sequence[str]) -> LoadedShard:
+        """Return the standby if it matches, or else a new image. The caller must close its `resources`."""
+        if standby := self._take_standby():
+            if (standby.manifest.build_id, standby.shard) == (manifest.build_id, shard):
+                return standby
+            await standby.resources.aclose()
+        files = manifest.get_serving_files(shard)
+        await self._files.fetch_files(files, peers)
+        async with AsyncExitStack() as resources:
+            image_path = await resources.enter_async_context(create_image(files, self._files.directory, self._pacer))
+            try:
+                await asyncio.to_thread(validate_shard, manifest, shard, image_path)
+            except CorruptFileError as error:
+                raise MalformedGraphError(error) from error
+            resources.push_async_callback(self._release_live_state, image_path)
+            restoration = asyncio.create_task(self._files.restore_files(files, image_path))
+            resources.callback(restoration.cancel)
+            return LoadedShard(manifest, shard, image_path, restoration, resources.pop_all())
+
+    async def keep_standby(self, loaded: LoadedShard) -> None:
+        """Take over the `resources` of `loaded`, for at most `standby_duration`."""
+        await self.release_standby()
+        self._standby = loaded._replace(resources=loaded.resources.pop_all())
+        loop = asyncio.get_running_loop()
+        self._standby_timer = loop.call_later(self._standby_duration, lambda: start_task(self.release_standby()))
+
+    async def release_standby(self) -> None:
+        if standby := self._take_standby():
+            await standby.resources.aclose()
+
+    def _take_standby(self) -> LoadedShard | None:
+        standby, self._standby = self._standby, None
+        if standby:
+            self._standby_timer.cancel()
+        return standby

@@ -1,0 +1,56 @@
+"""The served version, its lease and its age, shared by all processes of a server."""
+
+import mmap
+import struct
+import time
+import zlib
+from pathlib import Path
+from typing import NamedTuple
+
+from coengage.publication.ages import read_clock
+
+_FIELDS = struct.Struct("<qddd")
+
+
+class ServingState(NamedTuple):
+    version: int = 0  # 0 if the current version is not ready on this server.
+    lease_deadline: float = 0.0
+    cut_clock_time: float = 0.0
+    cut_unix_time: float = 0.0
+
+    def has_lease(self) -> bool:
+        return read_clock() < self.lease_deadline
+
+    def get_age(self) -> float:
+        """Return the seconds since the version's log cut, by the clock that shows more."""
+        return max(read_clock() - self.cut_clock_time, time.time() - self.cut_unix_time)
+
+
+def _encode_state(state: ServingState) -> bytes:
+    fields = _FIELDS.pack(*state)
+    return fields + zlib.crc32(fields).to_bytes(4, "little")
+
+
+class SharedServingState:
+    """A memory-mapped ServingState with one writer. Readers never block, even if the writer is paused."""
+
+    def __init__(self, path: Path, create: bool = False) -> None:
+        self._state = ServingState()
+        self._encoded = _encode_state(self._state)
+        if create:
+            path.write_bytes(self._encoded)
+        with path.open("r+b") as file:
+            self._memory = mmap.mmap(file.fileno(), 0)
+
+    def write(self, state: ServingState) -> None:
+        self._memory[:] = _encode_state(state)
+
+    def read(self) -> ServingState:
+        for _ in range(1000):
+            encoded = self._memory[:]
+            if encoded == self._encoded:
+                return self._state
+            state = ServingState(*_FIELDS.unpack_from(encoded))
+            if _encode_state(state) == encoded:  # Otherwise the read overlapped a write.
+                self._state, self._encoded = state, encoded
+        return ServingState()

@@ -1,0 +1,1 @@
+"""The storage role: an etcd member and the log's segments."""

@@ -1,0 +1,102 @@
+"""A storage node's routes for the log: merges for the controller, and the relay for the servers."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from coengage.config import Config
+from coengage.core.errors import CoengageError
+from coengage.core.tasks import cancel_tasks
+from coengage.etcd.client import EtcdClient
+from coengage.log.maintenance.merge import MergeRequest, is_merge_needed, merge_segments
+from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH
+from coengage.log.relay import AppendRelay, TailRelay
+from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
+from coengage.log.segment import Segment
+from coengage.log.tail.poller import EtcdPoller
+from coengage.log.write.quorum import QuorumUploader
+from coengage.roles.storage.local_files import StorageFileClient
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.service import FileService
+from coengage.transport.send_window import ByteRate
+
+Request = TypeVar("Request")
+Result = TypeVar("Result")
+
+
+def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient) -> None:
+    storage_nodes = config.cluster.storage_nodes
+    # A large merged segment must not count toward the backlog at which commits skip a node.
+    uploader, merge_uploader = QuorumUploader(files), QuorumUploader(files)
+
+    async def run_merge(request: MergeRequest) -> Segment | str | None:
+        try:
+            if not await is_merge_needed(files, storage_nodes, request):
+                return None
+            segment, blocks = await merge_segments(files, storage_nodes, request)
+            await merge_uploader.upload_file(segment.get_file(storage_nodes), blocks)
+        except CoengageError as error:
+            return str(error)
+        return segment
+
+    async def handle_merge(http_request: web.Request) -> web.StreamResponse:
+        request, response = msgspec.msgpack.decode(await http_request.read(), type=MergeRequest), web.StreamResponse()
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(http_request)
+            result = await _run_with_heartbeats(run_merge(request), lambda: response.write(MERGE_HEARTBEAT))
+            await response.write(msgspec.msgpack.encode(result))
+        return response
+
+    poller = EtcdPoller(config, etcd)
+    append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files), poller)
+    tail_relay = TailRelay(poller, service.store)
+    service.application.on_cleanup.extend(
+        [lambda _: uploader.close(), lambda _: merge_uploader.close(), lambda _: tail_relay.close()]
+    )
+    service.application.add_routes(
+        [
+            web.post(MERGE_PATH, handle_merge),
+            _create_relay_route(APPEND_PATH, AppendRequest, append_relay.handle_request, service.priority_traffic),
+            _create_relay_route(TAIL_PATH, TailRequest, tail_relay.handle_request, service.priority_traffic),
+        ]
+    )
+
+
+async def _run_with_heartbeats(
+    work: Coroutine[Any, Any, Result], send_heartbeat: Callable[[], Awaitable[None]]
+) -> Result:
+    task = asyncio.create_task(work)
+    try:
+        while not (await asyncio.wait([task], timeout=HEARTBEAT_INTERVAL))[0]:
+            await send_heartbeat()
+        return task.result()
+    finally:
+        await cancel_tasks(task)
+
+
+def _create_relay_route(
+    path: str,
+    request_type: type[Request],
+    handle_request: Callable[[Request], Coroutine[Any, Any, msgspec.Struct]],
+    traffic: ByteRate,
+) -> web.RouteDef:
+    decoder = msgspec.msgpack.Decoder(request_type)
+
+    async def handle_connection(http_request: web.Request) -> web.StreamResponse:
+        socket = web.WebSocketResponse(compress=False, max_msg_size=0)
+        # A failure closes the connection, and the server continues without the relay.
+        with contextlib.suppress(CoengageError, OSError):
+            await socket.prepare(http_request)
+            async for message in socket:
+                work = handle_request(decoder.decode(message.data))
+                response = await _run_with_heartbeats(work, lambda: socket.send_bytes(b""))
+                data = msgspec.msgpack.encode((response, traffic.get_rate()))
+                traffic.record_bytes(len(message.data) + len(data))
+                await socket.send_bytes(data)
+        return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
+
+    return web.get(path, handle_connection)

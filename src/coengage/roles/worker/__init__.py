@@ -1,0 +1,1 @@
+"""The worker role: build tasks and their files."""

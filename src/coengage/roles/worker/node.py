@@ -1,0 +1,119 @@
+"""The worker role: a file service and a Dask worker that follows the leading controller."""
+
+import asyncio
+import contextlib
+import ctypes
+import gc
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import structlog
+from distributed import Status, Worker
+
+from coengage.build.executors.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
+from coengage.build.executors.dask_task import TaskContext
+from coengage.build.executors.file_exchange import FileExchange
+from coengage.config import Config
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.membership import Registration
+from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.log.cut import LogCut
+from coengage.transport.files.client import FileClient
+from coengage.transport.files.service import FileService
+
+_POLL_INTERVAL = 1.0
+_CONNECT_TIMEOUT = 10.0
+_IDLE_POLLS_BEFORE_TRIM = 30
+_LIBC = ctypes.CDLL(None)
+_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8  # From <malloc.h>.
+
+logger = structlog.get_logger(__name__)
+
+
+def _get_thread_count(config: Config) -> int:
+    return config.node.threads or len(os.sched_getaffinity(0))
+
+
+def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange) -> Worker:
+    context = TaskContext(exchange)
+    worker = Worker(
+        scheduler_address,
+        name=config.node.address,
+        nthreads=_get_thread_count(config) + SPARE_THREAD_COUNT,
+        local_directory=str(config.node.data_directory),
+        memory_limit=0,  # Dask holds no data that it could spill.
+        heartbeat_interval="500ms",
+        metrics={
+            "slow_peers": lambda _: exchange.peers.report_slow_peers(exchange.client.received_bytes),
+            "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
+        },
+        plugins=(context,),
+        **configure_dask(config),
+    )
+    worker.stream_handlers.update(
+        add_stage=context.add_stage, remove_stage=context.remove_stage, set_peers=exchange.peers.set_peers
+    )
+    return worker
+
+
+async def _run_worker(worker: Worker) -> None:
+    await asyncio.wait_for(worker.start(), _CONNECT_TIMEOUT)
+    logger.info("connected to scheduler", address=worker.scheduler.address)
+    idle_poll_count = 0
+    while worker.status == Status.running:
+        await asyncio.sleep(_POLL_INTERVAL)
+        idle_poll_count = 0 if worker.state.executing_count else idle_poll_count + 1
+        if idle_poll_count == _IDLE_POLLS_BEFORE_TRIM:
+            await asyncio.to_thread(_LIBC.malloc_trim, 0)
+
+
+async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange) -> None:
+    """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
+    scheduler = await etcd.get(SCHEDULER_KEY)
+    if scheduler is None:
+        return
+    worker = _create_worker(config, scheduler.value.decode(), exchange)
+    task = asyncio.create_task(_run_worker(worker))
+    try:
+        # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.
+        while not (await asyncio.wait([task], timeout=get_aligned_delay(_POLL_INTERVAL)))[0]:
+            with contextlib.suppress(UnavailableError):
+                if await etcd.get(SCHEDULER_KEY) != scheduler:
+                    return
+        await task
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+        await asyncio.wait_for(worker.close(timeout=1, executor_wait=False), _CONNECT_TIMEOUT)
+
+
+def _retain_freed_memory() -> None:
+    """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time."""
+    for parameter, value in (_M_ARENA_MAX, 1), (_M_MMAP_MAX, 0), (_M_TRIM_THRESHOLD, -1):
+        _LIBC.mallopt(parameter, value)
+    pa.set_memory_pool(pa.system_memory_pool())
+
+
+async def run_node(config: Config) -> None:
+    _retain_freed_memory()
+    gc.freeze()  # A full collection of the imported modules would pause all tasks for 0.2 s.
+    # The default size counts all cores of the machine, not those of this node.
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_get_thread_count(config) + 4))
+    LogCut.process_config = config
+    async with (
+        EtcdClient(config) as etcd,
+        FileClient(config, hedge_delay=1.0) as client,
+        FileService(config, config.node.data_directory / "files") as service,
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(Registration(etcd, config, "worker").run())
+        cache_limit = config.build.task_memory * _get_thread_count(config)
+        exchange = FileExchange(client, service.store, config.node.address, cache_limit)
+        while True:
+            try:
+                await _serve_scheduler(config, etcd, exchange)
+            except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
+                logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
+            await asyncio.sleep(_POLL_INTERVAL / 4)

@@ -1,0 +1,211 @@
+"""The HTTP service for immutable files that storage nodes, workers and servers run."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, pairwise
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+import structlog
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from coengage.config import Config
+from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
+from coengage.core.files import FileReference, compute_file_checksum
+from coengage.core.rows import Buffer, compute_offsets
+from coengage.core.tasks import cancel_tasks
+from coengage.transport.addresses import bind_port
+from coengage.transport.files.client import FileClient
+from coengage.transport.files.protocol import BLOCK_SIZE, RangeQuery, RowQuery, iterate_chunks, receive_file
+from coengage.transport.files.store import FileStore
+from coengage.transport.peer_transport import PeerTransport
+from coengage.transport.send_window import ByteRate, SendWindow
+
+_MAX_QUERY_BYTES = 1 << 30
+# Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
+_RANGE_THREAD_COUNT = 2
+_REMEMBERED_PREFIX_COUNT = 16
+_MAX_REPAIR_COUNT = 16
+_MIN_REPAIR_INTERVAL = 5.0  # Per file, because many readers report the same one.
+
+logger = structlog.get_logger(__name__)
+
+
+class FileService:
+    """Listens on `config.node.address` inside `async with`. A role may add routes to `application` before that."""
+
+    def __init__(self, config: Config, directory: Path, mounts: Mapping[str, Path] | None = None) -> None:
+        self._config = config
+        self.store = FileStore(directory, config.node.reserved_disk_mib << 20, mounts or {})
+        self.select_deletable: Callable[[list[str]], Awaitable[list[str]]] | None = None  # Filters names to delete.
+        self.priority_traffic = ByteRate()
+        self._bulk_window = SendWindow(self.priority_traffic)
+        # A late upload, such as that of a resumed worker, must not recreate a deleted build.
+        self._deleted_prefixes: deque[str] = deque(maxlen=_REMEMBERED_PREFIX_COUNT)
+        self._uploads: dict[asyncio.Task[None], str] = {}  # The file name of each pending upload's connection.
+        self._repairs: dict[str, asyncio.Task[None]] = {}  # By file name.
+        self.application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_QUERY_BYTES)
+        self.application.add_routes(
+            [
+                web.put("/v1/files/{name:.+}", self._put_file),
+                web.get("/v1/files/{name:.+}", self._get_file),
+                web.get("/v1/files", self._list_files),
+                web.delete("/v1/files", self._delete_files),
+                web.post("/v1/ranges", self._read_ranges),
+                web.post("/v1/rows", self._read_rows),
+                web.put("/v1/replicas", self._replicate_file),
+                web.post("/v1/repairs", self._start_repair),
+                web.get("/v1/checksums/{name:.+}", self._get_checksum),
+                web.get("/v1/space/{name:.+}", self._get_free_bytes),
+            ]
+        )
+
+    async def __aenter__(self) -> Self:
+        async with contextlib.AsyncExitStack() as stack:
+            self._client = await stack.enter_async_context(FileClient(self._config))
+            self._range_executor = ThreadPoolExecutor(_RANGE_THREAD_COUNT)
+            stack.callback(self._range_executor.shutdown, wait=False, cancel_futures=True)
+            runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.5, read_bufsize=1 << 20)
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            assert runner.server is not None
+            listener = bind_port(self._config.node.host, self._config.node.port)
+            stack.callback((await PeerTransport(self._config).listen(runner.server, listener)).close)
+            self._resources = stack.pop_all()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await cancel_tasks(*self._repairs.values())
+        await self._resources.aclose()
+
+    async def _put_file(self, request: web.Request) -> web.Response:
+        file = FileReference(request.match_info["name"], request.content_length or 0, request.query["checksum"])
+        path = self.store.get_path(file.name)
+        if file.name.startswith(tuple(self._deleted_prefixes)):
+            raise InvalidInputError(f"the prefix of file {file.name} was deleted")
+        self._uploads[request.task] = file.name
+        try:
+            with self.store.claim_space(file.name, file.size):
+                await receive_file(iterate_chunks(request.content), file, path, sync=request.query["sync"] == "1")
+        finally:
+            del self._uploads[request.task]
+        return _encode_response(None)
+
+    async def _get_file(self, request: web.Request) -> web.FileResponse:
+        return web.FileResponse(self.store.get_path(request.match_info["name"]), chunk_size=BLOCK_SIZE)
+
+    async def _list_files(self, request: web.Request) -> web.Response:
+        return _encode_response(await asyncio.to_thread(self.store.list_files, request.query.get("prefix", "")))
+
+    async def _delete_files(self, request: web.Request) -> web.Response:
+        names, prefix = await _decode_request(request, tuple[list[str], str | None])
+        if self.select_deletable:
+            names = await self.select_deletable(names)
+        if prefix is not None:
+            self._deleted_prefixes.append(prefix)
+            for task, name in self._uploads.items():
+                if name.startswith(prefix):
+                    task.cancel()
+        await asyncio.to_thread(self.store.delete, names, prefix)
+        return _encode_response(None)
+
+    async def _replicate_file(self, request: web.Request) -> web.Response:
+        file, sync = await _decode_request(request, tuple[FileReference, bool])
+        await self._download_file(file, sync=sync)
+        return _encode_response(None)
+
+    async def _download_file(self, file: FileReference, *, sync: bool) -> None:
+        with self.store.claim_space(file.name, file.size):
+            await self._client.download(file, self.store.get_path(file.name), sync=sync)
+
+    async def _start_repair(self, request: web.Request) -> web.Response:
+        async def repair_file() -> None:
+            try:
+                await self._download_file(file, sync=True)
+                logger.warning("replaced a corrupt file", name=file.name)
+            except (CoengageError, OSError) as error:
+                logger.error("cannot replace a corrupt file", name=file.name, error=str(error))
+            await asyncio.sleep(_MIN_REPAIR_INTERVAL)
+            del self._repairs[file.name]
+
+        file = await _decode_request(request, FileReference)
+        if file.name not in self._repairs and len(self._repairs) < _MAX_REPAIR_COUNT:
+            self._repairs[file.name] = asyncio.create_task(repair_file())
+        return _encode_response(None)
+
+    async def _get_checksum(self, request: web.Request) -> web.Response:
+        path = self.store.get_path(request.match_info["name"])
+        with contextlib.suppress(OSError):
+            return _encode_response(await asyncio.to_thread(compute_file_checksum, path))
+        return _encode_response(None)
+
+    async def _get_free_bytes(self, request: web.Request) -> web.Response:
+        return _encode_response(self.store.get_free_bytes(request.match_info["name"]))
+
+    async def _read_ranges(self, request: web.Request) -> web.StreamResponse:
+        queries = await _decode_request(request, list[RangeQuery])
+
+        def read_body() -> bytes:
+            # A request that its client has cancelled has no transport.
+            return b"".join(self.store.read_range(*query) for query in queries if request.transport)
+
+        body = await asyncio.get_running_loop().run_in_executor(self._range_executor, read_body)
+        if "bulk" not in request.query or (transport := request.transport) is None:
+            return web.Response(body=body)
+        response = web.StreamResponse()
+        response.content_length = len(body)
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            await self._bulk_window.send_body(transport, response.write, memoryview(body))
+        return response
+
+    async def _read_rows(self, request: web.Request) -> web.StreamResponse:
+        queries = await _decode_request(request, list[RowQuery])
+        response = web.StreamResponse()
+        response.content_length, chunks = await asyncio.to_thread(_plan_row_response, self.store, queries)
+        with contextlib.suppress(ConnectionError):  # The client cancels the slower of two hedged requests.
+            await response.prepare(request)
+            while chunk := await asyncio.to_thread(next, chunks, b""):
+                await response.write(chunk)
+        return response
+
+
+def _plan_row_response(store: FileStore, queries: Sequence[RowQuery]) -> tuple[int, Iterator[Buffer]]:
+    """Return the response's size and its chunks, which are gathered on demand so that memory stays bounded."""
+    from coengage.core.row_gather import copy_rows, locate_rows  # Only workers need numba.
+
+    rows = locate_rows(
+        [(store.open_rows(name, checksum), np.frombuffer(indexes, np.uint32)) for name, checksum, indexes in queries]
+    )
+    lengths, offsets = rows.lengths.astype(np.uint32), compute_offsets(rows.lengths)
+    block_starts = np.searchsorted(offsets, np.arange(0, offsets[-1], BLOCK_SIZE))
+    blocks = (copy_rows(rows.select(slice(*bounds))).data.data for bounds in pairwise([*block_starts, len(lengths)]))
+    return lengths.nbytes + int(offsets[-1]), filter(len, chain([lengths.view(np.uint8).data], blocks))
+
+
+async def _decode_request(request: web.Request, body_type: Any) -> Any:
+    return msgspec.msgpack.decode(await request.read(), type=body_type)
+
+
+def _encode_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(value))
+
+
+@web.middleware
+async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except FileNotFoundError as error:
+        return web.Response(status=404, text=str(error))
+    except (InvalidInputError, msgspec.DecodeError) as error:
+        return web.Response(status=400, text=str(error))
+    except CorruptFileError as error:
+        return web.Response(status=422, text=str(error))
+    except (CoengageError, OSError) as error:
+        return web.Response(status=503, text=str(error))
