@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from coengage.core.errors import InvalidEventError
 from coengage.events.readers.timestamps import TimestampParser
-from coengage.events.schema import InvalidEventError
 
 EXPECTED = 1_710_534_030_000  # 2024-03-15T20:20:30Z
 SPELLINGS = [

@@ -13,7 +13,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import BatchTooLargeError, InvalidEventError, InvalidInputError, UnsupportedMediaTypeError
 from coengage.events.decoding import (
     ARROW_MEDIA_TYPE,
     JSON_MEDIA_TYPE,
@@ -21,14 +21,7 @@ from coengage.events.decoding import (
     decode_events,
     encode_events,
 )
-from coengage.events.schema import (
-    EVENT_SCHEMA,
-    MAX_BATCH_ROWS,
-    MAX_BODY_BYTES,
-    BatchTooLargeError,
-    InvalidEventError,
-    UnsupportedMediaTypeError,
-)
+from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES
 from coengage.events.validation import normalize_events
 
 EVENT_TYPES = ("click", "like")

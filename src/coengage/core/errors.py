@@ -1,18 +1,93 @@
-"""Errors whose messages are shown to users."""
+"""Errors whose messages are shown to users, and their form in HTTP responses."""
 
-OVERLOAD_DETAIL = "the server is overloaded"  # Clients recognize a shed read by this text.
+from http import HTTPStatus
+
+import msgspec
+
+OVERLOAD_DETAIL = "the server is overloaded"
+
+
+class Problem(msgspec.Struct, omit_defaults=True):
+    """An error, as in RFC 9457. `row` counts from 0. A 503 response has a Retry-After header."""
+
+    type: str
+    title: str
+    status: int
+    detail: str
+    row: int | None = None
+    field: str | None = None
 
 
 class CoengageError(Exception):
-    """An expected failure. The CLI prints its message as one line, without a traceback."""
+    """An expected failure, with its HTTP `status`. The CLI prints its message as one line, without a traceback."""
+
+    status = 500
+    problem_type = "about:blank"
+    row: int | None = None
+    field: str | None = None
+
+    def to_problem(self) -> Problem:
+        return Problem(self.problem_type, HTTPStatus(self.status).phrase, self.status, str(self), self.row, self.field)
 
 
 class InvalidInputError(CoengageError, ValueError):
-    """The caller's mistake, which a retry can't cure (HTTP 4xx)."""
+    """The caller's mistake, which a retry can't cure."""
+
+    status = 400
+
+
+class InvalidEventError(InvalidInputError):
+    """An invalid row or value. `row` counts from 0, and is None for a whole column. `field` is None for a whole row."""
+
+    problem_type = "urn:coengage:invalid-event"
+
+    def __init__(self, row: int | None, field: str | None, cause: str) -> None:
+        super().__init__(row, field, cause)
+        self.row, self.field, self.cause = row, field, cause
+        self.message = self.format_message(None if row is None else f"row {row}")
+
+    def __str__(self) -> str:
+        return self.message
+
+    def format_message(self, row_location: str | None) -> str:
+        location = ", ".join(filter(None, [row_location, self.field and f"field {self.field}"]))
+        return f"{location}: {self.cause}"
+
+
+class BatchTooLargeError(InvalidInputError):
+    """A request exceeds a size limit."""
+
+    status = 413
+
+
+class UnsupportedMediaTypeError(InvalidInputError):
+    """A request has an unsupported Content-Type or Content-Encoding."""
+
+    status = 415
+
+
+class AuthenticationError(CoengageError):
+    """The API key is missing or unknown. This is no InvalidInputError, so code that skips bad input doesn't hide it."""
+
+    status = 401
+
+
+class PermissionDeniedError(CoengageError):
+    """The API key lacks the route's scope."""
+
+    status = 403
 
 
 class UnavailableError(CoengageError):
-    """A temporary failure, which a retry can cure (HTTP 503)."""
+    """A temporary failure, which a retry can cure."""
+
+    status = 503
+
+
+class OverloadError(UnavailableError):
+    """A server shed the request, or a proxy limited its rate. Clients retry such reads within a budget."""
+
+    problem_type = "urn:coengage:overload"
 
 
 class CorruptFileError(CoengageError):

@@ -8,15 +8,9 @@ from collections.abc import Collection, Sequence
 import msgspec
 import pyarrow as pa
 
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError, UnsupportedMediaTypeError
 from coengage.events.ipc import MAX_DECODED_BYTES, check_limit, read_event_stream
-from coengage.events.schema import (
-    EVENT_SCHEMA,
-    MAX_BATCH_ROWS,
-    MAX_BODY_BYTES,
-    InvalidEventError,
-    UnsupportedMediaTypeError,
-)
+from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES
 from coengage.events.timestamps import convert_timestamp_values
 from coengage.events.validation import normalize_events, validate_id
 

@@ -9,8 +9,8 @@ from collections import Counter
 
 import pyarrow as pa
 
-from coengage.core.errors import InvalidInputError
-from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES, BatchTooLargeError
+from coengage.core.errors import BatchTooLargeError, InvalidInputError
+from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES
 
 MAX_DECODED_BYTES = 2 * MAX_BODY_BYTES
 MAX_MESSAGE_COUNT = 10_000

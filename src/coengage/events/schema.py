@@ -6,8 +6,6 @@ from typing import Protocol
 
 import pyarrow as pa
 
-from coengage.core.errors import InvalidInputError
-
 MAX_ID_BYTES = 256
 MAX_BODY_BYTES = 32 << 20
 MAX_BATCH_ROWS = 500_000
@@ -27,26 +25,6 @@ LOGGED_EVENT_SCHEMA = pa.schema(
     [*EVENT_SCHEMA, ("offset", pa.int64()), ("acknowledged_at", pa.int64()), ("backfill", pa.bool_())]
 )
 DIRECTIVE_SCHEMA = pa.schema({"action": pa.uint8(), "id": pa.string(), "offset": pa.int64()})
-
-
-class InvalidEventError(InvalidInputError):
-    """An invalid value. `row` counts from 0, and is None if the whole column is invalid."""
-
-    def __init__(self, row: int | None, field: str, cause: str) -> None:
-        super().__init__(row, field, cause)
-        self.row, self.field, self.cause = row, field, cause
-
-    def __str__(self) -> str:
-        location = "" if self.row is None else f"row {self.row}, "
-        return f"{location}field {self.field}: {self.cause}"
-
-
-class BatchTooLargeError(InvalidInputError):
-    """A request exceeds a size limit (HTTP 413)."""
-
-
-class UnsupportedMediaTypeError(InvalidInputError):
-    """A request has an unsupported Content-Type (HTTP 415)."""
 
 
 class Action(IntEnum):

@@ -10,14 +10,14 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError
 from coengage.events.read_options import EventInput, ReadOptions
 from coengage.events.readers.base import Reader
 from coengage.events.readers.conversion import EventConverter
 from coengage.events.readers.formats import create_file_reader
 from coengage.events.readers.memory import ArrowReader, PandasReader, RecordReader
 from coengage.events.readers.paths import InputFile, list_files
-from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP, InvalidEventError
+from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP
 
 Source = InputFile | Reader
 

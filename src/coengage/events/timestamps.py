@@ -11,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from coengage.events.schema import InvalidEventError
+from coengage.core.errors import InvalidEventError
 
 MIN_TIMESTAMP = -62_135_596_800_000  # The start of year 1.
 MAX_TIMESTAMP = 253_402_300_799_999  # The end of year 9999.

@@ -8,7 +8,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_SCHEMA, MAX_ID_BYTES, InvalidEventError
+from coengage.core.errors import InvalidEventError
+from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_SCHEMA, MAX_ID_BYTES
 from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, convert_timestamps
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())

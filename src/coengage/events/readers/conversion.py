@@ -5,10 +5,11 @@ from collections.abc import Collection
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from coengage.core.errors import InvalidEventError
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import ID_FIELDS
 from coengage.events.readers.timestamps import TimestampParser
-from coengage.events.schema import DEFAULT_EVENT_TYPE, InvalidEventError
+from coengage.events.schema import DEFAULT_EVENT_TYPE
 from coengage.events.validation import normalize_events
 
 SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import (
     ID_FIELDS,
@@ -21,7 +21,6 @@ from coengage.events.readers.base import (
     match_columns,
 )
 from coengage.events.readers.paths import SAMPLE_BYTES
-from coengage.events.schema import InvalidEventError
 
 DELIMITERS = ",\t;| "
 MAX_TITLE_LINES = 50

@@ -8,10 +8,10 @@ import msgspec
 import pyarrow as pa
 import pyarrow.json as arrow_json
 
+from coengage.core.errors import InvalidEventError
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import COLUMN_OPTIONS, TEXT_BLOCK_BYTES, FileReader, match_columns, normalize_name
 from coengage.events.readers.memory import RecordReader, convert_records
-from coengage.events.schema import InvalidEventError
 
 
 def decode_json_lines(block: str) -> list[object]:

@@ -8,11 +8,10 @@ from typing import Any
 
 import pyarrow as pa
 
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError
 from coengage.events.id_text import format_id
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import CHUNK_ROWS, ID_FIELDS, Reader, match_columns
-from coengage.events.schema import InvalidEventError
 
 MAX_EXACT_FLOAT = 2**53
 

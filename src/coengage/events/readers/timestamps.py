@@ -12,8 +12,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from coengage.core.errors import InvalidEventError
 from coengage.events.read_options import describe_option
-from coengage.events.schema import InvalidEventError
 
 Times = NDArray[np.float64]  # Unix milliseconds; NaN where a value can't be parsed.
 

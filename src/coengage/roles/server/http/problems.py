@@ -5,8 +5,13 @@ from http import HTTPStatus
 import msgspec
 import structlog
 
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
-from coengage.events.schema import BatchTooLargeError, UnsupportedMediaTypeError
+from coengage.core.errors import (
+    BatchTooLargeError,
+    CoengageError,
+    InvalidInputError,
+    UnavailableError,
+    UnsupportedMediaTypeError,
+)
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 JSON_RESPONSE_HEAD = b"HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncache-control: no-store\r\ncontent-length: "
