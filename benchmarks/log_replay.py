@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from benchmarks.active_pool import SHARD_COUNT, create_engine, order_nodes, write_common_files
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
 from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.events.timestamps import get_time_ms
@@ -50,10 +51,12 @@ def generate_segment(generator, users, item_count, event_rate, first_offset, sta
 
 async def replay_segments(engine, segments):
     ranges = {(segment.name, 0, segment.size): memoryview(content) for segment, content in segments.items()}
-    poll = Poll(time.monotonic(), 0, Catalog(max(segment.last_offset for segment in segments), list(segments), []))
+    poll = Poll(read_clock(), 0, Catalog(max(segment.last_offset for segment in segments), list(segments), []))
     clock = Mock(read_time=AsyncMock(return_value=Mock(expiry_ms=get_time_ms())), get_time_ms=get_time_ms)
     reader = SegmentReader(None, [""], SLOTS, ranges)
-    subscription = Subscription(lambda _: asyncio.sleep(0, poll), reader, reader, 0, PollHistory(900, clock))
+    subscription = Subscription(
+        lambda _: asyncio.sleep(0, poll), reader, reader, 0, PollHistory(900, clock, SteadyClock.start())
+    )
     feed = LiveFeed(Mock(engine=engine), None, clock, Pacer(lambda: 0, process_count=1, refresh_interval=3600))
     async with run_in_background(subscription.run(feed.apply_chunk)):
         await subscription.caught_up.wait()

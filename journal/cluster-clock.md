@@ -33,4 +33,15 @@ Only the last was built. The others were rejected on paper.
 - The pool still runs on the server's own steady clock. A replay shifts acknowledgement times by the difference.
 - New nodes need the storage nodes' `/v1/clock`, so storage nodes are upgraded first, as docs/operations.md requires.
 
+## One local clock
+
+A server had two steady clocks. Replayed events were dated by one anchored to `CLOCK_MONOTONIC`, and expired by one anchored to
+`CLOCK_BOOTTIME`. After an emulated suspend of 1,200 s, a version switch dropped an event of age 5 s, without a flag (2 of 2 runs).
+`core/clock.py` now has the only one, and the tailer gets the node's instance.
+
+The same cause was in three more places, found by reading: the pool's lag, the deadline of a write and the offsets above were
+all measured with `time.monotonic`, which stands still in a suspend. A resumed server would have served hidden items without a
+flag until its next poll, and stamped events in the past for up to 15 s. They use `read_clock` now. `time.monotonic` remains for
+scheduling and latency figures.
+
 Left: after the majority's clocks are set back, earlier events look new to each replay until the clocks catch up.

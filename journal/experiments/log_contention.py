@@ -28,6 +28,7 @@ from benchmarks.ingest_workload import generate_batch
 from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
 from coengage.config import parse_config
+from coengage.core.clock import SteadyClock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.client import Compare, EtcdClient
@@ -112,7 +113,7 @@ async def run_server(config, slots, batches, send_times, latencies, lags):
         EtcdClient(config) as etcd,
         FileClient(config) as files,
         LogWriter(config, etcd, files) as writer,
-        LogTailer(config, etcd, files) as tailer,
+        LogTailer(config, etcd, files, SteadyClock.start()) as tailer,
         asyncio.TaskGroup() as tasks,
     ):
         subscription = tailer.subscribe(slots, 0)

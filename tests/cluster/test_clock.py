@@ -56,5 +56,6 @@ def test_forward_step_is_reported_for_two_minutes(monkeypatch):
         (129, 1500, 1100),
         (131, 1500, 500),
     ]:
-        clocks.monotonic, clocks.time = iter([now]).__next__, iter([now + offset]).__next__
+        monkeypatch.setattr(clock, "read_clock", iter([now]).__next__)
+        clocks.time = iter([now + offset]).__next__
         assert service.report_time() == (now + offset, expected_step)

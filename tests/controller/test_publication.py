@@ -7,6 +7,7 @@ import time
 from unittest.mock import Mock
 
 import pytest
+from structlog.testing import capture_logs
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
@@ -183,6 +184,18 @@ async def test_disconnected_server_has_no_lease_after_a_commit(cluster, etcd_con
             assert state.version == 1 and not state.has_lease() and not await isolated.agent.confirm()
         await wait_for_version([isolated], 2)
         await cancel_task(isolated.task)
+
+
+async def test_server_retries_failed_downloads_until_one_succeeds(cluster, tmp_path):
+    (server,) = await start_servers(cluster, "a", shard_count=1)
+    await cancel_task(server.task)
+    shutil.rmtree(server.directory)
+    moved_directory = (tmp_path / "worker/first").rename(tmp_path / "moved")
+    with capture_logs() as records:
+        server = cluster.start_server("a")
+        await wait_for(lambda: [record["event"] for record in records].count("cannot load version") >= 3, "3 attempts")
+    moved_directory.rename(tmp_path / "worker/first")
+    await wait_for_version([server], 1)
 
 
 @pytest.mark.parametrize("fault", ["empty", "corrupt", "corrupt while running"])

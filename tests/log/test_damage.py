@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from coengage.core.clock import SteadyClock
 from coengage.log.backup import BackupLocation, back_up_log
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.maintenance import schedule as maintenance
@@ -69,7 +70,7 @@ async def test_damaged_copies_are_never_used_and_are_repaired(storage, log, monk
     for index in (0, 1):  # Readers and the relay prefer these nodes.
         damage_node(storage, index, DAMAGES[damage])
     assert await log.read_all_rows() == log.get_expected_rows()
-    async with LogTailer(log.config, log.etcd, log.files) as tailer:
+    async with LogTailer(log.config, log.etcd, log.files, SteadyClock.start()) as tailer:
         consumer = Consumer(tailer.subscribe(ALL_SLOTS, 0))
         async with run_in_background(consumer.subscription.run(consumer.apply_chunk)):
             assert await consumer.wait_for_rows() == log.get_expected_rows()

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import time
 
 import pytest
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.events.schema import Action
 from coengage.log.catalog import read_catalog
@@ -82,11 +82,11 @@ async def test_relay_refuses_a_request_that_arrived_before_a_deletion(log):
 
 
 async def test_slow_clock_synchronization_does_not_hide_a_deletion(log, monkeypatch):
-    read_clock, received_at = log.files.read_clock, time.monotonic()
+    read_node_clock, received_at = log.files.read_clock, read_clock()
 
     async def read_clock_late(address):
         await asyncio.sleep(2)  # As the first request after a partition, which TCP retransmits.
-        return await read_clock(address)
+        return await read_node_clock(address)
 
     await asyncio.sleep(1)
     await log.delete_user("user")

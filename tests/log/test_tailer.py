@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coengage.cli.node_files import override_config
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
 from coengage.events.schema import Action
@@ -14,7 +15,7 @@ from coengage.log.tail import tailer as tailer_module
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock, ClusterTime
-from tests.support.clocks import shift_clock
+from tests.support.clocks import emulate_suspend, shift_clock
 from tests.support.event_log import ALL_SLOTS, convert_to_tuples, open_log, run_in_background
 from tests.support.waiting import wait_until_async
 
@@ -35,7 +36,7 @@ class Consumer:
 
     async def wait_for_rows(self):
         """Return the rows once everything that was acknowledged before this call is applied."""
-        start_time = time.monotonic()
+        start_time = read_clock()
 
         async def is_applied():
             return self.subscription.applied_at >= start_time
@@ -56,7 +57,7 @@ async def run_consumer(tailer, slots=ALL_SLOTS, log_offset=0):
 @pytest.fixture
 async def tailer(log, monkeypatch):
     monkeypatch.setattr(tailer_module, "MAX_CHUNK_ROWS", 500)
-    async with LogTailer(log.config, log.etcd, log.files) as log_tailer:
+    async with LogTailer(log.config, log.etcd, log.files, SteadyClock.start()) as log_tailer:
         yield log_tailer
 
 
@@ -135,7 +136,7 @@ async def test_replay_starts_at_the_earlier_of_log_offset_and_pool_window(log, t
     await asyncio.sleep(0.01)
     short_window_config = override_config(log.config, serving={"pool_window": "1ms"})
     async with (
-        LogTailer(short_window_config, log.etcd, log.files) as short_window_tailer,
+        LogTailer(short_window_config, log.etcd, log.files, SteadyClock.start()) as short_window_tailer,
         run_consumer(short_window_tailer, log_offset=log_offset) as offset_consumer,
         run_consumer(tailer, log_offset=log_offset) as window_consumer,
     ):
@@ -165,7 +166,7 @@ async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(
         with monkeypatch.context() as patch:
             patch.setattr(getattr(log, client_name), method_name, fail_read)
             await log.append_events(10)
-            acknowledgement_time = time.monotonic()
+            acknowledgement_time = read_clock()
             for _ in range(3):
                 await failures.get()
             assert consumer.subscription.applied_at < acknowledgement_time
@@ -173,7 +174,10 @@ async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(
 
 
 async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(storage_cluster, monkeypatch):
-    async with open_log(storage_cluster.config) as log, LogTailer(log.config, log.etcd, log.files) as tailer:
+    async with (
+        open_log(storage_cluster.config) as log,
+        LogTailer(log.config, log.etcd, log.files, SteadyClock.start()) as tailer,
+    ):
         direct_reads = [AsyncMock(wraps=log.etcd.range), AsyncMock(wraps=log.files.read_ranges)]
         monkeypatch.setattr(log.etcd, "range", direct_reads[0])
         monkeypatch.setattr(log.files, "read_ranges", direct_reads[1])
@@ -187,7 +191,7 @@ async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(stora
         async with run_consumer(tailer) as consumer:
             await wait_until_async(is_relayed, "a read through the relay")
             storage_cluster.pause_node(0)
-            pause_time = time.monotonic()
+            pause_time = read_clock()
             await wait_until_async(is_relayed, "a read through the next node's relay")
             assert tailer._relay._connections[0].avoided_until > pause_time
 
@@ -197,15 +201,29 @@ def assert_times_since(times_ms, start_time):
 
 
 @pytest.mark.parametrize(("writer_error", "reader_error"), [(-36_000, 0), (36_000, 0), (0, -36_000), (0, 36_000)])
-async def test_replay_keeps_recent_events_despite_a_wrong_clock(log, tailer, monkeypatch, writer_error, reader_error):
+async def test_replay_keeps_recent_events_despite_a_wrong_clock(log, monkeypatch, writer_error, reader_error):
     start_time = time.time()
     with monkeypatch.context() as patch:
         shift_clock(patch, writer_error)
         log_offset = await log.append_events(5)
     shift_clock(monkeypatch, reader_error)
-    async with run_consumer(tailer, log_offset=log_offset) as consumer:
+    tailer = LogTailer(log.config, log.etcd, log.files, SteadyClock.start())
+    async with tailer, run_consumer(tailer, log_offset=log_offset) as consumer:
         assert await consumer.wait_for_rows() == log.get_expected_rows()
     assert_times_since(consumer.times_ms, start_time + reader_error)
+
+
+async def test_replay_after_a_suspend_dates_events_by_the_clock_that_expires_them(log, monkeypatch):
+    clock = SteadyClock.start()
+    async with LogTailer(log.config, log.etcd, log.files, clock) as tailer:
+        async with run_consumer(tailer) as previous_consumer:
+            await previous_consumer.wait_for_rows()
+            emulate_suspend(monkeypatch, 1200)
+            assert read_clock() - previous_consumer.subscription.applied_at > 1200
+        start_time = clock.get_time_ms() / 1000
+        async with run_consumer(tailer, log_offset=await log.append_events(5)) as consumer:
+            assert await consumer.wait_for_rows() == log.get_expected_rows()
+    assert_times_since(consumer.times_ms, start_time)
 
 
 async def test_running_server_replays_recent_events_that_a_wrong_majority_has_stamped(log, tailer, monkeypatch):

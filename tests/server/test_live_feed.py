@@ -1,10 +1,10 @@
 import asyncio
 import itertools
-import time
 from unittest.mock import Mock
 
 import pytest
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.events.schema import Action
 from coengage.log.tail.tailer import LogChunk
@@ -59,7 +59,7 @@ async def test_overlapping_chunks_are_applied_in_order(create_engine):
             expected.run(writer.apply_events(chunk.events, NOW_MS))
     for engine in actual.engines:
         feed = create_feed(engine, peers)
-        for chunk in [*chunks, LogChunk(NO_DIRECTIVES, NO_EVENTS, time.monotonic())]:
+        for chunk in [*chunks, LogChunk(NO_DIRECTIVES, NO_EVENTS, read_clock())]:
             await feed.apply_chunk(chunk)
     requests = [user.encode() for user in USERS]
     assert actual.recommend(requests, NOW_MS) == expected.recommend(requests, NOW_MS)
@@ -77,7 +77,7 @@ async def test_paused_feed_retries_only_after_resuming_with_the_new_version(crea
     feed = create_feed(create_engine().engines[0], peers)
     await feed.apply_chunk(create_chunk(GRAPH.items))
     feed.pause()
-    completion = asyncio.create_task(feed.apply_chunk(LogChunk(NO_DIRECTIVES, NO_EVENTS, time.monotonic())))
+    completion = asyncio.create_task(feed.apply_chunk(LogChunk(NO_DIRECTIVES, NO_EVENTS, read_clock())))
     while not peers.versions:
         await asyncio.sleep(0.01)
     await asyncio.sleep(0.1)

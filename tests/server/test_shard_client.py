@@ -3,7 +3,6 @@ import contextlib
 import ctypes
 import random
 import socket
-import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -12,6 +11,7 @@ import pytest
 import uvloop
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.index.formats import ITEM_IDS
 from coengage.retrieval.engine import Engine
@@ -40,7 +40,7 @@ class Replica:
         self.name, self.error_code, self.read_count = name, error_code, 0
         self.output, self.answer_function = np.empty(32 << 20, np.uint8), ANSWER_FUNCTION(self.answer_message)
         self.loaded = SimpleNamespace(version=version, shard=shard, max_lag=0 if is_lagging else 1000, engine=Mock())
-        self.loaded.applied_at = np.array([time.monotonic() * is_replayed])
+        self.loaded.applied_at = np.array([read_clock() * is_replayed])
         self.loaded.engine.shard = SimpleNamespace(context_address=0, output_address=self.output.ctypes.data)
 
     def answer_message(self, context, message, size, output):

@@ -10,7 +10,7 @@ from unittest.mock import AsyncMock
 from aiohttp import web
 
 from coengage.config import parse_config
-from coengage.publication.ages import read_clock
+from coengage.core.clock import read_clock
 from coengage.roles.server.http.problems import encode_json_response
 from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.node import create_process_settings
@@ -80,7 +80,7 @@ class ControlledServer:
     def set_state(self, version=1, has_lease=True, is_confirmed=False, age=0.0, pool_lag=-math.inf):
         self.is_confirmed = is_confirmed
         self._state.write(ServingState(version, math.inf if has_lease else 0.0, read_clock() - age, time.time() - age))
-        map_shared_file(self._freshness.path).cast("d")[0] = time.monotonic() - pool_lag
+        map_shared_file(self._freshness.path).cast("d")[0] = read_clock() - pool_lag
 
     def send_request(self, *arguments, **options):
         with HttpSocket(self.port) as connection:

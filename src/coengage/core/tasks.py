@@ -31,6 +31,20 @@ async def cancel_tasks(*tasks: asyncio.Task[Any] | None) -> None:
         await asyncio.wait(cancelled_tasks)
 
 
+async def run_isolated(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """Run `coroutine` in its own task. A loop that retries a failed attempt must run each attempt through this.
+
+    A TaskGroup whose child fails cancels the task that runs it. It then discards a concurrent cancellation, and
+    before Python 3.13 leaves `Task.cancelling()` incremented, so that an enclosing timeout raises CancelledError.
+    """
+    task = asyncio.create_task(coroutine)
+    try:
+        await asyncio.wait([task])
+    finally:
+        await cancel_tasks(task)
+    return task.result()
+
+
 async def wait_for_event(event: asyncio.Event, timeout: float) -> None:
     """Return when `event` is set, or after `timeout` seconds."""
     with contextlib.suppress(TimeoutError):
@@ -60,6 +74,9 @@ async def map_concurrently(
         async with semaphore:
             return await function(argument)
 
-    async with create_task_group() as group:
-        tasks = [group.create_task(call_function(argument)) for argument in arguments]
-    return [task.result() for task in tasks]
+    async def collect_results() -> list[Result]:
+        async with create_task_group() as group:
+            tasks = [group.create_task(call_function(argument)) for argument in arguments]
+        return [task.result() for task in tasks]
+
+    return await run_isolated(collect_results())

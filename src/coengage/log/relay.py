@@ -5,13 +5,13 @@ It holds no state that safety depends on: it is one more writer and one more rea
 
 import asyncio
 import contextlib
-import time
 from collections import deque
 from collections.abc import Sequence
 
 import pyarrow as pa
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
@@ -52,7 +52,7 @@ class AppendRelay:
 
     async def handle_request(self, request: AppendRequest) -> AppendResponse:
         # Servers are steered to send at multiples of the interval on this node's clock.
-        now = time.monotonic()
+        now = read_clock()
         lateness = (now + self._interval / 4) % self._interval - self._interval / 4
         if not self._requests:
             self._next_commit = asyncio.create_task(self._commit_requests())
@@ -70,7 +70,7 @@ class AppendRelay:
 
     async def _gather_requests(self) -> None:
         deadline = self._waits[0][1] + _MAX_GATHER_TIME
-        while (delay := min(self._waits[-1][1] + _GATHER_GAP, deadline) - time.monotonic()) > 0.001:
+        while (delay := min(self._waits[-1][1] + _GATHER_GAP, deadline) - read_clock()) > 0.001:
             await asyncio.sleep(delay)
 
     async def _commit_requests(self) -> dict[str, int]:
@@ -78,11 +78,11 @@ class AppendRelay:
         await self._gather_requests()
         async with self._commit_lock:
             requests, waits, self._requests, self._waits = self._requests, self._waits, [], []
-            self._alignment.record_commit(waits, any(request.has_wait_helped for request in requests), time.monotonic())
+            self._alignment.record_commit(waits, any(request.has_wait_helped for request in requests), read_clock())
             # A server that stops waiting commits by itself, which changes its epoch. Its request is then obsolete.
             requests.sort(key=lambda request: request.epoch.revision)
             requests = list({request.epoch.epoch_id: request for request in requests}.values())
-            return await self._save_current_requests(requests, time.monotonic() - waits[0][1] > _STALL_SECONDS)
+            return await self._save_current_requests(requests, read_clock() - waits[0][1] > _STALL_SECONDS)
 
     async def _save_current_requests(self, requests: Sequence[AppendRequest], needs_check: bool) -> dict[str, int]:
         """Leave out the senders that have left or committed elsewhere, because each would fail the transaction."""
@@ -127,7 +127,7 @@ class TailRelay:
         self._history: deque[Poll] = deque(maxlen=_POLL_HISTORY_LENGTH)
 
     async def handle_request(self, request: TailRequest) -> TailResponse:
-        arrival_time = time.monotonic()
+        arrival_time = read_clock()
         if not self._has_missed_poll(request.after_revision):
             async with asyncio.timeout(_POLL_TIMEOUT):
                 await self._polls.wait_for_poll()
@@ -142,7 +142,7 @@ class TailRelay:
         """Return whether a server at `after_revision` can get a current poll without waiting for the next."""
         if not self._history or self._history[-1].catalog.revision <= after_revision:
             return False
-        return time.monotonic() - self._history[-1].started_at < self._poller.interval
+        return read_clock() - self._history[-1].started_at < self._poller.interval
 
     async def _record_poll(self, after_revision: int) -> Poll:
         self._history.append(await self._poller.read_poll(after_revision))

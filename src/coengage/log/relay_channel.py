@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import time
 from types import GenericAlias
 from typing import Any, Generic, TypeAlias, TypeVar
 
@@ -12,6 +11,7 @@ import msgspec
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.tasks import cancel_tasks
 from coengage.log.epoch import Epoch
 from coengage.log.segment import Segment
@@ -78,7 +78,7 @@ class _Connection:
         """Return the response, or None on failure."""
         assert self.socket is not None
         try:
-            async with asyncio.timeout(deadline - time.monotonic()):
+            async with asyncio.timeout(deadline - read_clock()):
                 async with asyncio.timeout(silence_timeout + len(message) / _MIN_BYTES_PER_SECOND):
                     await self.socket.send_bytes(message)
                     response = await self.socket.receive_bytes()
@@ -87,7 +87,7 @@ class _Connection:
         except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError) as error:
             logger.info("log relay failed", url=self._url, error=repr(error))
             self.connect_task = asyncio.create_task(self._replace_socket(self.socket))
-            self.socket, self.avoided_until = None, time.monotonic() + _AVOIDANCE_SECONDS
+            self.socket, self.avoided_until = None, read_clock() + _AVOIDANCE_SECONDS
             self.has_timed_out = isinstance(error, TimeoutError)
             return None
         return response
@@ -119,18 +119,18 @@ class RelayChannel(Generic[Response]):
 
     @property
     def is_spread(self) -> bool:
-        return time.monotonic() < self._spread_until
+        return read_clock() < self._spread_until
 
     def is_connected(self) -> bool:
         return any(connection.socket is not None for connection in self._connections)
 
     async def send_request(self, request: msgspec.Struct) -> tuple[Response, float] | None:
         """Try the relays in turn. Return the response and the monotonic start time of its attempt, or None."""
-        message, now = msgspec.msgpack.encode(request), time.monotonic()
+        message, now = msgspec.msgpack.encode(request), read_clock()
         deadline = now + _REQUEST_TIMEOUT
         connections = self._spread_order if self.is_spread else self._connections
         for connection in sorted(connections, key=lambda candidate: max(candidate.avoided_until, now)):
-            if connection.socket is None or (send_time := time.monotonic()) >= deadline - _SILENCE_TIMEOUT:
+            if connection.socket is None or (send_time := read_clock()) >= deadline - _SILENCE_TIMEOUT:
                 continue
             has_timeout = any(other.has_timed_out and other.avoided_until > now for other in connections)
             silence_timeout = _SECOND_SILENCE_TIMEOUT if has_timeout else _SILENCE_TIMEOUT

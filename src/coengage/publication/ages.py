@@ -1,17 +1,8 @@
 """Graph ages that don't shrink when a wall clock is set back."""
 
-import time
-
+from coengage.core.clock import read_clock
 from coengage.publication.records import Publication
 from coengage.transport.cluster_clock import ClusterClock
-
-# On Linux, only CLOCK_BOOTTIME advances during a system suspend. On macOS, CLOCK_MONOTONIC does.
-_CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
-
-
-def read_clock() -> float:
-    """Return the seconds on a monotonic clock that all processes of this machine share."""
-    return time.clock_gettime(_CLOCK_ID)
 
 
 async def estimate_cut_times(

@@ -13,6 +13,7 @@ import structlog
 from aiohttp import web
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import start_task
 from coengage.transport.files.client import FileClient
@@ -35,7 +36,7 @@ class ClusterTime(NamedTuple):
 
 
 class _Offsets(NamedTuple):
-    """The seconds to add to `time.monotonic` for each field of ClusterTime."""
+    """The seconds to add to `read_clock` for each field of ClusterTime."""
 
     earliest: float
     latest: float
@@ -51,7 +52,7 @@ class ClockService:
 
     def report_time(self) -> tuple[float, float]:
         """Return the Unix time, and the seconds by which it has stepped forward since a recent report."""
-        unix_time, now = time.time(), time.monotonic()
+        unix_time, now = time.time(), read_clock()
         offset = unix_time - now
         while self._reports and self._reports[-1][1] >= offset:
             self._reports.pop()
@@ -75,11 +76,11 @@ class ClusterClock:
 
     async def read_time(self) -> ClusterTime:
         """Raise UnavailableError if no majority answers, and none has in the last seconds."""
-        if time.monotonic() - self._synced_at >= _MAX_SYNC_AGE:
+        if read_clock() - self._synced_at >= _MAX_SYNC_AGE:
             await self._synchronize_offsets()
-        elif time.monotonic() - self._synced_at >= _SYNC_INTERVAL and not self._lock.locked():
+        elif read_clock() - self._synced_at >= _SYNC_INTERVAL and not self._lock.locked():
             start_task(self._synchronize_in_background())  # A busy writer's commits don't wait for it.
-        return ClusterTime(*(int(1000 * (time.monotonic() + offset)) for offset in self._offsets))
+        return ClusterTime(*(int(1000 * (read_clock() + offset)) for offset in self._offsets))
 
     async def _synchronize_in_background(self) -> None:
         with contextlib.suppress(UnavailableError):
@@ -87,10 +88,10 @@ class ClusterClock:
 
     async def _synchronize_offsets(self) -> None:
         async with self._lock:
-            if time.monotonic() - self._synced_at >= _SYNC_INTERVAL:
+            if read_clock() - self._synced_at >= _SYNC_INTERVAL:
                 earliest, latest, expiry = zip(*await self._read_majority(), strict=True)
                 self._offsets = _Offsets(median_low(earliest), median_high(latest), median_low(expiry))
-                self._synced_at = time.monotonic()
+                self._synced_at = read_clock()
 
     async def _read_majority(self) -> list[_Offsets]:
         # The slower reads continue in the background, because a cancellation would close their connections.
@@ -112,13 +113,13 @@ class ClusterClock:
         return samples
 
     async def _read_offsets(self, address: str) -> _Offsets | None:
-        send_time = time.monotonic()
+        send_time = read_clock()
         try:
             async with asyncio.timeout(SYNC_TIMEOUT):
                 unix_time, forward_step = await self._files.read_clock(address)
         except (UnavailableError, TimeoutError):
             return None
-        if (receive_time := time.monotonic()) - send_time > SYNC_TIMEOUT:  # This process was paused.
+        if (receive_time := read_clock()) - send_time > SYNC_TIMEOUT:  # This process was paused.
             return None
         return _Offsets(unix_time - receive_time, unix_time - send_time, unix_time - receive_time - forward_step)
 

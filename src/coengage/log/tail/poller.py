@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Callable, Coroutine
 from dataclasses import asdict
 from typing import Any, NamedTuple
@@ -10,6 +9,7 @@ from typing import Any, NamedTuple
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient, Range, RangeResult
@@ -40,7 +40,7 @@ class EtcdPoller:
 
     def create_attached_read(self) -> AttachedRead | None:
         """Return the waiting poll as part of a commit that starts now, which saves etcd a request."""
-        future, now = self._attached_result, time.monotonic()
+        future, now = self._attached_result, read_clock()
         if future is None or future.done() or now - self._attached_at < (1 - _COMMIT_TOLERANCE) * self.interval:
             return None
 
@@ -68,11 +68,11 @@ class EtcdPoller:
     async def _read_recent_keys(self) -> tuple[float, RangeResult]:
         future = self._attached_result = asyncio.get_running_loop().create_future()
         due_time = max(self._started_at + self.interval, self._attached_at + (1 + _COMMIT_TOLERANCE) * self.interval)
-        await asyncio.wait([future], timeout=max(due_time - time.monotonic(), 0))
+        await asyncio.wait([future], timeout=max(due_time - read_clock(), 0))
         if not future.cancel():
             self._attached_at = future.result()[0]
             return future.result()
-        return time.monotonic(), await self._etcd.range(**asdict(self._create_range()))
+        return read_clock(), await self._etcd.range(**asdict(self._create_range()))
 
     def _create_range(self) -> Range:
         return Range(RECENT_PREFIX, prefix=True, min_mod_revision=self._revision + 1)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import math
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, NoReturn, Self, TypeAlias
 
@@ -13,6 +12,7 @@ import pyarrow.compute as pc
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
@@ -36,7 +36,7 @@ logger = structlog.get_logger(__name__)
 class LogChunk(NamedTuple):
     directives: pa.Table  # LOGGED_DIRECTIVE_SCHEMA. They apply before `events`.
     events: pa.Table  # LOGGED_EVENT_SCHEMA in offset order, without backfill and without deleted events.
-    read_at: float | None  # If set, the log is applied up to this monotonic time once this chunk is.
+    read_at: float | None  # If set, the log is applied up to this `read_clock` time once this chunk is.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -45,14 +45,15 @@ _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
 class LogTailer:
     """Polls for new segments, once per interval for all its subscriptions."""
 
-    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
+    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, clock: SteadyClock) -> None:
+        """`clock` dates replayed events, so the live state must expire them by the same instance."""
         self._config, self._etcd, self._files = config, etcd, files
         self._relay = RelayChannel(config, TAIL_PATH, TailResponse)
         self._poller = EtcdPoller(config, etcd)
         self._polls = SharedPolls(self._read_poll)
         self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
         self._prefetched: RangeContents = {}
-        self._history = PollHistory(config.serving.pool_window, ClusterClock(config, files))
+        self._history = PollHistory(config.serving.pool_window, ClusterClock(config, files), clock)
 
     async def __aenter__(self) -> Self:
         return self
@@ -75,7 +76,7 @@ class LogTailer:
         self._history.record_poll(poll.catalog.revision, poll.started_at)
         if poll.after_revision <= after_revision:
             return poll
-        return Poll(time.monotonic(), after_revision, await read_catalog(self._etcd, after_revision))
+        return Poll(read_clock(), after_revision, await read_catalog(self._etcd, after_revision))
 
     async def _read_poll(self, after_revision: int) -> Poll:
         request = TailRequest(after_revision, list(self._slot_ranges))
@@ -84,7 +85,7 @@ class LogTailer:
             response, send_time = result
             self._prefetched.clear()
             self._prefetched.update(response.contents)
-            return response.poll._replace(started_at=min(send_time + response.poll.started_at, time.monotonic()))
+            return response.poll._replace(started_at=min(send_time + response.poll.started_at, read_clock()))
         return await self._poller.read_poll(after_revision)
 
 
@@ -97,7 +98,7 @@ class Subscription:
         log_offset: int,
         history: PollHistory,
     ) -> None:
-        self.applied_at = -math.inf  # The monotonic start time of the last read that was fully applied.
+        self.applied_at = -math.inf  # The `read_clock` start time of the last read that was fully applied.
         self.caught_up = asyncio.Event()
         self._has_priority = False
         self._replay_count = 0
@@ -130,7 +131,7 @@ class Subscription:
                 self.applied_at = poll.started_at
                 if replay_count == self._replay_count:
                     self.caught_up.set()
-                    self._has_priority |= time.monotonic() - poll.started_at < _PRIORITY_LAG
+                    self._has_priority |= read_clock() - poll.started_at < _PRIORITY_LAG
 
     async def _apply_directives(self, catalog: Catalog, apply: _Apply) -> None:
         unapplied = Window(self._directive_offset)

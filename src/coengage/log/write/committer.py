@@ -1,13 +1,13 @@
 """Encoding, upload and commit of new segments."""
 
 import math
-import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Literal
 
 import msgspec
 import pyarrow as pa
 
+from coengage.core.clock import read_clock
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
@@ -76,11 +76,11 @@ class Committer:
 
     def get_recent_epoch(self, max_age: float) -> Epoch | None:
         """Return the epoch if the last commit succeeded within `max_age` seconds. The next commit changes it."""
-        return self._epoch if self._is_epoch_usable and time.monotonic() - self._commit_time < max_age else None
+        return self._epoch if self._is_epoch_usable and read_clock() - self._commit_time < max_age else None
 
     def record_relayed_commit(self, offset: int) -> None:
         assert self._epoch is not None
-        self._epoch.revision, self._commit_time = offset, time.monotonic()
+        self._epoch.revision, self._commit_time = offset, read_clock()
 
     def discard_epoch(self) -> None:
         """Start a new epoch at the next commit, so that no relay's commit of other content is mistaken for it."""
@@ -91,7 +91,7 @@ class Committer:
         now = await self._clock.read_time()
         # A round trip widens the bounds by at most SYNC_TIMEOUT. Any further difference is that of a wrong clock.
         now_ms = max(now.earliest_ms, now.latest_ms - int(1000 * SYNC_TIMEOUT))
-        return now_ms - int(1000 * (time.monotonic() - monotonic_time))
+        return now_ms - int(1000 * (read_clock() - monotonic_time))
 
     async def save_segment(self, write: FencedWrite) -> int:
         """Return the offset, which is a relay's if that has committed the same events for this epoch."""
@@ -128,5 +128,5 @@ class Committer:
                     raise
         self._is_epoch_usable = True
         self._commit_count += 1
-        self._commit_time = time.monotonic()
+        self._commit_time = read_clock()
         return offset

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NoReturn, Self, get_args
@@ -11,6 +10,7 @@ import pyarrow as pa
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import Buffer
@@ -83,7 +83,7 @@ class LogWriter:
     async def _append_rows(self, kind: SegmentKind, rows: pa.Table, received_at: float | None) -> int:
         if rows.num_rows == 0:
             return await read_newest_offset(self._etcd)
-        return await self._queues[kind].append(rows, (received_at or time.monotonic()) + MAX_BATCH_AGES[kind])
+        return await self._queues[kind].append(rows, (received_at or read_clock()) + MAX_BATCH_AGES[kind])
 
 
 def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
@@ -133,7 +133,7 @@ class _CommitQueue:
         group.tables.append(rows)
         group.offsets.append(asyncio.get_running_loop().create_future())
         group.byte_count += rows.get_total_buffer_size()
-        group.last_arrival_time = time.monotonic()
+        group.last_arrival_time = read_clock()
         group.deadline = min(group.deadline, deadline)
         group.is_nonempty.set()
         if group.byte_count >= _FULL_GROUP_BYTES:
@@ -146,9 +146,9 @@ class _CommitQueue:
             try:
                 waited_seconds = await self._collect_batches(group)
                 self._group = _Group()
-                start_time = time.monotonic()
+                start_time = read_clock()
                 group.set_outcome(await self._save_group(group, waited_seconds))
-                self._commit_seconds = time.monotonic() - start_time
+                self._commit_seconds = read_clock() - start_time
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
                     unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))
@@ -161,10 +161,10 @@ class _CommitQueue:
     async def _collect_batches(self, group: _Group) -> float:
         """Wait until the group is due. Return the seconds that it waited for the commit interval, or 0 if it filled."""
         await group.is_nonempty.wait()
-        wait_start = time.monotonic()
+        wait_start = read_clock()
         if delay := self._pacer.get_delay(wait_start):
             await wait_for_event(group.is_full, delay)
-        self._pacer.record_commit(wait_start, group.last_arrival_time, time.monotonic())
+        self._pacer.record_commit(wait_start, group.last_arrival_time, read_clock())
         return 0.0 if group.is_full.is_set() else delay
 
     async def _save_group(self, group: _Group, waited_seconds: float) -> int:
@@ -183,7 +183,7 @@ class _CommitQueue:
                 return offset
         segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
         try:
-            async with asyncio.timeout(group.deadline - time.monotonic()):
+            async with asyncio.timeout(group.deadline - read_clock()):
                 return await self._committer.save_segment(FencedWrite(segment, blocks, arrival_ms))
         except TimeoutError:
             raise self._create_deadline_error() from None
@@ -191,11 +191,11 @@ class _CommitQueue:
     def _prefers_relay(self, group: _Group, waited_seconds: float) -> bool:
         if self._kind != "live" or not self._relay.is_connected():
             return False
-        is_probe = time.monotonic() >= self._next_probe_time and not group.is_full.is_set()
+        is_probe = read_clock() >= self._next_probe_time and not group.is_full.is_set()
         return waited_seconds > 0 or is_probe or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
 
     async def _send_to_relay(self, request: AppendRequest) -> int | None:
-        self._next_probe_time = time.monotonic() + _RELAY_PROBE_INTERVAL
+        self._next_probe_time = read_clock() + _RELAY_PROBE_INTERVAL
         response, _ = await self._relay.send_request(request) or (None, 0)
         if not response or not response.offset:
             return None
@@ -205,7 +205,7 @@ class _CommitQueue:
         return response.offset
 
     def _check_deadline(self, deadline: float) -> None:
-        if time.monotonic() > deadline:
+        if read_clock() > deadline:
             raise self._create_deadline_error()
 
     def _create_deadline_error(self) -> UnavailableError:

@@ -13,11 +13,11 @@ from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
-from coengage.publication.ages import read_clock
 from coengage.publication.progress import BuildError, StageProgress
 from coengage.publication.records import BuildFailure, BuildStatus, GraphSummary
 from coengage.publication.store import BUILD_REQUEST_KEY, encode_manifest

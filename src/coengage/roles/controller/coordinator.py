@@ -7,13 +7,13 @@ from typing import NoReturn
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.etcd.shared_keys import SALVAGED_PUBLICATIONS_PREFIX
 from coengage.log.cut import read_newest_offset
-from coengage.publication.ages import read_clock
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.publication.progress import BuildError
 from coengage.publication.records import BuildStatus, Publication, RollbackRequest

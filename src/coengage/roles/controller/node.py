@@ -7,6 +7,7 @@ import structlog
 from coengage.build.executors.dask_scheduler import start_scheduler
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.maintenance.schedule import run_maintenance
@@ -27,7 +28,7 @@ async def run_node(config: Config) -> None:
             try:
                 async with acquire_leadership(etcd, config.node.name) as leadership:
                     logger.info("leadership acquired")
-                    await _run_term(config, leadership, files)
+                    await run_isolated(_run_term(config, leadership, files))
             except* (LeadershipLostError, UnavailableError) as errors:
                 logger.warning("not leading", cause=repr(errors.exceptions[0]))
             await asyncio.sleep(RENEWAL_INTERVAL)

@@ -9,12 +9,13 @@ from typing import NoReturn
 
 import structlog
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import Compare, Delete, Put
 from coengage.etcd.membership import list_nodes
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.publication.ages import estimate_cut_times, read_clock
+from coengage.publication.ages import estimate_cut_times
 from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
 from coengage.publication.progress import BuildError
 from coengage.publication.publisher import Change, Proposal, Publisher

@@ -12,6 +12,7 @@ from pathlib import Path
 import uvicorn
 
 from coengage.config import Config
+from coengage.core.clock import SteadyClock
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.tail.tailer import LogTailer
@@ -23,7 +24,7 @@ from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
 from coengage.roles.server.listener import open_listener
 from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.roles.server.node_context import NodeContext
-from coengage.roles.server.node_state import NodeState, SteadyClock
+from coengage.roles.server.node_state import NodeState
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.process_pool import ProcessPool
 from coengage.roles.server.request_process import ProcessSettings, create_public_tls_context, lower_background_priority
@@ -105,7 +106,7 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
         await stack.enter_async_context(FileService(config, directory))
         log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
-        tailer = await stack.enter_async_context(LogTailer(config, etcd, files))
+        tailer = await stack.enter_async_context(LogTailer(config, etcd, files, node_state.clock))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)

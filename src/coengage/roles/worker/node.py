@@ -16,6 +16,7 @@ from coengage.build.executors.dask_task import TaskContext
 from coengage.build.executors.file_exchange import FileExchange
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.etcd.poll_timing import get_aligned_delay
@@ -113,7 +114,7 @@ async def run_node(config: Config) -> None:
         exchange = FileExchange(client, service.store, config.node.address, cache_limit)
         while True:
             try:
-                await _serve_scheduler(config, etcd, exchange)
+                await run_isolated(_serve_scheduler(config, etcd, exchange))
             except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
                 logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
             await asyncio.sleep(_POLL_INTERVAL / 4)

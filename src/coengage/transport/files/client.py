@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import errno
 import io
 import time
 from collections import Counter, defaultdict
@@ -31,6 +32,7 @@ _Pace: TypeAlias = Callable[[int], Awaitable[None]]
 
 _MAX_INLINE_BYTES = 1 << 20  # aiohttp expects larger request bodies as streams.
 _BULK_HEDGE_DELAY = 1.0
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO)
 _SLOW_PEER_SECONDS = 5.0  # How long a slow or failed peer is tried last.
 _MIN_BYTES_PER_SECOND = 5e6  # Extends the timeout of requests that are silent while the peer processes a whole file.
 
@@ -137,7 +139,12 @@ class FileClient:
         async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
             async with self._request("GET", address, f"files/{file.name}") as response:
                 chunks = self._track_chunks(address, response, progress, self._pace_download)
-                await receive_file(chunks, file, path, sync=sync)
+                try:
+                    await receive_file(chunks, file, path, sync=sync)
+                except OSError as error:
+                    if error.errno not in _DISK_ERRORS:
+                        raise
+                    raise PeerError(f"{self._own_address} cannot write {file.name}: {error.strerror}") from error
             return [None]
 
         await self._fetch_all([file], fetch)

@@ -1,17 +1,17 @@
 """Forwards requests to the web application in the main process."""
 
-import time
 from collections.abc import AsyncGenerator, Callable
 
 import aiohttp
 from yarl import URL
 
+from coengage.core.clock import read_clock
 from coengage.roles.server.control_channel import ControlChannel
 from coengage.roles.server.http.access import is_write_request
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.problems import HttpError, encode_error_response
 
-RECEIVED_AT_HEADER = "x-received-at"  # A value of `time.monotonic`.
+RECEIVED_AT_HEADER = "x-received-at"  # A value of `read_clock`.
 MAX_SMALL_BODY_BYTES = 1 << 18
 _NO_ANSWER = encode_error_response(HttpError(503, "the server's main process did not answer"))
 _FORWARDED_HEADERS = (b"host", b"accept", b"content-type", b"content-encoding")
@@ -54,7 +54,7 @@ class ApplicationProxy:
             return
         if _is_small_event_batch(request):  # HTTP would cost more than its events. Larger ones would block the channel.
             content_type = request.headers.get(b"content-type", b"").decode("latin-1")
-            arguments = request.query, content_type, request.body, time.monotonic()
+            arguments = request.query, content_type, request.body, read_clock()
             yield await self._channel.call("save_events", *arguments) or _NO_ANSWER
             return
         query = request.query.decode("latin-1")
@@ -64,7 +64,7 @@ class ApplicationProxy:
             for name in _FORWARDED_HEADERS
             if (value := request.headers.get(name))
         }
-        headers[RECEIVED_AT_HEADER] = str(time.monotonic())
+        headers[RECEIVED_AT_HEADER] = str(read_clock())
         try:
             response = await self._session.request(
                 request.method, url, headers=headers, data=request.body or None, allow_redirects=False

@@ -2,10 +2,10 @@
 
 import asyncio
 import random
-import time
 from collections.abc import Mapping, Sequence
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.roles.server.frames import FRAME_HEADER_SIZE
@@ -69,7 +69,7 @@ class _Round:
 
     def _queue_read(self, shard: int, worst_health: int) -> bool:
         """Read from the healthiest untried replica. Return False if none has `worst_health` or better."""
-        now, chosen_peer = time.monotonic(), None
+        now, chosen_peer = read_clock(), None
         for peer in self._replicas[shard]:
             if peer not in self._tried_peers and (health := peer.check_health(now)) <= worst_health:
                 chosen_peer, worst_health = peer, health - 1
@@ -156,7 +156,7 @@ class ShardClient:
         """Return every shard's reply, and whether any came from a replica whose live state lags."""
         if version not in self._replicas:
             raise UnavailableError(f"version {version} is no longer loaded")
-        if (now := time.monotonic()) - self._reordered_at > _REORDER_INTERVAL:
+        if (now := read_clock()) - self._reordered_at > _REORDER_INTERVAL:
             self._reordered_at = now
             self._reorder_replicas()
         read_round = _Round(self.streams, version, kind, messages, self._replicas[version])

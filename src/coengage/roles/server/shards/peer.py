@@ -4,10 +4,10 @@ import asyncio
 import itertools
 import math
 import socket
-import time
 from collections.abc import Callable
 from typing import TypeAlias
 
+from coengage.core.clock import read_clock
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
 from coengage.roles.server.shards.handover import SocketHandover
@@ -65,7 +65,7 @@ class ShardPeer:
 
     def queue_read(self, version: int, shard: int, kind: int, message: Buffer, callback: ReplyCallback) -> None:
         """`PeerStreams.send_queued_reads` must follow."""
-        now = time.monotonic()
+        now = read_clock()
         if not self._calls:
             self._silent_since = now
         call_id = next(self._call_ids)
@@ -92,7 +92,7 @@ class ShardPeer:
         calls, self._calls = self._calls, {}
         self._stream = None
         self._unsent_frames.clear()
-        self._avoided_until = time.monotonic() + _AVOIDANCE_SECONDS
+        self._avoided_until = read_clock() + _AVOIDANCE_SECONDS
         for shard, callback, _ in calls.values():
             callback(shard, REFUSED, 0, 0)
 

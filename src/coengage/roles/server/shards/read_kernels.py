@@ -1,12 +1,12 @@
 """Kernels that send shard reads, answer those of peers and collect replies. See journal/shard-read-kernels.md."""
 
-import time
 from typing import Any
 
 import numpy as np
 from llvmlite import ir
 from numba import types
 
+from coengage.core.clock import CLOCK_ID
 from coengage.jit.intrinsics import (
     cast_pointer,
     compile_entry,
@@ -38,7 +38,6 @@ POLLER = define_struct("seconds", "nanoseconds", "epoll", "events", "notificatio
 EVENT_CAPACITY = 256
 NOTIFICATION_CAPACITY = 2 * EVENT_CAPACITY
 _SERVED_VERSION_SIZE, _NOTIFICATION_SIZE = SERVED_VERSION.itemsize, NOTIFICATION.itemsize
-_MONOTONIC_CLOCK = time.CLOCK_MONOTONIC
 
 
 def _emit_call(builder: Any, address: Any, *arguments: Any) -> Any:
@@ -105,7 +104,7 @@ def poll_streams(poller_address: int) -> bool:
     for index in range(epoll_wait(poller.epoll, poller.events, EVENT_CAPACITY, 0)):
         stream = load_i64(poller.events + EVENT_SIZE * (index + 1) - 8)
         frame = receive_frame(stream) if flush_output(stream) else CLOSED
-        clock_gettime(_MONOTONIC_CLOCK, poller_address)
+        clock_gettime(CLOCK_ID, poller_address)
         now = poller.seconds + 1e-9 * poller.nanoseconds
         if frame > 0 and view_struct(stream, STREAM).versions:
             is_valid = _answer_read(stream, frame, now)

@@ -11,12 +11,13 @@ from typing import Protocol
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
-from coengage.core.tasks import wait_for_event
+from coengage.core.tasks import run_isolated, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.publication.ages import estimate_cut_times, read_clock
+from coengage.publication.ages import estimate_cut_times
 from coengage.publication.lease import VersionLease
 from coengage.publication.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
 from coengage.publication.records import GraphSummary, Holding, Publication, ServerReport, Snapshot
@@ -253,10 +254,9 @@ class VersionAgent:
     async def _hold_version(self, held: _HeldVersion) -> None:
         """Keep `held` loaded until cancelled."""
         retry_delay = MIN_RETRY_DELAY
-        # A failure that coincides with the cancellation replaces the CancelledError.
-        while not held.holding.malformed and not held.task.cancelling():
+        while not held.holding.malformed:
             try:
-                await self._load_version(held)
+                await run_isolated(self._load_version(held))
             except Exception as error:
                 cause = f"{type(error).__name__}: {error}"
                 logger.warning(

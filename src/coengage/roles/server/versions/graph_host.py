@@ -7,11 +7,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from coengage.config.serving import ServingConfig
+from coengage.core.clock import SteadyClock
 from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
-from coengage.roles.server.node_state import SteadyClock
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.process_pool import ProcessPool
 from coengage.roles.server.shards.client import ShardClient

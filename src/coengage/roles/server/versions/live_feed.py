@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
@@ -10,13 +9,13 @@ from typing import Generic, NamedTuple, TypeVar
 import pyarrow as pa
 import structlog
 
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.messages import Exchange
-from coengage.roles.server.node_state import SteadyClock
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.read_kernels import GRAPH_READ
@@ -87,7 +86,7 @@ class LiveFeed:
             await self._wait_for_pending_chunks(0)
             self._writer.set_clock(self._clock.get_time_ms())
             self._loaded.set_applied_time(chunk.read_at)
-            self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (time.monotonic() - chunk.read_at))
+            self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - chunk.read_at))
 
     async def close(self) -> None:
         await cancel_tasks(*self._pending)

@@ -3,12 +3,12 @@
 import asyncio
 import gc
 import math
-import time
 import weakref
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from coengage.config.serving import ServingConfig
+from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
 from coengage.retrieval.engine import Engine
 from coengage.roles.server.shared_memory import map_shared_file
@@ -26,7 +26,7 @@ class VersionLocation(NamedTuple):
     shard: int
     files_path: Path
     live_path: Path
-    freshness_path: Path  # One float64: `time.monotonic` at the start of the last applied log read, or 0.
+    freshness_path: Path  # One float64: `read_clock` at the start of the last applied log read, or 0.
 
 
 class LoadedVersion:
@@ -53,7 +53,7 @@ class LoadedVersion:
 
     def get_pool_lag(self) -> float:
         """Return the seconds by which the live state may trail the log. It grows if the main process stops."""
-        return time.monotonic() - self.applied_at[0] if self.is_replayed() else math.inf
+        return read_clock() - self.applied_at[0] if self.is_replayed() else math.inf
 
     def is_lagging(self) -> bool:
         return self.get_pool_lag() > self.max_lag

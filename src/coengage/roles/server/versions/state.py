@@ -7,7 +7,7 @@ import zlib
 from pathlib import Path
 from typing import NamedTuple
 
-from coengage.publication.ages import read_clock
+from coengage.core.clock import read_clock
 
 _FIELDS = struct.Struct("<qddd")
 
