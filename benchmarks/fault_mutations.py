@@ -14,10 +14,10 @@ import uvloop
 from benchmarks.faults import create_isolated_deployment
 from benchmarks.host_faults import partition_from_storage, start_with_clock_ahead
 from tests.faults.checker import check_history
-from tests.faults.cluster_faults import fork_log, fork_log_and_roll_back, restart_from_old_majority, start_server_alone
+from tests.faults.cluster_faults import restart_from_old_majority, start_server_alone
 from tests.faults.history import read_history
 from tests.faults.scenario import Step, run_scenario
-from tests.faults.workload import BusyWorkload, FixedVersionWorkload, Workload
+from tests.faults.workload import BusyWorkload, Workload
 
 
 class Mutation(NamedTuple):
@@ -34,7 +34,6 @@ class Mutation(NamedTuple):
 CONTROLLERS = (("controller-0", "controller-1"),)
 EACH_SERVER = tuple((f"server-{index}",) for index in range(4))
 STORAGE_NODE = (("storage-0",),)
-ROLLBACK_AFTER_SALVAGE = ("flag", fork_log_and_roll_back, STORAGE_NODE, FixedVersionWorkload)
 MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
@@ -95,27 +94,10 @@ MUTATIONS = {
         "await asyncio.sleep(uuid.uuid4().int % 2)",
         create_workload=BusyWorkload,
     ),
-    "no_salvage": Mutation(
-        "saved_events",
-        "roles/storage/salvage_queue.py",
-        "await salvage.append_missing_rows()",
-        "pass",
-        fault=fork_log,
-        node_groups=STORAGE_NODE,
-    ),
-    "correct_rollback": Mutation(None, "__init__.py", "", "", *ROLLBACK_AFTER_SALVAGE),
-    "loss_until_salvage": Mutation(  # Only the graph that the rollback restores lacks the last commit before its cut.
-        "saved_events",
-        "log/cut.py",
-        "(catalog.event_segments)",
-        "(catalog.event_segments)[: None if not published_log_offset "
-        "or (await etcd.range('/controller/salvaged-publications/', prefix=True)).items else -1]",
-        *ROLLBACK_AFTER_SALVAGE,
-    ),
-    "no_saved_revision": Mutation(
+    "no_wait": Mutation(
         "offsets",
-        "etcd/witness.py",
-        'if role == "server":',
+        "roles/storage/etcd_admission.py",
+        "if len(states) < len(cluster.storage_nodes):",
         "if False:",
         fault=restart_from_old_majority,
         node_groups=STORAGE_NODE,

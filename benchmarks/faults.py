@@ -26,10 +26,9 @@ from benchmarks.host_faults import (
 from coengage.config import parse_config
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
 from tests.faults.checker import READ_KINDS, check_history, get_statuses
-from tests.faults.cluster_faults import fork_log, restart_from_old_majority, start_server_alone
+from tests.faults.cluster_faults import restart_from_old_majority, start_server_alone
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
-from tests.faults.forks import select_forks
 from tests.faults.history import read_history, select_successes
 from tests.faults.process_faults import (
     PROCESS_FAULTS,
@@ -81,7 +80,7 @@ def generate_steps(deployment, generator):
             groups.append([(fault, node) for node in deployment.get_nodes("controller")])
         groups.append([(kill_node, node) for node in deployment.nodes])
         groups.append([(erase_disk, node) for node in deployment.nodes if node.role != "storage"])
-        groups += [[(fault, choose_node("storage"))] for fault in (restart_from_old_majority, fork_log)]
+        groups += [[(restart_from_old_majority, choose_node("storage"))]]
         groups.append([(start_server_alone, choose_node("server"))])
         for faults in generator.sample(groups, len(groups)):
             durations = STORAGE_DURATIONS if all(node.role == "storage" for _, node in faults) else DURATIONS
@@ -152,7 +151,6 @@ def report_history(history_path):
         faults=len(faults),
         faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
         busy_share=compute_busy_share(history),
-        unchecked_fork_seconds=round(sum(fork.end - fork.start for fork in select_forks(history))),
         ingest_gap_seconds=compute_ingest_gaps(history),
         server_failover=summarize_failover(history),
     )

@@ -30,14 +30,14 @@ from benchmarks.disk_faults import (
 from benchmarks.faults import NODE_COUNTS, create_isolated_deployment, report_history
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient, Put
-from tests.faults.cluster_faults import fork_log, restart_from_old_majority
+from tests.faults.cluster_faults import restart_from_old_majority
 from tests.faults.process_faults import overwrite_open_files, restore_old_disk
 from tests.faults.scenario import RECOVERY_TIMEOUT, Step, run_scenario, wait_for_members, wait_for_recovery
 from tests.faults.workload import Workload
 
 REPLICATED_FAULTS = (
     *REPLICATED_DISK_FAULTS,
-    *(restore_old_disk, overwrite_open_files, restart_from_old_majority, fork_log),
+    *(restore_old_disk, overwrite_open_files, restart_from_old_majority),
 )
 DURATIONS = (1, 4, 8)
 WARMUP_SECONDS = 150
@@ -56,7 +56,6 @@ async def write_filler(config, revisions):
             put = Put(f"/filler/{writer_index}/{index % _KEYS_PER_WRITER}", index.to_bytes(_VALUE_BYTES))
             with contextlib.suppress(UnavailableError):
                 revisions[put.key] = (await etcd.txn([], [put], padding, idempotent=True)).revision
-            etcd.highest_revisions.clear()  # Reporting them would prevent `fork_log`'s fork.
             await asyncio.sleep(_WRITE_INTERVAL)
 
     async with EtcdClient(config) as etcd, asyncio.TaskGroup() as tasks:
@@ -99,8 +98,6 @@ def add_comparison(fault, revisions):
     @contextlib.asynccontextmanager
     async def run_fault(node, generator):
         async with fault(node, generator):
-            if fault is fork_log:  # A salvage restores only the event log.
-                revisions.clear()
             yield
         await asyncio.wait_for(wait_for_members(node.deployment), RECOVERY_TIMEOUT)
         await compare_members(node.deployment, revisions)
@@ -153,7 +150,7 @@ def generate_faults(deployment, pattern, generator):
     storage_count = len(deployment.get_nodes("storage"))
     faults = DISK_FAULTS + (REPLICATED_FAULTS if storage_count > 1 else ())
     if storage_count > 3 or not deployment.get_nodes("server"):  # These need a majority of two, and servers.
-        faults = [fault for fault in faults if fault not in (restart_from_old_majority, fork_log)]
+        faults = [fault for fault in faults if fault is not restart_from_old_majority]
     while True:
         yield from (fault for fault in generator.sample(faults, len(faults)) if re.search(pattern, fault.__name__))
 

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.errors import UnavailableError
 from coengage.etcd.client import (
     CompactedRevisionError,
     Compare,
@@ -115,13 +115,6 @@ async def test_registration_survives_lease_loss(etcd, etcd_config):
     task.cancel()
     await asyncio.wait([task])
     assert await list_nodes(etcd) == []
-
-
-async def test_node_exits_if_etcd_lacks_a_revision_that_it_has_seen(etcd, etcd_config):
-    revision = await etcd.put("/key", b"")
-    etcd.highest_revisions = dict.fromkeys(etcd.highest_revisions, revision + 100)
-    with pytest.raises(CoengageError, match="must restart"):
-        await asyncio.wait_for(Registration(etcd, etcd_config, "worker").run(), 30)
 
 
 async def test_call_opens_at_most_two_connections_to_a_silent_member(etcd_config, first_port):

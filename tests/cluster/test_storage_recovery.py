@@ -8,10 +8,8 @@ import shutil
 
 import pytest
 
-from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
-from coengage.etcd.witness import RevisionWitness
 from coengage.roles.storage.etcd_wal import read_log_position
 from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values, restore_old_disk, save_disk
 from tests.support.waiting import wait_until, wait_until_async
@@ -79,30 +77,14 @@ async def prepare_old_majority(cluster, client):
     restore_old_disk(cluster.get_data_directory(0))
 
 
-@pytest.mark.parametrize("has_server_restarted", [False, True])
-async def test_old_disk_forms_no_quorum_with_a_lagging_node(cluster, client, tmp_path, has_server_restarted):
+async def test_old_disk_forms_no_quorum_with_a_lagging_node(cluster, client):
     await prepare_old_majority(cluster, client)
-    server_config = override_config(cluster.config, node={"data_directory": tmp_path})
-    await RevisionWitness(server_config, client, "server").update_record()
-    initial_count = cluster.nodes[0].log_path.read_text().count("a disk is old")
     cluster.start_node(0)
     cluster.start_node(2)
     cluster.wait_until_listening(0)
     cluster.wait_until_listening(2)
-    async with EtcdClient(server_config) as restarted_client:
-        RevisionWitness(server_config, restarted_client, "server")
-        with pytest.raises(UnavailableError):
-            await (restarted_client if has_server_restarted else client).get("/key", timeout=12)
-    assert cluster.nodes[0].log_path.read_text().count("a disk is old") > initial_count
-    cluster.start_node(1)
-    assert await read_values(cluster, range(3)) == [b"new value"] * 3
-
-
-async def test_newest_log_wins_after_all_nodes_restart(cluster, client):
-    await prepare_old_majority(cluster, client)
-    cluster.start_node(0)
-    cluster.start_node(2)
-    await asyncio.sleep(3)  # Longer than an election, and no client reports a revision.
+    with pytest.raises(UnavailableError):
+        await client.get("/key", timeout=12)
     cluster.start_node(1)
     assert await read_values(cluster, range(3)) == [b"new value"] * 3
 
@@ -136,7 +118,6 @@ async def test_five_nodes_survive_a_full_restart_with_two_lost(tmp_path):
                 cluster.kill_node(index)
             for index in (2, 3, 4):
                 cluster.start_node(index)
-            assert (await client.get("/key", timeout=60)).value == b"new value"
         for index in (0, 1):
             shutil.rmtree(cluster.get_data_directory(index))
             cluster.start_node(index)

@@ -13,7 +13,6 @@ from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.client import Delete, EtcdClient, Put
-from coengage.etcd.shared_keys import PUBLICATION_KEY
 from coengage.publication import lease as version_lease
 from coengage.publication import publisher
 from coengage.publication.commands import read_status
@@ -21,6 +20,7 @@ from coengage.publication.progress import BuildError
 from coengage.publication.records import Publication, ServerReport, Snapshot
 from coengage.publication.store import (
     MARK_CHANGED,
+    PUBLICATION_KEY,
     REPORTS_PREFIX,
     SnapshotReader,
     encode_manifest,

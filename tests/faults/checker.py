@@ -9,7 +9,7 @@ import itertools
 import math
 from typing import NamedTuple
 
-from tests.faults import dataset, forks
+from tests.faults import dataset
 from tests.faults.history import group_by_key, select_successes
 
 _RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "hideable", "deleted_user")
@@ -353,52 +353,13 @@ CHECKS = (
     *(check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
     *(check_readiness, check_library_retries),
 )
-_CUT_CHECKS = (check_saved_events, check_version_tags)  # They compare the offsets of writes with a version's cut.
-
-
-def _get_version(operation):
-    return (operation.result or {}).get("version")
-
-
-def _check_versions(check, history, versions):
-    return [outcome for outcome in check(history) if _get_version(outcome[0]) in versions]
-
-
-def _select_graph_operations(history, versions):
-    """Keep what the _CUT_CHECKS of `versions` need. A history window depends on the other versions' statuses."""
-    kinds = {"settings", "abandoned_batch", *WRITE_KINDS}
-    kinds |= {"status"} if _get_setting(history, "history_window") else set()
-    return [operation for operation in history if operation.kind in kinds or _get_version(operation) in versions]
-
-
-def _find_restored_histories(history):
-    """Yield the versions that restore a graph from before a salvage, and the history of that graph, if one fits."""
-    statuses, writes = get_statuses(history), select_successes(history, *WRITE_KINDS)
-    for fork in forks.select_forks(history):
-        if versions := forks.find_restored_versions(statuses, fork):
-            relevant = _select_graph_operations(history, versions)
-            for candidate in forks.generate_salvaged_histories(relevant, writes, statuses, fork):
-                if all(
-                    is_valid for check in _CUT_CHECKS for _, is_valid in _check_versions(check, candidate, versions)
-                ):
-                    yield versions, candidate
-                    break
 
 
 def check_history(history, checks=CHECKS):
     """Return a Verdict for each check, by name."""
-    verdicts, fork_faults = {}, forks.select_forks(history)
-    restored_histories = list(_find_restored_histories(history))
+    verdicts = {}
     for check in checks:
-        outcomes = check(history)
-        for versions, restored_history in restored_histories if check in _CUT_CHECKS else ():
-            outcomes = [outcome for outcome in outcomes if _get_version(outcome[0]) not in versions]
-            outcomes += _check_versions(check, restored_history, versions)
-        outcomes = [
-            (operation, is_valid)
-            for operation, is_valid in outcomes
-            if not any(fork.start < operation.end and operation.start < fork.end for fork in fork_faults)
-        ]
+        outcomes = list(check(history))
         violations = [operation for operation, is_valid in outcomes if not is_valid]
         verdicts[check.__name__.removeprefix("check_")] = Verdict(len(outcomes), violations)
     return verdicts

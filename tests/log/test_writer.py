@@ -127,8 +127,10 @@ async def test_ingest_needs_a_majority_and_survives_a_restart_of_all_nodes(stora
         with pytest.raises(UnavailableError, match="no majority"):
             await log.append_events(10)
         storage_cluster.kill_node(2)
-        for index in (0, 1):
+        for index in range(3):
             storage_cluster.start_node(index)
+        storage_cluster.wait_until_ready()
+        storage_cluster.kill_node(2)
         storage_cluster.wait_until_ready()
         await log.append_events(10)
         assert await log.read_all_rows() == log.get_expected_rows()

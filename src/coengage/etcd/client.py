@@ -15,7 +15,6 @@ import msgspec
 
 from coengage.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.core.tasks import cancel_tasks
 from coengage.etcd.connector import EtcdConnector
 from coengage.etcd.messages import (
     Compare,
@@ -35,7 +34,6 @@ from coengage.etcd.messages import (
 )
 from coengage.transport.addresses import ETCD_CLIENT_PORT_OFFSET, get_etcd_url
 from coengage.transport.hedging import PeerError, Progress, run_hedged
-from coengage.transport.peer_session import create_peer_session
 
 __all__ = [
     "CompactedRevisionError", "Compare", "Delete", "EtcdClient", "KeyValue", "LeaseExpiredError", "Operation", "Put",
@@ -44,7 +42,6 @@ __all__ = [
 
 DEFAULT_TIMEOUT = 5.0
 MAX_PAGE_SIZE = 500  # Keys per range request. The gateway of etcd 3.4 refuses a response above 4 MiB.
-REVISION_REPORT_PATH = "/etcd/revision"
 
 RequestKind = Literal["read", "idempotent_write", "write"]
 _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
@@ -54,7 +51,6 @@ _UNHEDGED_TIMEOUT = 2.0
 # A transaction that contains a write goes through the Raft log instead.
 _STALLED_READ_SECONDS, _READ_STALL_DURATION = 1.2, 7.5
 _EMPTY_WRITE = Delete("/absent")
-_REPORT_INTERVAL = 1.0
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
 _REFUSAL_CODES = (3, 5, 9, 11)
@@ -113,10 +109,6 @@ class EtcdClient:
         self._has_selected_members = bool(addresses)
         self._reads_stalled_until = 0.0
         self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
-        self.highest_revisions: dict[str, int] = {}  # By cluster ID.
-        self.saved_revisions: dict[str, int] = {}  # They are reported instead until the first response.
-        self._has_seen_older_revision = False
-        self._report_task: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -125,7 +117,6 @@ class EtcdClient:
         await self.close()
 
     async def close(self) -> None:
-        await cancel_tasks(self._report_task)
         await self._session.close()
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
@@ -176,16 +167,6 @@ class EtcdClient:
         with contextlib.suppress(LeaseExpiredError):
             await self.call("lease/revoke", {"ID": str(lease)}, "idempotent_write", timeout)
 
-    async def discard_lost_revisions(self) -> bool:
-        """Return whether etcd's revision has fallen below one that this client has seen, and forget that one."""
-        if not self._has_seen_older_revision:
-            return False
-        seen_revision = max(self.highest_revisions.values(), default=0)
-        if is_lost := (await self.txn([], [_EMPTY_WRITE], idempotent=True)).revision < seen_revision:
-            self.highest_revisions.clear()
-        self._has_seen_older_revision = False
-        return is_lost
-
     async def call(
         self, path: str, request: Message, kind: RequestKind = "read", timeout: float = DEFAULT_TIMEOUT
     ) -> Message:
@@ -219,15 +200,11 @@ class EtcdClient:
     async def _run_attempt(self, call: _Call, attempt_number: int, _: Progress) -> Message:
         index = (call.first_index + attempt_number) % len(self._urls)
         if attempt_number >= len(self._urls):
-            revisions = self.highest_revisions or self.saved_revisions
-            if revisions and (self._report_task is None or self._report_task.done()):
-                self._report_task = asyncio.create_task(self._report_revisions(revisions))
             await asyncio.sleep(0.05)
         if call.pending_counts[index] == _MAX_PENDING_ATTEMPTS_PER_MEMBER:
             raise PeerError
         call.pending_counts[index] += 1
         call.unresolved_count += 1
-        seen_revision = max(self.highest_revisions.values(), default=0)
         try:
             async with (
                 asyncio.timeout(_UNHEDGED_TIMEOUT if call.kind == "write" else None),
@@ -240,7 +217,6 @@ class EtcdClient:
         else:
             if response.ok and "error" not in message:
                 self._preferred_index = index
-                self._record_revision(message, seen_revision)
                 return message
             _handle_error_response(call, message)
         call.pending_counts[index] -= 1
@@ -250,22 +226,6 @@ class EtcdClient:
     def _avoid_member(self, index: int) -> None:
         if self._preferred_index == index:
             self._preferred_index = (index + 1) % len(self._urls)
-
-    def _record_revision(self, message: Message, seen_revision: int) -> None:
-        if revision := decode_revision(message):
-            self._has_seen_older_revision |= revision < seen_revision
-            cluster_id = message["header"].get("cluster_id", "")
-            self.highest_revisions[cluster_id] = max(revision, self.highest_revisions.get(cluster_id, 0))
-
-    async def _report_revisions(self, revisions: dict[str, int]) -> None:
-        """Tell the storage nodes what was committed, so that they don't form a quorum from old disks."""
-
-        async def send_report(address: str) -> None:
-            with contextlib.suppress(aiohttp.ClientError, OSError):
-                (await session.put(f"http://{address}{REVISION_REPORT_PATH}", json=revisions)).release()
-
-        async with create_peer_session(self._config, _REPORT_INTERVAL) as session:
-            await asyncio.gather(asyncio.sleep(_REPORT_INTERVAL), *map(send_report, self._config.cluster.storage_nodes))
 
 
 def _add_empty_write(path: str, read: Message) -> Message:

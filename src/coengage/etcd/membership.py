@@ -12,7 +12,6 @@ from coengage.config.cluster import Role
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.etcd.witness import RevisionWitness
 
 NODES_PREFIX = "/nodes/"
 FORMAT_VERSION = 1
@@ -43,7 +42,6 @@ class Registration:
         self._etcd = etcd
         self._key = NODES_PREFIX + config.node.name
         self._value = msgspec.json.encode(NodeInfo(config.node.name, role, config.node.address, time.time()))
-        self._witness = RevisionWitness(config, etcd, role)
         self._lease = 0
         self._revision = 0
         self._is_stored = False
@@ -54,7 +52,6 @@ class Registration:
             while True:
                 try:
                     await self._refresh_key()
-                    await self._witness.update_record()
                 except UnavailableError as error:
                     logger.warning("registration failed", cause=str(error))
                     await asyncio.sleep(_RETRY_INTERVAL)

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from coengage.events.schema import DIRECTIVE_SCHEMA, EVENT_SCHEMA, Action
 
-# A salvaged deletion keeps the events that were acknowledged after `cutoff_ms`. Its row's `timestamp` holds that time.
+# Releases 0.3.0 and 0.4.0 wrote deletions that keep the events acknowledged after `cutoff_ms`, the row's `timestamp`.
 LOGGED_DIRECTIVE_SCHEMA = pa.schema([*DIRECTIVE_SCHEMA, ("acknowledged_at", pa.int64()), ("cutoff_ms", pa.int64())])
 NO_CUTOFF = 0
 

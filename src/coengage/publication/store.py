@@ -10,11 +10,11 @@ import msgspec
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient, Put, Range, RangeResult
-from coengage.etcd.shared_keys import PUBLICATION_KEY as PUBLICATION_KEY
 from coengage.publication.records import Publication, ServerReport, Snapshot
 
 Record = TypeVar("Record")
 
+PUBLICATION_KEY = "/publication/state"
 CONTROLLER_PREFIX = "/controller/"
 LEADER_KEY = "/controller/leader"
 BUILD_STATUS_KEY = "/controller/build-status"

@@ -107,7 +107,7 @@ class Committer:
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), write.blocks)
-        acknowledged_at = segment.acknowledged_at or (await self._clock.read_time()).latest_ms
+        acknowledged_at = (await self._clock.read_time()).latest_ms
         segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
         operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]

@@ -12,11 +12,10 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.etcd.shared_keys import SALVAGED_PUBLICATIONS_PREFIX
 from coengage.log.cut import read_newest_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.publication.progress import BuildError
-from coengage.publication.records import BuildStatus, Publication, RollbackRequest
+from coengage.publication.records import BuildStatus, RollbackRequest
 from coengage.publication.store import (
     BUILD_REQUEST_KEY,
     BUILD_STATUS_KEY,
@@ -76,11 +75,6 @@ class Coordinator:
         result = await self._leadership.etcd.range(CONTROLLER_PREFIX, prefix=True, min_mod_revision=self._revision + 1)
         self._keys |= {item.key: item for item in result.items}
         self._revision = result.revision
-        publisher = self._publication_loop.publisher
-        for item in result.items:
-            if item.key.startswith(SALVAGED_PUBLICATIONS_PREFIX):
-                current = decode_record(item.value, Publication).current
-                publisher.min_version = max(publisher.min_version, current.version if current else 0)
 
     async def _write_status(self) -> None:
         stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(self._runner.status)

@@ -6,8 +6,6 @@ from pathlib import Path
 import msgspec
 
 from coengage.core.files import write_atomically
-from coengage.roles.storage.etcd_database import EtcdDatabase
-from coengage.roles.storage.etcd_wal import read_commit_index, write_isolated_log
 
 
 class HighWaterMark(msgspec.Struct, frozen=True):
@@ -18,9 +16,6 @@ class HighWaterMark(msgspec.Struct, frozen=True):
     revision: int = 1
     is_joining: bool = False
     format_version: int = 1
-
-    def get_max_revision(self, entry_index: int) -> int:
-        return self.revision + entry_index - self.applied_index  # An entry adds at most one revision.
 
 
 class EtcdDisk:
@@ -35,17 +30,6 @@ class EtcdDisk:
     def write_mark(self, mark: HighWaterMark) -> None:
         self.mark = mark
         write_atomically(self._mark_path, [msgspec.json.encode(mark)])
-
-    def read_commit_index(self) -> int:
-        """Return the index of the last entry that etcd would refuse to overwrite."""
-        return max(read_commit_index(self.directory), EtcdDatabase(self.directory).read_applied_index())
-
-    def write_isolated_copy(self, output_directory: Path) -> None:
-        shutil.rmtree(output_directory, ignore_errors=True)
-        output_directory.mkdir(0o700)
-        write_isolated_log(self.directory, output_directory)
-        source, target = self.directory / "member", output_directory / "member"
-        shutil.copytree(source, target, symlinks=True, ignore=shutil.ignore_patterns("wal*"), dirs_exist_ok=True)
 
     def reset_for_joining(self) -> None:
         shutil.rmtree(self.directory / "member", ignore_errors=True)

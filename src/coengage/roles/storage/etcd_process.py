@@ -50,7 +50,6 @@ class StartMode:
     is_new_cluster: bool = False
     member_addresses: Sequence[str] = ()  # The members that an empty member joins. All storage nodes by default.
     serves_clients: bool = True  # Otherwise only the check port accepts requests.
-    isolated_directory: Path | None = None  # If set, etcd runs this copy of the data as a cluster of one member.
 
 
 def get_etcd_directory(config: Config) -> Path:
@@ -76,8 +75,7 @@ def create_etcd_arguments(config: Config, mode: StartMode) -> list[str]:
     client_offsets = [ETCD_CHECK_PORT_OFFSET] + ([ETCD_CLIENT_PORT_OFFSET] if mode.serves_clients else [])
     flags = _FIXED_FLAGS | {
         "name": _get_member_name(config, address),
-        "data-dir": mode.isolated_directory or get_etcd_directory(config),
-        "force-new-cluster": "true" if mode.isolated_directory else "false",
+        "data-dir": get_etcd_directory(config),
         "listen-client-urls": ",".join(get_etcd_url(config, bound_address, offset) for offset in client_offsets),
         "advertise-client-urls": get_etcd_url(config, address),
         "cors": get_etcd_url(config, address),

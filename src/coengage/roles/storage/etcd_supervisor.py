@@ -18,7 +18,6 @@ from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_binary import find_etcd
 from coengage.roles.storage.etcd_database import EtcdDatabase
 from coengage.roles.storage.etcd_disk import EtcdDisk, HighWaterMark
-from coengage.roles.storage.etcd_forks import ForkRegistry, unite_forks
 from coengage.roles.storage.etcd_process import StartMode, run_etcd
 from coengage.roles.storage.etcd_roster import EtcdRoster
 from coengage.roles.storage.etcd_verification import LogVerifier
@@ -26,12 +25,10 @@ from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET
 
 _REPLACEMENT_POLL_INTERVAL = 0.1
 _RETRY_INTERVAL = 1.0
-_CHECK_INTERVAL, _FORK_CHECK_INTERVAL = 2.5, 30.0
+_CHECK_INTERVAL = 2.5
 _COMPARISON_DELAY = 7.5  # After a restart of all nodes, the last members start within it.
 _COMPARISON_INTERVAL = 300.0
 _MAX_FAILED_CHECKS = 20
-# Below RESTART_GRACE_SECONDS, so that etcd has stopped before restarted peers continue without it.
-ISOLATION_TIMEOUT = 25.0
 
 logger = structlog.get_logger(__name__)
 
@@ -40,21 +37,14 @@ class KilledError(Exception):
     """A signal ended etcd, which says nothing about its disk."""
 
 
-class ExcludedError(Exception):
-    """The other members may have continued from an older log, so this one needs a new admission."""
-
-
 class _DatabaseReplacedError(Exception):
     """etcd has received a database from the leader, and must restart to move it into memory."""
 
 
 class EtcdSupervisor:
-    def __init__(self, config: Config, roster: EtcdRoster, disk: EtcdDisk, fork_registry: ForkRegistry) -> None:
-        self._config, self._roster, self._disk, self._fork_registry = config, roster, disk, fork_registry
-        self._checked_period = ("", 0.0)
-        self._contact_time = 0.0  # When a majority of the storage nodes last answered.
+    def __init__(self, config: Config, roster: EtcdRoster, disk: EtcdDisk) -> None:
+        self._config, self._roster, self._disk = config, roster, disk
         self._is_database_confirmed = False
-        self.reported_revisions: dict[str, int] = {}  # By cluster ID. They are cleared while the member is current.
         self.is_ready = asyncio.Event()
 
     def find_executable(self) -> None:
@@ -73,7 +63,7 @@ class EtcdSupervisor:
 
     async def run_process(self, mode: StartMode, use_member: Callable[[EtcdClient], Awaitable[None]]) -> None:
         """Run etcd until `use_member` returns."""
-        self._database = EtcdDatabase(mode.isolated_directory or self._disk.directory)
+        self._database = EtcdDatabase(self._disk.directory)
         self._verifier, self._is_current = LogVerifier(self._disk.directory, self._database), asyncio.Event()
         async with (
             run_etcd(self._config, self._executable, mode, self._database) as process,
@@ -81,10 +71,8 @@ class EtcdSupervisor:
             asyncio.TaskGroup() as tasks,
         ):
             watchers = [tasks.create_task(_raise_on_exit(process))]
-            if not mode.isolated_directory:
-                watchers.append(tasks.create_task(self._kill_when_isolated(process)))
-                watchers.append(tasks.create_task(_raise_on_replacement(self._database)))
-                watchers.append(tasks.create_task(self._monitor_member(own_member)))
+            watchers.append(tasks.create_task(_raise_on_replacement(self._database)))
+            watchers.append(tasks.create_task(self._monitor_member(own_member)))
             await use_member(own_member)
             await cancel_tasks(*watchers)
 
@@ -101,14 +89,6 @@ class EtcdSupervisor:
                 await self._compare_database(own_member)
                 await asyncio.sleep(_COMPARISON_INTERVAL)
 
-    async def _kill_when_isolated(self, process: asyncio.subprocess.Process) -> None:
-        self._contact_time = time.monotonic()
-        while (remaining_seconds := self._contact_time + ISOLATION_TIMEOUT - time.monotonic()) > 0:
-            await asyncio.sleep(remaining_seconds)
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        raise ExcludedError(f"no majority of the storage nodes has answered for {ISOLATION_TIMEOUT:g} s")
-
     async def _monitor_member(self, own_member: EtcdClient) -> None:
         while True:
             await self._wait_until_current(own_member)
@@ -124,8 +104,6 @@ class EtcdSupervisor:
             except UnavailableError:
                 failed_count = failed_count + 1 if await self._roster.commit_barrier() else 0
             await asyncio.sleep(_RETRY_INTERVAL)
-            with contextlib.suppress(UnavailableError):
-                await self._check_forks()
         raise CorruptFileError("the member does not catch up, although the others have a quorum")
 
     async def _check_member(self, own_member: EtcdClient) -> None:
@@ -135,15 +113,7 @@ class EtcdSupervisor:
             await self._verify_files(int(status.get("raftAppliedIndex", 0)))
         if status.get("isLearner"):
             await self._roster.promote_learner(status["header"]["member_id"])
-        request_time, earlier_reports = time.monotonic(), dict(self.reported_revisions)
         revision = (await own_member.range("/", timeout=2)).revision
-        self._contact_time = request_time
-        if self.reported_revisions == earlier_reports:  # One above `revision` is from the other side of a fork.
-            self.reported_revisions.clear()
-        # A quorum starts with an election, but a node may also announce one that never forms.
-        if (period := (status["raftTerm"], request_time // _FORK_CHECK_INTERVAL)) != self._checked_period:
-            await self._check_forks()
-            self._checked_period = period
         mark = HighWaterMark(status["header"]["cluster_id"], int(status["raftAppliedIndex"]), revision)
         if self._disk.mark.is_joining:  # A restart can cancel `promote_learner` after it has taken effect.
             logger.info("etcd has caught up and votes again")
@@ -158,19 +128,6 @@ class EtcdSupervisor:
             if await self._roster.reserve_departure():
                 raise
             logger.error("etcd keeps running, because the quorum needs it", cause=str(error))
-
-    async def _check_forks(self) -> None:
-        """Stop the member if a quorum has formed without it, unless Raft has since made its database equal."""
-        request_time, reports = time.monotonic(), await self._fork_registry.collect_reports()
-        for fork in self._fork_registry.select_missed(unite_forks(reports)):
-            with contextlib.suppress(OSError):
-                own_checksum, checksums = await self._roster.collect_checksums()
-                informed_indexes = [index for index, report in reports.items() if fork in report.forks]
-                if own_checksum and any(checksums[index] == own_checksum for index in informed_indexes):
-                    self._fork_registry.add_forks([fork])
-                    continue
-            raise ExcludedError("the other storage nodes have formed a quorum without it")
-        self._contact_time = request_time
 
 
 async def _raise_on_replacement(database: EtcdDatabase) -> None:

@@ -126,39 +126,6 @@ def read_commit_index(etcd_directory: Path) -> int:
     return 0
 
 
-def write_isolated_log(etcd_directory: Path, output_directory: Path) -> None:
-    """Copy the log with all entries committed, and with another cluster ID, which the other members reject."""
-    paths = list_log_files(etcd_directory)
-    for directory in ("member", "member/wal"):
-        (output_directory / directory).mkdir(0o700)
-    checksum = 0
-    with (output_directory / "member/wal" / paths[0].name).open("wb") as file:
-        for record_type, data in _isolate_records(_read_intact_records(paths)):
-            checksum = google_crc32c.extend(checksum, data)
-            frame = _encode_fields({_RECORD_TYPE: record_type, _RECORD_CHECKSUM: checksum, _RECORD_DATA: data})
-            padding = -len(frame) % 8
-            file.write(_LENGTH_WORD.pack(len(frame) | (padding and 0x80 | padding) << 56) + frame + bytes(padding))
-
-
-def _isolate_records(records: Iterator[tuple[int, bytes]]) -> Iterator[tuple[int, bytes]]:
-    position = LogPosition()
-    for record_type, data in records:
-        if record_type == _METADATA_RECORD:
-            yield record_type, _encode_fields(_decode_fields(data) | {_METADATA_CLUSTER_ID: 1})
-        else:
-            position = max(position, _decode_position(record_type, data))
-            yield record_type, data
-    yield _STATE_RECORD, _encode_fields({_STATE_TERM: position.term, _STATE_COMMIT_INDEX: position.entry_index})
-
-
-def _read_intact_records(paths: list[Path]) -> Iterator[tuple[int, bytes]]:
-    for path in paths:
-        with path.open("rb") as file:
-            for _, record_type, data in LogCursor().read_intact_records(file):
-                if record_type != _CHECKSUM_RECORD:
-                    yield record_type, data
-
-
 def _split_length_word(word: int) -> tuple[int, int]:
     """Return the sizes of a frame's record and padding."""
     return word % (1 << 56), word >> 56 & 7
@@ -208,19 +175,6 @@ def _decode_fields(message: bytes) -> dict[int, Any]:
         else:
             fields[tag >> 3] = value
     return fields
-
-
-def _encode_fields(fields: dict[int, Any]) -> bytes:
-    return b"".join(
-        _encode_varint(number << 3) + _encode_varint(value)
-        if isinstance(value, int)
-        else _encode_varint(number << 3 | 2) + _encode_varint(len(value)) + value
-        for number, value in fields.items()
-    )
-
-
-def _encode_varint(value: int) -> bytes:
-    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
 
 
 def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:

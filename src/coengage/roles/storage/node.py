@@ -1,7 +1,6 @@
 """The storage role: an etcd member, and a file service for the log's segments."""
 
 import asyncio
-import functools
 import gc
 import sys
 
@@ -12,7 +11,6 @@ from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.local_files import StorageFileClient
 from coengage.roles.storage.routes import add_log_routes
-from coengage.roles.storage.salvage_queue import SalvageQueue
 from coengage.transport.cluster_clock import ClockService
 from coengage.transport.files.service import FileService
 
@@ -26,13 +24,10 @@ async def run_node(config: Config) -> None:
     # Unmerged segments, new or repaired, leave space for the merges that free the disk.
     service.store.extra_reserved_bytes[WRITTEN_DIRECTORY] = config.node.reserved_disk_mib << 20
     async with EtcdClient(config) as etcd, StorageFileClient(config, service.store) as files:
-        salvage_queue = SalvageQueue(config, service.store)
-        member = EtcdMember(config, etcd, salvage_queue)
-        service.select_deletable = functools.partial(salvage_queue.select_deletable, member.fork_registry)
+        member = EtcdMember(config, etcd)
         service.application.add_routes([*member.routes, ClockService().route])
         add_log_routes(service, config, etcd, files)
         async with service, asyncio.TaskGroup() as tasks:
             tasks.create_task(member.run())
             await member.is_ready.wait()
-            tasks.create_task(salvage_queue.run(etcd, files))
             await Registration(etcd, config, "storage").run()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, pairwise
 from pathlib import Path
@@ -43,7 +43,6 @@ class FileService:
     def __init__(self, config: Config, directory: Path, mounts: Mapping[str, Path] | None = None) -> None:
         self._config = config
         self.store = FileStore(directory, config.node.reserved_disk_mib << 20, mounts or {})
-        self.select_deletable: Callable[[list[str]], Awaitable[list[str]]] | None = None  # Filters names to delete.
         self.priority_traffic = ByteRate()
         self._bulk_window = SendWindow(self.priority_traffic)
         # A late upload, such as that of a resumed worker, must not recreate a deleted build.
@@ -105,8 +104,6 @@ class FileService:
 
     async def _delete_files(self, request: web.Request) -> web.Response:
         names, prefix = await _decode_request(request, tuple[list[str], str | None])
-        if self.select_deletable:
-            names = await self.select_deletable(names)
         if prefix is not None:
             self._deleted_prefixes.append(prefix)
             for task, name in self._uploads.items():
