@@ -113,10 +113,12 @@ def test_a_lower_budget_reads_the_same_events(tmp_path, default_build):
 
 @pytest.mark.parametrize("event_count", [0, 1, 2])
 @pytest.mark.parametrize("shard_count", [1, 16])
-def test_tiny_logs_of_an_unlisted_event_type_build(tmp_path, event_count, shard_count):
-    events = create_events(range(event_count), range(event_count), ["removed"] * event_count)
+def test_tiny_logs_build_without_their_unlisted_event_types(tmp_path, event_count, shard_count):
+    event_types = ["click"] * event_count + ["removed"] * 3
+    events = create_events(range(len(event_types)), range(len(event_types)), event_types)
     manifest = run_build(tmp_path, events, shard_count=shard_count)
     assert manifest.event_count == manifest.user_count == manifest.item_count == event_count
+    assert manifest.ignored_event_counts == {"removed": 3}
 
 
 def test_too_many_items_are_refused_before_the_joins(tmp_path, monkeypatch):

@@ -28,28 +28,43 @@ def decode_ids(vocabulary):
 
 @given(EVENTS)
 def test_aggregate_agrees_with_dictionaries(rows):
-    weights, times = Counter(), Counter()
-    for user, item, event_type, timestamp in set(rows):
-        weights[user, item] += EVENT_WEIGHTS.get(event_type, 1)
-        times[user, item] = max(times[user, item], min(timestamp, ACKNOWLEDGED_AT))
+    expected = {}
+    listed_rows = {row for row in rows if row[2] in EVENT_WEIGHTS}
+    for user, item, event_type, timestamp in listed_rows:
+        weight, time, type_bits, strength = expected.get((user, item), (0, 0, 0, 0))
+        expected[user, item] = (
+            weight + EVENT_WEIGHTS[event_type],
+            max(time, min(timestamp, ACKNOWLEDGED_AT)),
+            type_bits | 1 << sorted(EVENT_WEIGHTS).index(event_type),
+            max(strength, EVENT_WEIGHTS[event_type] / 4),
+        )
 
-    users, items, histories, event_count, _ = aggregate_rows(rows)
+    users, items, histories, ignored_event_counts, event_count, _ = aggregate_rows(rows)
 
     actual = []
     for user, (start, end) in zip(decode_ids(users), pairwise(histories.offsets), strict=True):
         assert np.all(np.diff(histories.timestamps[start:end]) <= 0)
         for entry in range(start, end):
             item = decode_ids(items)[histories.items[entry]]
-            actual.append(((user, item), histories.weights[entry], histories.timestamps[entry]))
-    assert sorted(actual) == sorted((pair, weights[pair], times[pair]) for pair in weights)
-    assert event_count == len(set(rows))
+            actual.append(((user, item), tuple(column[entry] for column in histories[2:6])))
+    assert sorted(actual) == sorted(expected.items())
+    assert set(decode_ids(items)) == {item for _, item in expected}
+    assert event_count == len(listed_rows)
+    assert ignored_event_counts == Counter(row[2] for row in set(rows) - listed_rows)
+
+
+def test_event_types_from_the_eighth_share_a_bit():
+    names = list("abcdefghij")
+    events = create_events([0] * 10, range(10), names, range(10, 0, -1))
+    histories = aggregate_table(events, dict.fromkeys(reversed(names), 1)).histories
+    assert histories.event_types.tolist() == [1, 2, 4, 8, 16, 32, 64, 128, 128, 128]
 
 
 @given(EVENTS)
 def test_checksum_depends_only_on_the_set_of_events(rows):
     checksum = aggregate_rows(rows).event_checksum
     assert aggregate_rows(rows[::-1] + rows[:3]).event_checksum == checksum
-    changes = [("u", "i", "click", 1), ("i", "u", "click", 1), ("u", "i", "like", 1), ("u", "i", "click", 2)]
+    changes = [("u", "i", "click", 1), ("i", "u", "click", 1), ("u", "i", "purchase", 1), ("u", "i", "click", 2)]
     assert len({checksum, *(aggregate_rows([*rows, row]).event_checksum for row in changes)}) == 5
 
 
@@ -72,4 +87,4 @@ def test_a_retry_does_not_make_a_future_event_newer():
     tables = [
         table for time in (2000, 1000) for table in MemoryEventSource(events, time).read_events(range(SLOT_COUNT))
     ]
-    assert aggregation.aggregate_events(pa.concat_tables(tables), {}).histories.timestamps.tolist() == [1000]
+    assert aggregation.aggregate_events(pa.concat_tables(tables), EVENT_WEIGHTS).histories.timestamps.tolist() == [1000]

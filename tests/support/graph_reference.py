@@ -7,6 +7,7 @@ import pyarrow as pa
 import scipy.sparse
 
 from coengage.build.memory_source import MemoryEventSource
+from coengage.config.events import EventsConfig
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
@@ -14,6 +15,7 @@ from coengage.graph.aggregation import aggregate_events
 from coengage.graph.pagerank import CROSS_TYPE_PROBABILITY, NodeType
 
 ACKNOWLEDGED_AT = 2_000_000_000_000
+DEFAULT_WEIGHTS = EventsConfig().weights
 
 
 def create_events(users, items, event_types=None, timestamps=None):
@@ -37,9 +39,9 @@ def create_topic_events(user_count, item_count, event_count, topic_count=10, see
     return create_events(users, ranks * topic_count + topics % topic_count, event_types, timestamps)
 
 
-def aggregate_table(events, event_weights=None):
+def aggregate_table(events, event_weights=DEFAULT_WEIGHTS):
     tables = MemoryEventSource(events, ACKNOWLEDGED_AT).read_events(range(SLOT_COUNT))
-    return aggregate_events(pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *tables]), event_weights or {})
+    return aggregate_events(pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *tables]), event_weights)
 
 
 def create_lists(rows):

@@ -1,5 +1,6 @@
 """Runs the stages of a build in order, and deletes each intermediate file after its last reader."""
 
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -173,7 +174,8 @@ def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestPart
         training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks))
 
         nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
-        list_inputs = ListInputs(plan, parts.shard_count, nodes, histories, ranks)
+        statistics = [result.statistics for result in inputs.indexes]
+        list_inputs = ListInputs(plan, parts.shard_count, nodes, histories, ranks, statistics)
         lists = executor.run_stage("lists", write_list_files, list_inputs, plan.partition_count)
         parts.add_serving_files("lists", sharded=[file for part in lists for file in part.users + part.items])
         common_inputs = CommonInputs(plan, parts.shard_count, lists, [result.popular for result in inputs.indexes])
@@ -185,6 +187,7 @@ def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestPart
         )
         _write_codes(executor, EncodeInputs(list_inputs, models), parts)
         common.result()
+    executor.store.delete_files(statistics)
 
 
 def build_graph(
@@ -206,12 +209,14 @@ def build_graph(
     config = config.model_copy(update={"ranking": tune_ranking(executor, source, config)})
     indexed = _assign_indexes(executor, source, config, budget_scale)
     plan = indexed.plan
+    ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
     header = Manifest(
         build_id=build_id,
         log_offset=log_offset,
         cut_time_ms=cut_time_ms,
         event_count=sum(result.event_count for result in indexed.aggregates),
         event_checksum=f"{sum(result.event_checksum for result in indexed.aggregates) % CHECKSUM_MODULUS:016x}",
+        ignored_event_counts=dict(sorted(ignored_event_counts.items())),
         user_count=plan.get_node_count(NodeType.USER),
         item_count=plan.get_node_count(NodeType.ITEM),
         event_weights=config.events.weights,

@@ -17,6 +17,7 @@ class Manifest(BaseModel, frozen=True):
     cut_time_ms: int
     event_count: int  # Distinct events, before sampling and caps.
     event_checksum: str  # Independent of the events' order.
+    ignored_event_counts: dict[str, int] = {}  # Distinct events left out, by their type that is not configured.
     user_count: int
     item_count: int
     event_weights: dict[str, float]

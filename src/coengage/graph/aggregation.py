@@ -1,7 +1,7 @@
 """Deduplicates one partition's events and aggregates them into weighted U-I edges."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -10,10 +10,13 @@ from numpy.typing import NDArray
 
 from coengage.core.ids import hash_ids, mix_bits
 from coengage.core.rows import Rows, compute_offsets
+from coengage.graph.influence import compute_influence
+from coengage.graph.lists import repeat_weights
 from coengage.graph.sorting import Integers, mark_run_starts, sort_lexically
 from coengage.jit.compile import compile_kernel
 
-UNLISTED_TYPE_WEIGHT = 1.0  # For logged events whose type was since removed from the configuration.
+EVENT_TYPE_BITS = 8
+_MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
 CHECKSUM_MODULUS = 1 << 64
 
 
@@ -31,12 +34,26 @@ class Histories(NamedTuple):
     items: NDArray[np.uint32]
     weights: NDArray[np.float32]  # Summed over the pair's distinct events.
     timestamps: NDArray[np.int64]  # Unix milliseconds of the pair's latest event; 0 if unknown.
+    # A bit for each type of the pair's events, by position in the sorted configured types. Later types share bit 7.
+    event_types: NDArray[np.uint8] = np.empty(0, np.uint8)
+    # The pair's weight in other users' candidates, in [0, 1]: that of its heaviest event relative to the heaviest
+    # configured type, times the user's influence.
+    strengths: NDArray[np.float32] = np.empty(0, np.float32)
+    hashes: NDArray[np.uint32] = np.empty(0, np.uint32)  # Of both IDs, so that samples don't depend on other IDs.
+
+    def select_entries(self, is_selected: NDArray[np.bool_]) -> "Histories":
+        if is_selected.all():
+            return self
+        return Histories._make(
+            [compute_offsets(is_selected)[self.offsets], *(field[is_selected] for field in self[1:])]
+        )
 
 
 class Aggregate(NamedTuple):
     users: Vocabulary
     items: Vocabulary
     histories: Histories  # Indexes into `users` and `items`.
+    ignored_event_counts: dict[str, int]  # The distinct events of each type that is not configured.
     event_count: int
     event_checksum: int  # The sum of the distinct events' hashes, modulo CHECKSUM_MODULUS.
 
@@ -67,8 +84,21 @@ def encode_ids(ids: pa.ChunkedArray) -> tuple[Vocabulary, NDArray[np.uint32]]:
     return Vocabulary(Rows.from_arrow(encoded.dictionary.take(order)), hashes[order]), ranks[encoded.indices.to_numpy()]
 
 
+def _remove_unlisted_types(events: pa.Table, type_names: list[str]) -> tuple[pa.Table, dict[str, int]]:
+    """Return the events of `type_names`, and the number of distinct events of each other type."""
+    is_listed = pc.is_in(events["event_type"], pa.array(type_names, pa.string()))
+    if pc.all(is_listed, min_count=0).as_py():
+        return events, {}
+    unlisted = events.filter(pc.invert(is_listed)).unify_dictionaries()
+    distinct = unlisted.group_by(["user_id", "item_id", "event_type", "timestamp"], use_threads=False).aggregate([])
+    counts = distinct["event_type"].value_counts().to_pylist()
+    return events.filter(is_listed), {row["values"]: row["counts"] for row in counts}
+
+
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:
-    """Aggregate `events` (LOGGED_EVENT_SCHEMA). The result does not depend on their order."""
+    """Aggregate the `events` (LOGGED_EVENT_SCHEMA) whose type has a weight. Their order doesn't affect the result."""
+    type_names = sorted(event_weights)
+    events, ignored_event_counts = _remove_unlisted_types(events, type_names)
     users, user_indexes = encode_ids(events["user_id"])
     items, item_indexes = encode_ids(events["item_id"])
     event_types = events["event_type"].unify_dictionaries().combine_chunks()
@@ -85,14 +115,31 @@ def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Ag
 
     pair_hashes = hash_columns(0, users.hashes[user_indexes], items.hashes[item_indexes])
     checksum = int(hash_columns(0, pair_hashes, types.hashes[type_indexes], timestamps).sum())
-    type_weights = np.array(
-        [event_weights.get(name.decode(), UNLISTED_TYPE_WEIGHT) for name in types.ids.to_arrow().to_pylist()]
-    )
+    names = [name.decode() for name in types.ids.to_arrow().to_pylist()]  # With unused values of the dictionary.
+    positions = np.array([type_names.index(name) if name in event_weights else 0 for name in names], np.int64)
+    type_weights = np.array([event_weights[name] for name in type_names])[positions]
+    type_bits = (1 << np.minimum(positions, EVENT_TYPE_BITS - 1)).astype(np.uint8)
 
-    starts = np.flatnonzero(mark_run_starts(user_indexes, item_indexes))
-    weights = np.add.reduceat(type_weights[type_indexes], starts).clip(1e-6, 1e30).astype(np.float32)
-    times = np.maximum.reduceat(times, starts)
-    order = sort_lexically(user_indexes[starts], times.max(initial=0) - times, pair_hashes[starts] >> 40)
+    is_pair_start = mark_run_starts(user_indexes, item_indexes)
+    starts, pairs = np.flatnonzero(is_pair_start), np.cumsum(is_pair_start) - 1
+
+    def reduce_pairs(function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
+        results = np.zeros(len(starts), values.dtype)
+        function.at(results, pairs, values)  # `reduceat` is several times slower for short runs.
+        return results
+
+    pair_times, weights = reduce_pairs(np.maximum, times), type_weights[type_indexes]
+    order = sort_lexically(user_indexes[starts], times.max(initial=0) - pair_times, pair_hashes[starts] >> 40)
     offsets = compute_offsets(np.bincount(user_indexes[starts]))
-    histories = Histories(offsets, item_indexes[starts[order]], weights[order], times[order])
-    return Aggregate(users, items, histories, len(event_starts), checksum)
+    influence = repeat_weights(compute_influence(offsets, np.append(starts, len(times))[offsets], times), offsets)
+    strengths = (reduce_pairs(np.maximum, weights) / max(event_weights.values())).clip(_MIN_WEIGHT) * influence
+    histories = Histories(
+        offsets,
+        item_indexes[starts[order]],
+        reduce_pairs(np.add, weights).clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32)[order],
+        pair_times[order],
+        reduce_pairs(np.bitwise_or, type_bits[type_indexes])[order],
+        strengths.astype(np.float32)[order],
+        pair_hashes[starts[order]].astype(np.uint32),
+    )
+    return Aggregate(users, items, histories, ignored_event_counts, len(event_starts), checksum)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.aggregation import Histories, hash_columns
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import get_entry_positions, get_entry_rows, repeat_rows
@@ -72,9 +72,7 @@ def count_windows(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArra
 
 
 def truncate_histories(histories: Histories, max_length: int) -> Histories:
-    is_kept = get_entry_positions(histories.offsets) < max_length
-    offsets = compute_offsets(np.minimum(np.diff(histories.offsets), max_length))
-    return Histories(offsets, histories.items[is_kept], histories.weights[is_kept], histories.timestamps[is_kept])
+    return histories.select_entries(get_entry_positions(histories.offsets) < max_length)
 
 
 def split_segments(
@@ -111,7 +109,7 @@ def sample_users(
 ) -> UserSample:
     """Sample the `histories` of consecutive users, whose items are rows of `features`."""
     user_degrees = np.diff(histories.offsets).astype(np.uint32)
-    offsets, feature_rows, weights, times = truncate_histories(histories, budget.history_length)
+    offsets, feature_rows, weights, times, *_ = truncate_histories(histories, budget.history_length)
     items = ItemFeatures._make(np.take(column, feature_rows) for column in features)
     users = (get_entry_rows(offsets) + first_user).astype(np.uint32)
 

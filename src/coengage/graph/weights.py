@@ -20,18 +20,15 @@ _MAX_OUTLIER_SHARE = 0.05
 MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
 _MAX_DISTANCE = 256
-# A bot's degree, or its event weight per item, exceeds both the minimum and _BOT_FACTOR times the 95th percentile.
-_BOT_FACTOR = 4
-_MIN_BOT_DEGREE = 1500
-_MIN_BOT_REPETITIONS = 16
-_MIN_BOT_ACTIVITY = 200
 
 
 class ItemStatistics(NamedTuple):
-    """Sums over an item's engagers. All fields after `degrees` are decayed to one reference time."""
+    """Sums over an item's engagers. All fields after `strengths` are decayed to one reference time."""
 
     degrees: NDArray[np.uint32]
+    strengths: NDArray[np.float32]
     decayed_degrees: NDArray[np.float32]
+    decayed_strengths: NDArray[np.float32]
     popularity: NDArray[np.float32]
 
 
@@ -57,24 +54,18 @@ def compute_decay(times: NDArray[np.int64], newest_time: int, ranking: RankingCo
 
 def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
     """Mark all users but crawlers and click fraud, whose events then shape no other user's candidates."""
-    degrees, totals = np.diff(histories.offsets), sum_rows(histories.weights, histories.offsets)
-    if len(degrees) == 0:
-        return np.ones(0, np.bool_)
-    repetitions = totals / degrees
-    is_crawler = degrees > max(_BOT_FACTOR * np.quantile(degrees, 0.95), _MIN_BOT_DEGREE)
-    is_fraud = repetitions > max(_BOT_FACTOR * np.quantile(repetitions, 0.95), _MIN_BOT_REPETITIONS)
-    return ~(is_crawler | is_fraud) | (totals < _MIN_BOT_ACTIVITY)
+    return sum_rows(histories.strengths, histories.offsets) > 0
 
 
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
     degrees = np.diff(histories.offsets).astype(np.uint32)
-    return repeat_weights(_raise_degrees(degrees, 0.5) * find_trusted_users(histories), histories.offsets) * decay
+    return repeat_weights(_raise_degrees(degrees, 0.5), histories.offsets) * histories.strengths * decay
 
 
 def compute_item_statistics(histories: Histories, newest_time: int, ranking: RankingConfig) -> ItemStatistics:
     decay = compute_decay(histories.timestamps, newest_time, ranking)
-    terms = decay, compute_popularity_terms(histories, decay)
+    terms = histories.strengths, decay, histories.strengths * decay, compute_popularity_terms(histories, decay)
     items = histories.items.astype(np.int64)
     sums = (np.bincount(items, term).astype(np.float32) for term in terms)
     return ItemStatistics(np.bincount(items).astype(np.uint32), *sums)

@@ -19,6 +19,7 @@ class GraphSummary:
     item_count: int
     shard_count: int
     budget_scale: float
+    ignored_event_counts: dict[str, int] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)

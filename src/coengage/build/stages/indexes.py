@@ -71,6 +71,7 @@ class AggregateResult(NamedTuple):
     reports: FileReference
     user_count: int
     pair_count: int
+    ignored_event_counts: dict[str, int]
     event_count: int
     event_checksum: int
     newest_time: int
@@ -87,7 +88,7 @@ def _read_partition(source: EventSource, partition: int, partition_count: int) -
 
 
 def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -> AggregateResult:
-    users, items, histories, event_count, event_checksum = aggregate_events(
+    users, items, histories, ignored_event_counts, event_count, event_checksum = aggregate_events(
         _read_partition(inputs.source, partition, inputs.partition_count), inputs.event_weights
     )
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
@@ -102,6 +103,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
         write_messages(store, "item-reports", partition, reports),
         len(users.hashes),
         len(histories.items),
+        ignored_event_counts,
         event_count,
         event_checksum,
         newest_time,
@@ -117,6 +119,7 @@ class IndexInputs(NamedTuple):
 class IndexResult(NamedTuple):
     nodes: FileReference
     features: FileReference  # The replies to the reports. Indexes and windows are relative to the partition.
+    statistics: FileReference  # ItemStatistics, decayed to the plan's `newest_time`.
     popular: FileReference
     item_count: int
     window_count: int
@@ -131,7 +134,8 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     decay = repeat_rows(compute_decay(report_times, report_times.max(), inputs.ranking), report_offsets)
     terms = concatenate_columns([report.statistics for report in reports])
     degrees = np.bincount(indexes, terms.degrees).astype(np.uint32)
-    statistics = ItemStatistics(degrees, *(np.bincount(indexes, term * decay).astype(np.float32) for term in terms[1:]))
+    decayed_terms = terms.strengths, *(term * decay for term in terms[2:])
+    statistics = ItemStatistics(degrees, *(np.bincount(indexes, term).astype(np.float32) for term in decayed_terms))
 
     pair_count = sum(result.pair_count for result in inputs.aggregates)
     target_factors = compute_target_factors(statistics, pair_count, inputs.ranking)
@@ -141,6 +145,7 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     return IndexResult(
         write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
         write_messages(store, "item-features", partition, split_columns(replies, report_offsets)),
+        write_columns(store, "item-statistics", partition, statistics),
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),
         len(degrees),
         int(first_windows[-1]),

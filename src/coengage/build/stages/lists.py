@@ -56,6 +56,7 @@ class ListInputs(NamedTuple):
     nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
     histories: Sequence[HistoryFiles]
     ranks: Sequence[PageRankResult]
+    item_statistics: Sequence[FileReference]  # Each partition's ItemStatistics.
 
 
 class ShardFile(NamedTuple):

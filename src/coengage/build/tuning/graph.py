@@ -57,7 +57,7 @@ def _mark_seeds(sample: ValidationSample) -> NDArray[np.bool_]:
 def prepare_join(sample: ValidationSample) -> SharedJoin:
     sampling, budget = get_budgets(sample)
     degrees, _, item_sample = sample_graph(sample.histories, RankingConfig(user_exponent=1), sampling, edge_cap=1)
-    history_offsets, items, _, times = truncate_histories(sample.histories, sampling.history_length)
+    history_offsets, items, _, times, *_ = truncate_histories(sample.histories, sampling.history_length)
     segment_offsets, time_steps = split_segments(history_offsets, times, sampling.segment_length)
     offsets, *columns = references = item_sample.segment_references
     term_counts = sum_rows(np.diff(segment_offsets)[references.rows] - 1, offsets)

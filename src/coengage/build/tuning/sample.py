@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from coengage.config import Config
 from coengage.core.ranking_metrics import ItemLists
-from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.core.rows import NeighborLists, Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import LOGGED_EVENT_SCHEMA, EventSource
 from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
@@ -42,10 +42,8 @@ class ValidationSample(NamedTuple):
 
 def _select_entries(histories: Histories, is_selected: NDArray[np.bool_]) -> Histories:
     """Return the selected entries, without the users that have none."""
-    offsets = np.unique(compute_offsets(is_selected)[histories.offsets])
-    return Histories(
-        offsets, histories.items[is_selected], histories.weights[is_selected], histories.timestamps[is_selected]
-    )
+    selected = histories.select_entries(is_selected)
+    return selected._replace(offsets=np.unique(selected.offsets))
 
 
 def hold_out_items(aggregate: Aggregate) -> ValidationSample:

@@ -1,0 +1,36 @@
+"""How much a user's events count in other users' candidates."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+_DAY_MS = 86_400_000
+# A rate's limit is the larger of its minimum and _LIMIT_FACTOR times the users' 95th percentile.
+_LIMIT_FACTOR = 4
+_MIN_DAILY_ITEM_LIMIT = 1500
+_MIN_DAILY_REPETITION_LIMIT = 8
+_MIN_DAILY_EVENT_LIMIT = 100  # Repetitions count only above this rate.
+_BOT_EXCESS = 3.0  # The multiple of a limit at which influence reaches 0.
+
+
+def _compute_excess(rates: NDArray[np.float64], min_limit: float) -> NDArray[np.float64]:
+    return rates / max(_LIMIT_FACTOR * float(np.quantile(rates, 0.95)), min_limit)
+
+
+def compute_influence(
+    offsets: NDArray[np.int64], event_offsets: NDArray[np.int64], event_times: NDArray[np.int64]
+) -> NDArray[np.float64]:
+    """Return each user's factor in [0, 1], which falls to 0 for crawlers and click fraud.
+
+    `offsets` delimits each user's distinct items, and `event_offsets` each user's `event_times`. Only rates per day
+    count, so neither event weights nor a long history lower the factor.
+    """
+    if len(event_times) == 0:
+        return np.ones(0)
+    last_times = np.maximum.reduceat(event_times, event_offsets[:-1])
+    first_times = np.minimum.reduceat(np.where(event_times > 0, event_times, last_times.max()), event_offsets[:-1])
+    days = np.maximum((last_times - first_times) / _DAY_MS, 1)
+    degrees, daily_events = np.diff(offsets), np.diff(event_offsets) / days
+    crawling = _compute_excess(degrees / days, _MIN_DAILY_ITEM_LIMIT)
+    repetition = _compute_excess(daily_events / degrees, _MIN_DAILY_REPETITION_LIMIT)
+    excess = np.maximum(crawling, np.minimum(repetition, daily_events / _MIN_DAILY_EVENT_LIMIT))
+    return np.square(np.interp(excess, [1, _BOT_EXCESS], [1, 0]))
