@@ -2,28 +2,63 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
+from coengage.etcd.membership import Members, NodeInfo
 from coengage.publication.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
+from coengage.roles.server.app.health import ClusterState, list_problems
 from coengage.roles.server.app.monitoring_routes import ReadinessCheck
-from coengage.roles.server.app.status import NodeStatus, Status, list_problems
 
 CURRENT = VersionRecord(1, Mock(shard_count=2), {})
+NAMES = "storage-0", "storage-1", "storage-2", "server-0", "server-1", "server-2", "controller-0", "worker-0"
+NO_MAJORITY = {"1 of 3 storage nodes can save events, 2 needed": ("writes",)}
 
 
-def test_problems_name_an_unserved_shard_and_missing_roles():
-    reports = [
-        ServerReport("server-0", "", {1: Holding(0, "ready"), 2: Holding(1)}),
-        ServerReport("server-1", "", {1: Holding(1, "ready")}),
-    ]
-    nodes = [NodeStatus("server-0", "server", "", "up"), NodeStatus("server-1", "server", "", "down")]
-    controller = ControllerStatus(None, CURRENT, None, BuildStatus(), reports)
-    status = Status(
-        version=1, shard_count=2, server="", leader=None, event_types=[], log=None, build=BuildStatus(), nodes=nodes
-    )
-    assert list_problems(status, controller) == ("no server for shard 1", "no controller", "no worker", "node is down")
-    status.leader, nodes[1].state = "controller-0", "up"
-    nodes.append(NodeStatus("worker-0", "worker", "", "up"))
-    assert list_problems(status, controller) == ()
+def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy="flag", **fields):
+    """Return the stopped operations by problem. server-1 is the only replica of shard 1."""
+    cluster = {"storage_nodes": [f"{name}:1" for name in NAMES[:3]]}
+    config = parse_config({"cluster": cluster, "serving": {"stale_policy": stale_policy, "shards": 2}})
+    members = Members([], [])
+    for name in set(NAMES) - set(unregistered):
+        node = NodeInfo(name, name.partition("-")[0], f"{name}:1", 0, dict(faults).get(name))
+        (members.down if name in down else members.live).append(node)
+    all_holdings = {f"server-{index}": {1: Holding(index % 2, "ready")} for index in range(3)} | dict(holdings)
+    reports = [ServerReport(name, "", versions) for name, versions in all_holdings.items()]
+    leader = None if "controller-0" in down else "controller-0"
+    controller = ControllerStatus(leader, CURRENT, None, BuildStatus(), reports)
+    return dict(list_problems(ClusterState(config, controller, members, **fields)))
+
+
+@pytest.mark.parametrize(
+    ("situation", "expected"),
+    [
+        ({}, {}),
+        ({"down": ["storage-1", "server-0"]}, {"storage-1 is down": (), "server-0 is down": ()}),
+        ({"unregistered": ["storage-1", "server-0"]}, {"storage-1:1 is down": ()}),
+        ({"down": ["server-1"]}, {"no server for shard 1": ("reads",), "server-1 is down": ()}),
+        (
+            {"down": ["storage-0"], "faults": {"storage-2": "disk is full"}},
+            NO_MAJORITY | {"storage-0 is down": (), "storage-2 is failing: disk is full": ()},
+        ),
+        (
+            {"down": ["controller-0"], "unregistered": ["worker-0"]},
+            {"no controller": ("builds",), "no worker": ("builds",), "controller-0 is down": ()},
+        ),
+        ({"holdings": {"server-0": {1: Holding(0)}}}, {}),
+        (
+            {"holdings": {"server-0": {1: Holding(0, error="no memory")}}},
+            {"server-0 is failing: version 1 shard 0: no memory": ()},
+        ),
+        (
+            {"holdings": {"server-1": {1: Holding(1, "ready"), 2: Holding(1, error="no memory")}}},
+            {"server-1 cannot load version 2: no memory": ()},
+        ),
+        ({"is_stale": True}, {"graph is stale": ()}),
+        ({"is_stale": True, "stale_policy": "refuse"}, {"graph is stale": ("reads",)}),
+    ],
+)
+def test_problems_name_the_node_and_the_stopped_operations(situation, expected):
+    assert list(find_problems(**situation).items()) == list(expected.items())
 
 
 async def test_readiness_needs_the_other_shards_only_at_start(monkeypatch):

@@ -13,7 +13,7 @@ def describe_activity(status: dict[str, Any]) -> str:
     build = status["build"]
     if status["leader"] is None:
         return "waiting for a controller"
-    if not any(node["role"] == "worker" for node in status["nodes"]):
+    if not any(node["role"] == "worker" and node["state"] == "up" for node in status["nodes"]):
         return "waiting for a worker"
     if build["state"] == "building":
         return build["stage"] or "starting"

@@ -19,6 +19,7 @@ COMMANDS = {
     "build": ("build", "Build and publish a version that holds all saved events."),
     "recommend": ("recommend", "Print a user's candidates."),
     "status": ("status", "Print the version, the build and the nodes."),
+    "remove-node": ("remove_node", "Stop listing a node that is down and won't return."),
     "rollback": ("rollback", "Republish the previous version."),
     "hide": ("directives", "Remove items from all responses."),
     "unhide": ("directives", "Serve hidden items again."),

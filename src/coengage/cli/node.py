@@ -20,6 +20,7 @@ from coengage.cli.node_files import lock_directory
 from coengage.config import load_config
 from coengage.config.cluster import Role
 from coengage.core.logging import configure_logging
+from coengage.etcd.membership import leave_cluster
 from coengage.transport.security import check_credentials
 
 SHUTDOWN_TIMEOUT = 10.0
@@ -53,6 +54,8 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
             uvloop.run(_run_until_signal(importlib.import_module(_ROLE_MODULES[role]).run_node(config)))
         except ExceptionGroup as group:
             raise _get_first_error(group) from group
+        if role != "storage":  # The cluster needs every storage node, so a stopped one is listed as down.
+            uvloop.run(leave_cluster(config))
 
 
 def _configure_process() -> None:

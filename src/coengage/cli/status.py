@@ -31,8 +31,12 @@ def print_status(status: dict[str, Any]) -> None:
     click.echo(f"Build: {build['state']}{progress}")
     if failure := build["last_error"]:
         click.echo(f"The last build failed in stage {failure['stage']}: {format_cell(failure['cause'])}")
-    if status["problems"]:
-        click.echo(f"Problems: {', '.join(status['problems'])}")
+    click.echo()
+    for operation in ("reads", "writes", "builds"):
+        cause = status[operation]["cause"]
+        click.echo(f"{operation.title() + ':':8}{f'UNAVAILABLE ({format_cell(cause)})' if cause else 'available'}")
+    for problem in status["problems"]:
+        click.echo(f"Problem: {format_cell(problem)}")
     click.echo()
     columns = ["name", "role", "address", "state", "detail"]
     print_table(columns, ([node[column] for column in columns] for node in status["nodes"]))
@@ -42,5 +46,5 @@ def print_status(status: dict[str, Any]) -> None:
 @pass_client
 @json_option
 def command(client: Client, as_json: bool) -> None:
-    """Print the served version, the build's state and the nodes."""
+    """Print the served version, whether reads, writes and builds work, the problems and the nodes."""
     (print_json if as_json else print_status)(client.get_status())

@@ -1,72 +1,155 @@
-"""The list of live nodes: each node keeps one etcd key under a lease."""
+"""The cluster's nodes. Each keeps one etcd key under a lease, and a copy without a lease that outlasts a failure."""
 
 import asyncio
 import contextlib
 import time
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 import msgspec
 import structlog
 
 from coengage.config import Config
 from coengage.config.cluster import Role
-from coengage.core.errors import UnavailableError
-from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
 
 NODES_PREFIX = "/nodes/"
+KNOWN_NODES_PREFIX = "/known-nodes/"
 FORMAT_VERSION = 1
 LEASE_TTL_SECONDS = 10
-_RENEWAL_INTERVAL = 2.5
+_RENEWALS_PER_TTL = 4
 _RETRY_INTERVAL = 0.25
+_LEAVE_TIMEOUT = 2.0
 
 logger = structlog.get_logger(__name__)
 
 
-class NodeInfo(msgspec.Struct):
+class NodeInfo(msgspec.Struct, frozen=True):
     name: str
     role: Role
     address: str  # The "host:port" of the node's file service.
     started_at: float  # Unix seconds.
+    fault: str | None = None  # Why the running node can't do its job, such as "disk is full".
     format_version: int = FORMAT_VERSION
+
+
+class Members(NamedTuple):
+    live: list[NodeInfo]
+    down: list[NodeInfo]  # Their leases have ended, and they have neither left nor been removed.
+
+
+def _decode_node(item: KeyValue) -> NodeInfo:
+    return msgspec.json.decode(item.value, type=NodeInfo)
 
 
 async def list_nodes(etcd: EtcdClient, role: Role | None = None) -> list[NodeInfo]:
     """Return the live nodes, ordered by name."""
     result = await etcd.range(NODES_PREFIX, prefix=True)
-    nodes = [msgspec.json.decode(item.value, type=NodeInfo) for item in result.items]
-    return [node for node in nodes if role in (None, node.role)]
+    return [node for node in map(_decode_node, result.items) if role in (None, node.role)]
+
+
+async def read_members(etcd: EtcdClient) -> Members:
+    result = await etcd.txn([], [Range(NODES_PREFIX, prefix=True), Range(KNOWN_NODES_PREFIX, prefix=True)])
+    live_nodes, known_nodes = (list(map(_decode_node, read.items)) for read in result.ranges)
+    live_names = {node.name for node in live_nodes}
+    return Members(live_nodes, [node for node in known_nodes if node.name not in live_names])
+
+
+async def remove_node(etcd: EtcdClient, name: str) -> bool:
+    """Stop listing a node that is down. Return False if no node has `name`."""
+    if (item := await etcd.get(KNOWN_NODES_PREFIX + name)) is None:
+        return False
+    if _decode_node(item).role == "storage":
+        raise InvalidInputError(f"{name} is a storage node, and the number of storage nodes is fixed: replace it")
+    is_down = Compare(NODES_PREFIX + name, "version", "==", 0)
+    if not (await etcd.txn([is_down], [Delete(item.key)], idempotent=True)).succeeded:
+        raise InvalidInputError(f"{name} is running: stop it with SIGTERM, and it leaves the cluster")
+    return True
+
+
+async def leave_cluster(config: Config) -> None:
+    """Unlist this node after a requested stop. It stays listed as down if etcd doesn't answer."""
+    with contextlib.suppress(UnavailableError, TimeoutError):
+        async with asyncio.timeout(_LEAVE_TIMEOUT), EtcdClient(config) as etcd:
+            item = await etcd.get(KNOWN_NODES_PREFIX + config.node.name)
+            if item and _decode_node(item).address == config.node.address:
+                is_unchanged = Compare(item.key, "mod_revision", "==", item.mod_revision)
+                deletions = [Delete(item.key), Delete(NODES_PREFIX + config.node.name)]
+                await etcd.txn([is_unchanged], deletions, idempotent=True)
 
 
 class Registration:
-    def __init__(self, etcd: EtcdClient, config: Config, role: Role) -> None:
+    def __init__(
+        self,
+        etcd: EtcdClient,
+        config: Config,
+        role: Role,
+        get_fault: Callable[[], str | None] = lambda: None,
+        ttl_seconds: int = LEASE_TTL_SECONDS,
+    ) -> None:
+        self.is_registered = asyncio.Event()  # Until then, another running node may have this node's name.
         self._etcd = etcd
-        self._key = NODES_PREFIX + config.node.name
-        self._value = msgspec.json.encode(NodeInfo(config.node.name, role, config.node.address, time.time()))
+        self._node = NodeInfo(config.node.name, role, config.node.address, time.time())
+        self._storage_addresses = config.cluster.storage_nodes
+        self._get_fault = get_fault
+        self._ttl_seconds = ttl_seconds
         self._lease = 0
-        self._revision = 0
-        self._is_stored = False
+        self._stored_node: NodeInfo | None = None
+        self._conflict_time: float | None = None
 
     async def run(self) -> None:
-        """Keep the node registered until cancelled."""
+        """Keep the node registered until cancelled. Raise InvalidInputError if a running node has the same name."""
         try:
             while True:
                 try:
                     await self._refresh_key()
                 except UnavailableError as error:
                     logger.warning("registration failed", cause=str(error))
+                    self._conflict_time = None  # An election extends every lease.
                     await asyncio.sleep(_RETRY_INTERVAL)
                     continue
-                await asyncio.sleep(get_aligned_delay(_RENEWAL_INTERVAL))
+                renewal_delay = get_aligned_delay(self._ttl_seconds / _RENEWALS_PER_TTL)
+                await asyncio.sleep(renewal_delay if self._stored_node else _RETRY_INTERVAL)
         finally:
             if self._lease:
                 with contextlib.suppress(UnavailableError):
                     await self._etcd.revoke_lease(self._lease, timeout=0.5)
 
+    async def run_when_registered(self, function: Callable[[], Awaitable[None]]) -> None:
+        await self.is_registered.wait()
+        await function()
+
     async def _refresh_key(self) -> None:
         if not self._lease or not await self._etcd.renew_lease(self._lease):
-            self._lease, self._is_stored = await self._etcd.grant_lease(LEASE_TTL_SECONDS), False
-        while not self._is_stored:
-            # The condition keeps a delayed duplicate from attaching the key to an older lease.
-            is_latest = Compare(self._key, "mod_revision", "<", self._revision + 1)
-            result = await self._etcd.txn([is_latest], [Put(self._key, self._value, self._lease)], idempotent=True)
-            self._revision, self._is_stored = result.revision, result.succeeded
+            self._lease, self._stored_node = await self._etcd.grant_lease(self._ttl_seconds), None
+        node = msgspec.structs.replace(self._node, fault=self._get_fault())
+        key, value = NODES_PREFIX + node.name, msgspec.json.encode(node)
+        while self._stored_node != node:
+            item = await self._etcd.get(key)
+            if item and not self._can_replace(holder := _decode_node(item)):
+                self._check_conflict(holder)
+                return
+            # The condition also keeps a delayed duplicate from attaching the key to an older lease.
+            is_unchanged = Compare(key, "mod_revision", "==", item.mod_revision if item else 0)
+            puts = [Put(key, value, self._lease), Put(KNOWN_NODES_PREFIX + node.name, value)]
+            if (await self._etcd.txn([is_unchanged], puts, idempotent=True)).succeeded:
+                self._stored_node = node
+                self.is_registered.set()
+
+    def _can_replace(self, holder: NodeInfo) -> bool:
+        """Return whether `holder` of this node's name is an earlier process of this node."""
+        has_moved = holder.role == self._node.role == "storage" and holder.address not in self._storage_addresses
+        return has_moved or holder.address == self._node.address
+
+    def _check_conflict(self, holder: NodeInfo) -> None:
+        """Raise InvalidInputError once `holder` is known to run. If it has crashed, its lease expires first."""
+        if self._conflict_time is None:
+            self._conflict_time = time.monotonic()
+            logger.warning("waiting for the lease of another node with this name", address=holder.address)
+        if self.is_registered.is_set() or time.monotonic() - self._conflict_time > 1.5 * self._ttl_seconds:
+            raise InvalidInputError(
+                f"node.name={holder.name!r} is in use by the running {holder.role} at {holder.address}: "
+                "give each node its own name"
+            )

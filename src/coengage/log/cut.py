@@ -16,6 +16,7 @@ from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.directives import remove_deleted
 from coengage.log.epoch import get_name_revision
 from coengage.log.reader import SegmentReader, Window
+from coengage.log.restore_state import check_no_restore
 from coengage.log.segment import Segment
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
@@ -87,6 +88,7 @@ async def open_cut(
         async with FileClient(config) as files:
             now = await ClusterClock(config, files).read_time()
         catalog = await read_catalog(etcd)
+        await check_no_restore(etcd, catalog.revision)
         window = Window(0)
         if config.build.history_window:
             window = Window(published_log_offset, now.expiry_ms - config.build.history_window * 1000)

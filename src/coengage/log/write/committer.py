@@ -13,6 +13,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
+from coengage.log.restore_state import NO_RESTORE_CONDITION, check_no_restore
 from coengage.log.segment import (
     WRITTEN_DIRECTORY,
     Segment,
@@ -116,7 +117,7 @@ class Committer:
         if segment.holds_directives:
             operations += write.create_fence(segment.name, acknowledged_at)
         operations += [sender.relayed_commit_operation for sender in senders]
-        conditions = [sender.unchanged_condition for sender in senders]
+        conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]
         offset = 0
         while not offset:
             try:
@@ -124,6 +125,7 @@ class Committer:
                     self._etcd, segment, operations, [*conditions, write.condition], self._attach_read()
                 )
             except CommitRejectedError:
+                await check_no_restore(self._etcd)
                 if not await write.check_new_fences(self._etcd, self._clock):
                     raise
         self._is_epoch_usable = True

@@ -23,7 +23,9 @@ logger = structlog.get_logger(__name__)
 
 async def run_node(config: Config) -> None:
     async with EtcdClient(config) as etcd, FileClient(config) as files, asyncio.TaskGroup() as tasks:
-        tasks.create_task(Registration(etcd, config, "controller").run())
+        registration = Registration(etcd, config, "controller")
+        tasks.create_task(registration.run())
+        await registration.is_registered.wait()
         while True:
             try:
                 async with acquire_leadership(etcd, config.node.name) as leadership:

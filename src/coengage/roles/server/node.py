@@ -117,8 +117,9 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         tasks.create_task(_serve_application(context, settings.application_socket_path))
         save_events = functools.partial(handle_event_call, context)
         tasks.create_task(pool.run({"confirm": agent.confirm, "save_events": save_events}))
-        tasks.create_task(Registration(etcd, config, "server").run())
-        tasks.create_task(agent.run())
+        registration = Registration(etcd, config, "server", pool.get_fault)
+        tasks.create_task(registration.run())
+        tasks.create_task(registration.run_when_registered(agent.run))
 
         await stop_requested.wait()
         await agent.leave()

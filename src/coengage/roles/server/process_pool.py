@@ -4,16 +4,19 @@ import asyncio
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Awaitable
 
 import structlog
 
+from coengage.core.tasks import wait_for_event
 from coengage.roles.server.control_channel import ControlChannel, Handlers
 from coengage.roles.server.request_process import ProcessSettings
 from coengage.roles.server.versions.loaded_version import VersionLocation
 from coengage.roles.server.versions.routes import ShardRoute
 
 _RESTART_DELAY = 0.2
+_PING_INTERVAL, _PING_TIMEOUT, _FIRST_PING_TIMEOUT = 1.0, 5.0, 60.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -25,6 +28,12 @@ class ProcessPool:
         self._channels: set[ControlChannel] = set()
         self._versions: dict[int, VersionLocation] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
+        self._ping_deadlines = [time.monotonic() + _FIRST_PING_TIMEOUT] * settings.config.serving.processes
+
+    def get_fault(self) -> str | None:
+        """Report the processes that are paused, blocked or fail to start."""
+        late_count = sum(time.monotonic() > deadline for deadline in self._ping_deadlines)
+        return f"{late_count} of {len(self._ping_deadlines)} request processes do not answer" if late_count else None
 
     async def run(self, handlers: Handlers) -> None:
         """Run until cancelled. The processes call `handlers` by name."""
@@ -63,7 +72,9 @@ class ProcessPool:
             try:
                 await channel.attach_socket(own_socket)
                 await self._initialize_process(channel, process_index)
-                await channel.closed.wait()
+                while await channel.call("answer_ping"):
+                    self._ping_deadlines[process_index] = time.monotonic() + _PING_TIMEOUT
+                    await wait_for_event(channel.closed, _PING_INTERVAL)
             finally:
                 self._channels.discard(channel)
                 for listener in self._listeners:

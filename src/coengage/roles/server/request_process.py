@@ -86,6 +86,7 @@ class RequestProcess:
             self.warm_version,
             self.unload_version,
             self.start_serving,
+            self.answer_ping,
             self.drain,
         )
         self.channel = ControlChannel({method.__name__: method for method in methods})
@@ -137,6 +138,9 @@ class RequestProcess:
             self._peer_acceptor.start()
             start_task(self._clients.enforce_timeouts())
             start_task(asyncio.to_thread(compile_kernels))  # In a new cluster, this overlaps the first build.
+
+    async def answer_ping(self) -> bool:
+        return True
 
     async def drain(self) -> None:
         self._client_acceptor.stop()

@@ -8,6 +8,7 @@ from coengage.config import Config
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.roles.storage.disk_health import DiskMonitor
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.local_files import StorageFileClient
 from coengage.roles.storage.routes import add_log_routes
@@ -28,6 +29,8 @@ async def run_node(config: Config) -> None:
         service.application.add_routes([*member.routes, ClockService().route])
         add_log_routes(service, config, etcd, files)
         async with service, asyncio.TaskGroup() as tasks:
+            disk = DiskMonitor(service.store, config.node.data_directory)
+            tasks.create_task(disk.run())
             tasks.create_task(member.run())
             await member.is_ready.wait()
-            await Registration(etcd, config, "storage").run()
+            await Registration(etcd, config, "storage", disk.get_fault).run()

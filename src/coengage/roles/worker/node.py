@@ -109,7 +109,9 @@ async def run_node(config: Config) -> None:
         FileService(config, config.node.data_directory / "files") as service,
         asyncio.TaskGroup() as tasks,
     ):
-        tasks.create_task(Registration(etcd, config, "worker").run())
+        registration = Registration(etcd, config, "worker")
+        tasks.create_task(registration.run())
+        await registration.is_registered.wait()
         cache_limit = config.build.task_memory * _get_thread_count(config)
         exchange = FileExchange(client, service.store, config.node.address, cache_limit)
         while True:

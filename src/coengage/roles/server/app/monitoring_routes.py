@@ -5,26 +5,38 @@ import base64
 import contextlib
 import hashlib
 from importlib import resources
+from typing import Annotated
 
-from fastapi import FastAPI, Response
+from fastapi import FastAPI, Request, Response
 from fastapi.responses import HTMLResponse, PlainTextResponse
-from msgspec import Struct
+from msgspec import Meta, Struct
 from prometheus_client import generate_latest
 
 from coengage.core.errors import UnavailableError
 from coengage.core.results import Readiness
 from coengage.core.slots import get_shard_slots
+from coengage.etcd.membership import remove_node
 from coengage.publication.commands import read_status
+from coengage.roles.server.app.health import describe_unserved_shards
 from coengage.roles.server.app.openapi import create_json_response, describe_operation
 from coengage.roles.server.app.prometheus import ServerCollector
-from coengage.roles.server.app.status import Status, StatusReader, describe_unserved_shards
+from coengage.roles.server.app.status import Status, StatusReader
 from coengage.roles.server.context import ServerContext
+from coengage.roles.server.http.parameters import parse_body
 
 METRICS_ETCD_TIMEOUT_SECONDS = 2.5
 
 
 class Health(Struct):
     status: str = "ok"
+
+
+class NodeName(Struct, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(min_length=1, max_length=1000)]
+
+
+class NodeRemoval(Struct):
+    removed: Annotated[bool, Meta(description="False if no node has this name.")]
 
 
 class ReadinessCheck:
@@ -64,6 +76,12 @@ def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
     async def get_status() -> Response:
         """Return the current version, the running or last build, and the nodes."""
         return create_json_response(await reader.read_status())
+
+    @app.post("/v1/nodes/remove", openapi_extra=describe_operation(NodeRemoval, body=NodeName))
+    async def remove_down_node(request: Request) -> Response:
+        """Stop listing a server, worker or controller that is down."""
+        name = parse_body(await request.body(), NodeName).name
+        return create_json_response(NodeRemoval(await remove_node(context.etcd, name)))
 
     @app.head("/healthz", include_in_schema=False)
     @app.get("/healthz", openapi_extra=describe_operation(Health))

@@ -10,7 +10,8 @@ from prometheus_client.registry import Collector
 
 from coengage.config.cluster import Role
 from coengage.log.status import LogStatus
-from coengage.roles.server.app.status import NodeState, Status
+from coengage.roles.server.app.health import NodeState
+from coengage.roles.server.app.status import Status
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.metrics import LATENCY_BOUNDS
 
@@ -78,6 +79,7 @@ def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
     for name, seconds in {stage.name: stage.seconds for stage in status.build.stages}.items():
         stages.add_metric([name], seconds)
     yield stages
+    yield create_gauge("problems", "Problems that the status lists.", len(status.problems))
     yield create_gauge("controller_up", "1 if a controller leads.", status.leader is not None)
     yield create_gauge("build_running", "1 during a build or its publication.", status.build.state != "idle")
     yield create_gauge("build_failures", "Failed builds since the last success.", status.build.failure_count)

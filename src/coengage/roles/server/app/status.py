@@ -2,26 +2,23 @@
 
 import asyncio
 import time
-from typing import Annotated, Literal, get_args
+from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from coengage.config.cluster import Role
-from coengage.etcd.membership import NodeInfo, list_nodes
+from coengage.core.errors import UnavailableError
+from coengage.etcd.membership import read_members
+from coengage.log.restore_state import read_restore_state
 from coengage.log.status import LogStatus, read_log_status
 from coengage.publication.commands import read_status
-from coengage.publication.records import BuildStatus, ControllerStatus, ServerReport, VersionRecord
+from coengage.publication.records import BuildStatus, VersionRecord
+from coengage.roles.server.app.health import ClusterState, NodeStatus, list_problems
 from coengage.roles.server.context import ServerContext
 
-NodeState = Literal["up", "loading", "leaving", "down"]
 
-
-class NodeStatus(Struct):
-    name: str
-    role: Role
-    address: str
-    state: NodeState
-    detail: str = ""
+class Availability(Struct, frozen=True):
+    available: bool = True
+    cause: Annotated[str | None, Meta(description="Why some or all such operations fail.")] = None
 
 
 class Status(Struct, kw_only=True):
@@ -45,60 +42,10 @@ class Status(Struct, kw_only=True):
     log: LogStatus | None
     build: BuildStatus
     nodes: list[NodeStatus]
+    reads: Availability = Availability()
+    writes: Availability = Availability()
+    builds: Availability = Availability()
     problems: Annotated[tuple[str, ...], Meta(description="What needs an operator's attention, worst first.")] = ()
-
-
-def describe_server(report: ServerReport | None, controller: ControllerStatus) -> tuple[NodeState, str]:
-    holdings = report.holdings if report else {}
-    detail = "; ".join(
-        f"version {version} shard {holding.shard}: {holding.error or holding.phase}"
-        for version, holding in sorted(holdings.items())
-    )
-    if report and report.leaving:
-        return "leaving", detail
-    ready_versions = [version for version, holding in holdings.items() if holding.phase == "ready"]
-    return "up" if not controller.current or controller.current.version in ready_versions else "loading", detail
-
-
-def describe_nodes(
-    members: list[NodeInfo], controller: ControllerStatus, storage_addresses: tuple[str, ...]
-) -> list[NodeStatus]:
-    """List the registered nodes, and as down the storage nodes and assigned servers that are not registered."""
-    reports = {report.name: report for report in controller.servers}
-    nodes = {member.name: NodeStatus(member.name, member.role, member.address, "up") for member in members}
-    for node in nodes.values():
-        if node.role == "server":
-            node.state, node.detail = describe_server(reports.get(node.name), controller)
-        elif node.name == controller.leader:
-            node.detail = "leader"
-    for address in set(storage_addresses) - {member.address for member in members}:
-        nodes[address] = NodeStatus(address, "storage", address, "down")
-    for name in controller.current.assignments if controller.current else ():
-        nodes.setdefault(name, NodeStatus(name, "server", "", "down"))
-    return sorted(nodes.values(), key=lambda node: (get_args(Role).index(node.role), len(node.name), node.name))
-
-
-def describe_unserved_shards(current: VersionRecord | None, reports: list[ServerReport]) -> list[str]:
-    if current is None:
-        return []
-    holdings = [report.holdings.get(current.version) for report in reports]
-    served_shards = {holding.shard for holding in holdings if holding and holding.phase == "ready"}
-    return [f"no server for shard {shard}" for shard in range(current.graph.shard_count) if shard not in served_shards]
-
-
-def list_problems(status: Status, controller: ControllerStatus) -> tuple[str, ...]:
-    up_nodes = {node.name: node.role for node in status.nodes if node.state == "up"}
-    reports = [report for report in controller.servers if report.name in up_nodes]
-    conditions = {
-        **dict.fromkeys(describe_unserved_shards(controller.current, reports), True),
-        "graph is stale": status.stale,
-        "pool is degraded": status.pool_degraded,
-        "build failed": status.build.last_error is not None,
-        "no controller": status.leader is None,
-        "no worker": "worker" not in up_nodes.values(),
-        "node is down": any(node.state == "down" for node in status.nodes),
-    }
-    return tuple(problem for problem, is_present in conditions.items() if is_present)
 
 
 def set_version_fields(status: Status, current: VersionRecord, context: ServerContext) -> None:
@@ -116,20 +63,39 @@ def set_version_fields(status: Status, current: VersionRecord, context: ServerCo
     status.pool_lag_seconds = serving.pool_lag_seconds if serving else None
 
 
+def set_health_fields(status: Status, state: ClusterState) -> None:
+    problems = list_problems(state)
+    status.nodes, status.problems = state.nodes, tuple(problem.text for problem in problems)
+    if status.version is None:
+        status.reads = Availability(False, "no version is published yet")
+    for problem in reversed(problems):  # The first problem that stops an operation is its cause.
+        for operation in problem.stopped_operations:
+            setattr(status, operation, Availability(False, problem.text))
+
+
 async def read_cluster_status(context: ServerContext) -> Status:
-    etcd = context.etcd
-    controller, members, log = await asyncio.gather(read_status(etcd), list_nodes(etcd), read_log_status(etcd))
+    etcd, config = context.etcd, context.config
+    try:
+        controller, members, log, restore = await asyncio.gather(
+            read_status(etcd), read_members(etcd), read_log_status(etcd), read_restore_state(etcd)
+        )
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"{config.node.name} cannot reach a majority of the storage nodes, so it refuses writes, builds "
+            f"and reads without min_version ({error})"
+        ) from error
     status = Status(
-        server=context.config.node.name,
+        server=config.node.name,
         leader=controller.leader,
-        event_types=list(context.config.events.weights),
+        event_types=list(config.events.weights),
         log=log,
         build=controller.build,
-        nodes=describe_nodes(members, controller, context.config.cluster.storage_nodes),
+        nodes=[],
     )
     if controller.current:
         set_version_fields(status, controller.current, context)
-    status.problems = list_problems(status, controller)
+    state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded)
+    set_health_fields(status, state)
     return status
 
 

@@ -6,6 +6,7 @@ from msgspec import Struct
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.log.cut import count_deletions
+from coengage.log.restore_state import check_no_restore
 from coengage.publication.commands import read_status, request_build, roll_back
 from coengage.publication.store import read_manifest
 from coengage.roles.server.app.openapi import create_json_response, describe_operation
@@ -38,6 +39,7 @@ def add_version_routes(app: FastAPI, context: ServerContext) -> None:
     @app.post("/v1/builds", status_code=202, openapi_extra=describe_operation(BuildRequest, status=202))
     async def start_build() -> Response:
         """Request a version that holds every event acknowledged so far."""
+        await check_no_restore(context.etcd)
         return create_json_response(BuildRequest(await request_build(context.etcd)), 202)
 
     @app.post("/v1/rollback", openapi_extra=describe_operation(PublishedVersion, error_statuses=[409]))

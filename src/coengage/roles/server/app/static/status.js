@@ -55,7 +55,13 @@ function renderSummary(status) {
   }
   setText("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
   setText("server", `on ${status.server}`);
-  if (status.problems.length) renderHealth(status.problems.join(", "), "down");
+  for (const operation of ["reads", "writes", "builds"]) {
+    const { available, cause } = status[operation];
+    const label = createElement("span", { class: available ? "up" : "down" }, available ? "available" : "unavailable");
+    getElement(operation).replaceChildren(label, createElement("small", {}, cause ?? ""));
+  }
+  getElement("problems").replaceChildren(...status.problems.map((problem) => createElement("li", {}, problem)));
+  if (status.problems.length) renderHealth(`${status.problems.length} problem${status.problems.length > 1 ? "s" : ""}`, "down");
   else if (status.version) renderHealth("healthy", "up");
   else renderHealth("no version yet", "loading");
 }

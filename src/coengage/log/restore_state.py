@@ -1,0 +1,35 @@
+"""The etcd key that exists while a restore is incomplete, and stops all other commits and all cuts."""
+
+from typing import Literal
+
+import msgspec
+
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import Compare, EtcdClient
+
+RESTORE_KEY = "/log/restore"
+NO_RESTORE_CONDITION = Compare(RESTORE_KEY, "version", "==", 0)
+
+
+class RestoreState(msgspec.Struct, frozen=True):
+    backup_id: str
+    file_count: int
+    finished_file_count: int = 0
+    format_version: Literal[1] = 1
+
+    def describe_progress(self) -> str:
+        return (
+            f"a restore is incomplete ({self.finished_file_count} of {self.file_count} files): "
+            "wait for `coengage restore`, or repeat it if it has stopped"
+        )
+
+
+async def read_restore_state(etcd: EtcdClient, revision: int = 0) -> RestoreState | None:
+    items = (await etcd.range(RESTORE_KEY, revision=revision)).items
+    return msgspec.json.decode(items[0].value, type=RestoreState) if items else None
+
+
+async def check_no_restore(etcd: EtcdClient, revision: int = 0) -> None:
+    """Raise UnavailableError if a restore is incomplete, now or at `revision`."""
+    if state := await read_restore_state(etcd, revision):
+        raise UnavailableError(state.describe_progress())

@@ -1,0 +1,144 @@
+"""The nodes' states and the cluster's problems, as pure functions of what etcd holds."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal, NamedTuple, get_args
+
+from msgspec import Struct
+
+from coengage.config import Config
+from coengage.config.cluster import Role
+from coengage.etcd.membership import Members, NodeInfo
+from coengage.log.restore_state import RestoreState
+from coengage.log.status import LogStatus
+from coengage.log.write.backpressure import MAX_SEGMENT_COUNT
+from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
+
+NodeState = Literal["up", "loading", "leaving", "failing", "down"]
+Operation = Literal["reads", "writes", "builds"]
+
+
+class NodeStatus(Struct):
+    name: str
+    role: Role
+    address: str
+    state: NodeState
+    detail: str = ""
+
+
+class Problem(NamedTuple):
+    text: str
+    stopped_operations: tuple[Operation, ...] = ()
+
+
+@dataclass(frozen=True)
+class ClusterState:
+    config: Config
+    controller: ControllerStatus
+    members: Members
+    log: LogStatus | None = None
+    restore: RestoreState | None = None
+    is_stale: bool = False
+    is_pool_degraded: bool = False  # On the server that answers.
+
+    @cached_property
+    def nodes(self) -> list[NodeStatus]:
+        """Every live or down node. A storage node that has never registered is named by its address."""
+        nodes = [_describe_live_node(node, self.controller) for node in self.members.live]
+        down_nodes = [node for node in self.members.down if node.role != "storage"]
+        nodes += [NodeStatus(node.name, node.role, node.address, "down") for node in down_nodes]
+        by_age = sorted(self.members.down, key=lambda node: node.started_at)
+        storage_names = {node.address: node.name for node in by_age if node.role == "storage"}
+        for address in set(self.config.cluster.storage_nodes) - {node.address for node in self.members.live}:
+            nodes.append(NodeStatus(storage_names.get(address, address), "storage", address, "down"))
+        return sorted(nodes, key=lambda node: (get_args(Role).index(node.role), len(node.name), node.name))
+
+    def list_names(self, role: Role, *states: NodeState) -> list[str]:
+        return [node.name for node in self.nodes if node.role == role and node.state in states]
+
+
+def _describe_live_node(node: NodeInfo, controller: ControllerStatus) -> NodeStatus:
+    status = NodeStatus(node.name, node.role, node.address, "up")
+    if node.fault:
+        status.state, status.detail = "failing", node.fault
+    elif node.role == "server":
+        reports = (report for report in controller.servers if report.name == node.name)
+        status.state, status.detail = _describe_server(next(reports, ServerReport("", "")), controller.current)
+    elif node.name == controller.leader:
+        status.detail = "leader"
+    return status
+
+
+def _describe_server(report: ServerReport, current: VersionRecord | None) -> tuple[NodeState, str]:
+    detail = "; ".join(
+        f"version {version} shard {holding.shard}: {holding.error or holding.phase}"
+        for version, holding in sorted(report.holdings.items())
+    )
+    holding = report.holdings.get(current.version) if current else None
+    if report.leaving:
+        return "leaving", detail
+    if current is None or (holding and holding.phase == "ready"):
+        return "up", detail
+    return "failing" if holding and holding.error else "loading", detail
+
+
+def describe_unserved_shards(current: VersionRecord | None, reports: list[ServerReport]) -> list[str]:
+    if current is None:
+        return []
+    holdings = [report.holdings.get(current.version) for report in reports]
+    served_shards = {holding.shard for holding in holdings if holding and holding.phase == "ready"}
+    return [f"no server for shard {shard}" for shard in range(current.graph.shard_count) if shard not in served_shards]
+
+
+def _check_log(state: ClusterState) -> Iterator[Problem]:
+    if state.restore:
+        yield Problem(state.restore.describe_progress(), ("writes", "builds"))
+    cluster, up_count = state.config.cluster, len(state.list_names("storage", "up"))
+    if up_count < cluster.majority:
+        text = f"{up_count} of {len(cluster.storage_nodes)} storage nodes can save events, {cluster.majority} needed"
+        yield Problem(text, ("writes",))
+    if state.log and state.log.segment_count >= MAX_SEGMENT_COUNT:
+        yield Problem(f"the log is full: segment_count={state.log.segment_count}", ("writes",))
+
+
+def _check_serving(state: ClusterState) -> Iterator[Problem]:
+    up_names = state.list_names("server", "up")
+    reports = [report for report in state.controller.servers if report.name in up_names]
+    for text in describe_unserved_shards(state.controller.current, reports):
+        yield Problem(text, ("reads",))
+    if state.is_stale:
+        yield Problem("graph is stale", ("reads",) if state.config.serving.stale_policy == "refuse" else ())
+    if state.is_pool_degraded:
+        yield Problem("pool is degraded")
+    for report in reports:
+        for version, holding in report.holdings.items():
+            if holding.error:
+                yield Problem(f"{report.name} cannot load version {version}: {holding.error}")
+
+
+def _check_builds(state: ClusterState) -> Iterator[Problem]:
+    if state.controller.leader is None:
+        yield Problem("no controller", ("builds",))
+    if not state.list_names("worker", "up"):
+        yield Problem("no worker", ("builds",))
+    server_count, shard_count = len(state.list_names("server", "up", "loading", "failing")), state.config.serving.shards
+    if server_count < shard_count:
+        yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
+    if state.controller.build.last_error:
+        yield Problem("build failed", ("builds",))
+
+
+def _check_nodes(state: ClusterState) -> Iterator[Problem]:
+    for node in state.nodes:
+        if node.state == "down":
+            yield Problem(f"{node.name} is down")
+        elif node.state == "failing":
+            yield Problem(f"{node.name} is failing: {node.detail}")
+
+
+def list_problems(state: ClusterState) -> list[Problem]:
+    """Return the problems that stop an operation first."""
+    checks = _check_log, _check_serving, _check_builds, _check_nodes
+    problems = (problem for check in checks for problem in check(state))
+    return sorted(problems, key=lambda problem: not problem.stopped_operations)

@@ -1,0 +1,73 @@
+import asyncio
+
+import pytest
+
+from coengage.cli.node_files import override_config
+from coengage.core.errors import InvalidInputError
+from coengage.core.tasks import cancel_tasks
+from coengage.etcd.membership import NODES_PREFIX, Registration, leave_cluster, read_members, remove_node
+from tests.support.waiting import wait_until_async
+
+
+async def register_node(etcd, config, role="worker", **options):
+    registration = Registration(etcd, config, role, **options)
+    task = asyncio.create_task(registration.run())
+    await asyncio.wait_for(registration.is_registered.wait(), 60)
+    return task
+
+
+async def read_addresses(etcd):
+    return tuple([node.address for node in nodes] for nodes in await read_members(etcd))
+
+
+async def test_failed_node_is_down_until_it_returns_leaves_or_is_removed(etcd, etcd_config):
+    name, address = etcd_config.node.name, etcd_config.node.address
+    for unlist_node in (lambda: leave_cluster(etcd_config), lambda: remove_node(etcd, name)):
+        await cancel_tasks(await register_node(etcd, etcd_config))
+        task = await register_node(etcd, etcd_config)
+        assert await read_addresses(etcd) == ([address], [])
+        with pytest.raises(InvalidInputError, match="is running"):
+            await remove_node(etcd, name)
+        await cancel_tasks(task)
+        assert await read_addresses(etcd) == ([], [address])
+        await unlist_node()
+        assert await read_addresses(etcd) == ([], [])
+    assert not await remove_node(etcd, name)
+    await cancel_tasks(await register_node(etcd, etcd_config, "storage"))
+    with pytest.raises(InvalidInputError, match="is a storage node"):
+        await remove_node(etcd, name)
+
+
+async def test_duplicate_name_is_refused_and_leaves_the_original_registered(etcd, etcd_config):
+    original = await register_node(etcd, etcd_config)
+    duplicate_config = override_config(etcd_config, node={"port": 1})
+    duplicate = Registration(etcd, duplicate_config, "server", ttl_seconds=1)
+    with pytest.raises(InvalidInputError, match=f"in use by the running worker at {etcd_config.node.address}"):
+        await duplicate.run()
+    await leave_cluster(duplicate_config)
+    assert not duplicate.is_registered.is_set()
+    assert await read_addresses(etcd) == ([etcd_config.node.address], [])
+    await cancel_tasks(original)
+
+
+async def test_name_of_a_crashed_node_is_free_at_its_address_or_after_its_lease(etcd, etcd_config):
+    task = await register_node(etcd, etcd_config)
+    item = await etcd.get(NODES_PREFIX + etcd_config.node.name)
+    for config, ttl_seconds in (etcd_config, 3600), (override_config(etcd_config, node={"port": 1}), 2):
+        await cancel_tasks(task)
+        await etcd.put(item.key, item.value, lease=await etcd.grant_lease(ttl_seconds))
+        task = await register_node(etcd, config)
+        assert await read_addresses(etcd) == ([config.node.address], [])
+    await cancel_tasks(task)
+
+
+async def test_fault_is_reported_until_it_ends(etcd, etcd_config):
+    async def is_reported():
+        return [node.fault for node in (await read_members(etcd)).live] == faults[-1:]
+
+    faults = [None]
+    task = await register_node(etcd, etcd_config, get_fault=lambda: faults[-1], ttl_seconds=2)
+    for fault in ("disk is full", None):
+        faults.append(fault)
+        await wait_until_async(is_reported, f"{fault=}")
+    await cancel_tasks(task)
