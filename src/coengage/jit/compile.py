@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import inspect
 import pickle
 import re
 from collections.abc import Callable
@@ -12,22 +13,51 @@ import filelock
 import numba
 import platformdirs
 import xxhash
+from numba import TypingError, types
 from numba.core.compiler_lock import global_compiler_lock
+
+from coengage.jit import lowering  # noqa: F401  Registers Array and Struct with numba.
+from coengage.jit.types import ArrayType, StructType, get_numba_type
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _COMPILE_LOCK_TIMEOUT = 30.0
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
-_IMPORT_PATTERN = re.compile(r"^from coengage\.([\w.]+) import", re.MULTILINE)
+_IMPORT_PATTERN = re.compile(r"^from coengage\.([\w.]+) import (\([^)]*|.*)", re.MULTILINE)
+
+
+def _list_imported_paths(source: str) -> list[Path]:
+    """Return the files of the coengage modules in `from module import name` and `from package import module`."""
+    paths = []
+    for module, names in _IMPORT_PATTERN.findall(source):
+        base_path = _PACKAGE_DIRECTORY.joinpath(*module.split("."))
+        paths += [base_path / name for name in re.findall(r"\w+", names)] if base_path.is_dir() else [base_path]
+    return [path.with_suffix(".py") for path in paths if path.with_suffix(".py").exists()]
 
 
 @functools.cache
 def _hash_source(path: Path) -> str:
     """Return a digest of the module at `path` and of the coengage modules that it imports, transitively."""
     source = path.read_text(encoding="utf-8")
-    imported_paths = [_PACKAGE_DIRECTORY / f"{name.replace('.', '/')}.py" for name in _IMPORT_PATTERN.findall(source)]
-    digests = [_hash_source(imported_path) for imported_path in imported_paths if imported_path.exists()]
-    return xxhash.xxh3_64_hexdigest("".join([str(path), source, *digests]).encode())
+    digests = map(_hash_source, _list_imported_paths(source))
+    return xxhash.xxh3_64_hexdigest("".join([str(path), str(numba.config.BOUNDSCHECK), source, *digests]).encode())
+
+
+def get_declared_types(function: Callable[..., Any]) -> tuple[Any, ...] | None:
+    """Return the numba types of the parameters, if their annotations define all and one is an Array or a Struct."""
+    declared = tuple(get_numba_type(value.annotation) for value in inspect.signature(function).parameters.values())
+    is_typed = None not in declared and any(isinstance(value, ArrayType | StructType) for value in declared)
+    return declared if is_typed else None
+
+
+def _compile_declared(compile_signature: Callable[[Any], Any], declared: tuple[Any, ...], received: Any) -> Any:
+    """Compile the only specialization of a typed kernel. numba then converts scalar arguments to it."""
+    for expected_type, received_type in zip(declared, received, strict=True):
+        if expected_type != received_type and not all(
+            isinstance(value, types.Number | types.Boolean) for value in (expected_type, received_type)
+        ):
+            raise TypingError(f"a kernel's argument must be {expected_type}, got {received_type}")
+    return compile_signature(declared)
 
 
 def _compile_exclusively(compile_signature: Callable[[Any], Any], lock_path: Path, signature: Any) -> Any:
@@ -62,6 +92,8 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
         lock_path = cache_directory / f"{function.__name__}.lock"
         if not numba.config.DISABLE_JIT:
             kernel.compile = functools.partial(_compile_exclusively, kernel.compile, lock_path)
+            if declared := get_declared_types(function):
+                kernel.compile = functools.partial(_compile_declared, kernel.compile, declared)
         return kernel
 
     return decorate

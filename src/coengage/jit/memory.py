@@ -11,6 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from coengage.jit.types import Array, get_size
+
 CACHE_LINE_SIZE = 64
 HUGE_PAGE_SIZE = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE, _MADV_COLLAPSE = 0x10, 0x4000, 25
@@ -38,6 +40,12 @@ def map_huge_pages(size: int) -> mmap.mmap:
         memory.madvise(mmap.MADV_HUGEPAGE)
     np.frombuffer(memory, np.uint8)[: 2 * HUGE_PAGE_SIZE : mmap.PAGESIZE] = 0
     return memory
+
+
+def allocate_array(element: Any, length: int) -> Array[Any]:
+    """Return `length` zeroed elements, whose pages are allocated on first use."""
+    size = length * get_size(element)
+    return Array(element, memoryview(map_private_memory(max(size, 1)))[:size])
 
 
 def map_aligned_file(path: Path, *, writable: bool) -> NDArray[np.uint8]:
