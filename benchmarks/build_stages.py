@@ -7,7 +7,6 @@ import threading
 import time
 from collections import namedtuple
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -69,9 +68,10 @@ def measure_peak_memory_mib(is_finished):
     return peak_bytes >> 20
 
 
-@dataclass(frozen=True)
 class ProfilingExecutor(LocalExecutor):
-    stages: list = field(default_factory=list)
+    def __init__(self, store, thread_count):
+        super().__init__(store, thread_count)
+        self.stages = []
 
     def run_stage(self, name, task, inputs, task_count):
         with STAGE_LOCK:

@@ -78,13 +78,15 @@ STAGE_SHARES = {
 MIN_EARLY_TRAINING_NODES = 8_000_000
 
 
-def _assign_indexes(executor: Executor, source: EventSource, config: Config, budget_scale: float) -> SampleInputs:
+def _assign_indexes(
+    executor: Executor, source: EventSource, config: Config, cut_time_ms: int, budget_scale: float
+) -> SampleInputs:
     partition_count = get_partition_count(source.row_count, config.build)
     inputs = AggregateInputs(source, partition_count, config.events.weights, config.ranking)
     aggregates = executor.run_stage("aggregate", aggregate_partition, inputs, partition_count)
     sampling = get_sampling_budget(sum(result.pair_count for result in aggregates), budget_scale)
     indexes = executor.run_stage(
-        "index", index_items, IndexInputs(aggregates, config.ranking, sampling), partition_count
+        "index", index_items, IndexInputs(aggregates, config.ranking, sampling, cut_time_ms), partition_count
     )
     executor.store.delete_files([result.reports for result in aggregates])
 
@@ -136,7 +138,7 @@ def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
 
 def _write_common(executor: Executor, inputs: CommonInputs, parts: ManifestParts) -> None:
     parts.add_serving_files("common", common=executor.run_stage("common", write_common_file, inputs, 1))
-    executor.store.delete_files([*inputs.popular, *(part.hot_lists for part in inputs.lists)])
+    executor.store.delete_files([*inputs.popular, *inputs.trends, *(part.hot_lists for part in inputs.lists)])
 
 
 def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts) -> None:
@@ -178,7 +180,8 @@ def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestPart
         list_inputs = ListInputs(plan, parts.shard_count, nodes, histories, ranks, statistics)
         lists = executor.run_stage("lists", write_list_files, list_inputs, plan.partition_count)
         parts.add_serving_files("lists", sharded=[file for part in lists for file in part.users + part.items])
-        common_inputs = CommonInputs(plan, parts.shard_count, lists, [result.popular for result in inputs.indexes])
+        popular, trends = zip(*((result.popular, result.trends) for result in inputs.indexes), strict=True)
+        common_inputs = CommonInputs(plan, parts.shard_count, lists, popular, trends)
         common = pool.submit(_write_common, executor, common_inputs, parts)
 
         models = training.result()
@@ -207,7 +210,7 @@ def build_graph(
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
     config = config.model_copy(update={"ranking": tune_ranking(executor, source, config)})
-    indexed = _assign_indexes(executor, source, config, budget_scale)
+    indexed = _assign_indexes(executor, source, config, cut_time_ms, budget_scale)
     plan = indexed.plan
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
     header = Manifest(

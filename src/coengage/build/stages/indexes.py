@@ -29,6 +29,14 @@ from coengage.graph.aggregation import aggregate_events, encode_ids
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import repeat_rows
 from coengage.graph.sampling import ItemFeatures, count_windows
+from coengage.graph.trends import (
+    TREND_HALF_LIVES_MS,
+    TrendCounts,
+    compute_trend_decay,
+    count_trends,
+    get_weight_unit,
+    sum_trend_counts,
+)
 from coengage.graph.weights import (
     ItemStatistics,
     compute_decay,
@@ -37,6 +45,10 @@ from coengage.graph.weights import (
     find_newest_time,
 )
 from coengage.index.formats import POPULAR_LENGTH
+
+_TRENDING_ITEM_COUNT = 1 << 20
+_TRENDING_HALF_LIFE_INDEX = 2  # Of the count that selects them.
+_MIN_PARTITION_ITEMS = 8192
 
 
 class Nodes(NamedTuple):
@@ -51,11 +63,19 @@ class ScoredItems(NamedTuple):
     scores: NDArray[np.float32]
 
 
+class TrendingItems(NamedTuple):
+    items: NDArray[np.uint32]  # Relative to the partition's first item.
+    degrees: NDArray[np.uint32]
+    first_times: NDArray[np.int64]
+    log_counts: NDArray[np.float64]  # The binary logarithms of TrendCounts.counts at the log cut.
+
+
 class _ItemReport(NamedTuple):
     """What the users of one partition contribute to the items of another."""
 
     ids: Rows
-    statistics: ItemStatistics  # Decayed to the sender's newest time.
+    statistics: ItemStatistics  # Decayed to the sender's `newest_time`.
+    trends: TrendCounts  # Decayed to the sender's `last_time`.
 
 
 class AggregateInputs(NamedTuple):
@@ -74,7 +94,8 @@ class AggregateResult(NamedTuple):
     ignored_event_counts: dict[str, int]
     event_count: int
     event_checksum: int
-    newest_time: int
+    newest_time: int  # Without outliers.
+    last_time: int
 
 
 def _read_partition(source: EventSource, partition: int, partition_count: int) -> pa.Table:
@@ -93,8 +114,14 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     )
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking)
+    last_time = int(histories.timestamps.max(initial=0))
+    trends = count_trends(histories, last_time, get_weight_unit(inputs.event_weights))
     reports = [
-        _ItemReport(slice_ids(items.ids, start, end), select_columns(statistics, slice(start, end)))
+        _ItemReport(
+            slice_ids(items.ids, start, end),
+            select_columns(statistics, slice(start, end)),
+            select_columns(trends, slice(start, end)),
+        )
         for start, end in pairwise(find_partition_offsets(items.hashes, inputs.partition_count))
     ]
     return AggregateResult(
@@ -107,6 +134,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
         event_count,
         event_checksum,
         newest_time,
+        last_time,
     )
 
 
@@ -114,6 +142,7 @@ class IndexInputs(NamedTuple):
     aggregates: Sequence[AggregateResult]
     ranking: RankingConfig
     sampling: SamplingBudget
+    cut_time_ms: int
 
 
 class IndexResult(NamedTuple):
@@ -121,8 +150,28 @@ class IndexResult(NamedTuple):
     features: FileReference  # The replies to the reports. Indexes and windows are relative to the partition.
     statistics: FileReference  # ItemStatistics, decayed to the plan's `newest_time`.
     popular: FileReference
+    trends: FileReference  # TrendingItems.
     item_count: int
     window_count: int
+
+
+def _select_top_items(scores: NDArray[np.float32], total_count: int, partition_count: int) -> NDArray[np.uint32]:
+    """Return a partition's candidates for the `total_count` highest positive scores of all partitions."""
+    count = max(9 * total_count // (8 * partition_count), _MIN_PARTITION_ITEMS)
+    return np.argsort(-scores, kind="stable")[: min(count, np.count_nonzero(scores))].astype(np.uint32)
+
+
+def _select_trending_items(
+    inputs: IndexInputs, reports: Sequence[_ItemReport], indexes: NDArray[np.uint32], degrees: NDArray[np.uint32]
+) -> TrendingItems:
+    times = np.array([result.last_time for result in inputs.aggregates])
+    terms = concatenate_columns([report.trends for report in reports])
+    terms.counts[:] *= compute_trend_decay(times.max() - times).repeat([report.ids.row_count for report in reports], 0)
+    first_times, counts = sum_trend_counts(indexes, terms)
+    items = _select_top_items(counts[:, _TRENDING_HALF_LIFE_INDEX], _TRENDING_ITEM_COUNT, len(reports))
+    log_counts = np.log2(np.maximum(counts[items], np.finfo(np.float32).tiny))
+    elapsed_half_lives = np.divide(inputs.cut_time_ms - times.max(), TREND_HALF_LIVES_MS)
+    return TrendingItems(items, degrees[items], first_times[items], log_counts - elapsed_half_lives)
 
 
 def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResult:
@@ -141,12 +190,13 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     target_factors = compute_target_factors(statistics, pair_count, inputs.ranking)
     first_windows = compute_offsets(count_windows(degrees, inputs.sampling))
     replies = ItemFeatures(indexes, degrees[indexes], target_factors[indexes], first_windows.astype(np.uint32)[indexes])
-    popular = np.argsort(-statistics.popularity, kind="stable")[:POPULAR_LENGTH].astype(np.uint32)
+    popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(reports))
     return IndexResult(
         write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
         write_messages(store, "item-features", partition, split_columns(replies, report_offsets)),
         write_columns(store, "item-statistics", partition, statistics),
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),
+        write_columns(store, "trends", partition, _select_trending_items(inputs, reports, indexes, degrees)),
         len(degrees),
         int(first_windows[-1]),
     )

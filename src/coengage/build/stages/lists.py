@@ -118,6 +118,7 @@ class CommonInputs(NamedTuple):
     shard_count: int
     lists: Sequence[ListResult]
     popular: Sequence[FileReference]
+    trends: Sequence[FileReference]  # Each partition's TrendingItems.
 
 
 def _get_shard_boundaries(files: Sequence[ShardFile], shard_count: int) -> NDArray[np.int64]:

@@ -1,0 +1,50 @@
+"""Each item's recent engagement at several time scales, from which a version's trending counts start."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.graph.aggregation import Histories
+from coengage.graph.sorting import Integers
+
+TREND_HALF_LIVES_MS = 900_000, 14_400_000, 259_200_000, 2_592_000_000  # 15 minutes, 4 hours, 3 days and 30 days.
+NO_TIME = np.iinfo(np.int64).max
+_HEAVIEST_TYPE_UNITS = 4  # With the default weights, a click is one unit.
+_MAX_HALF_LIFE_COUNT = 50  # Products of two decay factors stay normal float32 values.
+
+
+class TrendCounts(NamedTuple):
+    """Covers only engagements that have a known time and are not a bot's."""
+
+    first_times: NDArray[np.int64]  # Unix milliseconds of the item's oldest history entry, or NO_TIME.
+    counts: NDArray[np.float32]  # By item and half-life: the decayed sum of log1p(weight / weight unit).
+
+
+def get_weight_unit(event_weights: Mapping[str, float]) -> float:
+    """Return the weight that counts as 1, so that multiplying all `event_weights` by one factor changes nothing."""
+    return max(event_weights.values()) / _HEAVIEST_TYPE_UNITS
+
+
+def compute_trend_decay(ages_ms: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Return the decay factors by age and half-life."""
+    exponents = ages_ms.astype(np.float32) / -np.array(TREND_HALF_LIVES_MS, np.float32)[:, None]
+    return np.exp2(np.maximum(exponents, -_MAX_HALF_LIFE_COUNT)).T
+
+
+def sum_trend_counts(items: Integers, terms: TrendCounts) -> TrendCounts:
+    """Combine the `terms` of each item."""
+    items = items.astype(np.int64)
+    counts = np.stack([np.bincount(items, column) for column in terms.counts.T], axis=1, dtype=np.float32)
+    first_times = np.full(len(counts), NO_TIME)
+    np.minimum.at(first_times, items, terms.first_times)
+    return TrendCounts(first_times, counts)
+
+
+def count_trends(histories: Histories, last_time: int, weight_unit: float) -> TrendCounts:
+    """Return the counts at `last_time`, which no history entry may follow."""
+    is_counted = (histories.timestamps > 0) & (histories.strengths > 0)
+    terms = compute_trend_decay(last_time - histories.timestamps)
+    terms *= (np.log1p(histories.weights / np.float64(weight_unit), dtype=np.float32) * is_counted)[:, None]
+    return sum_trend_counts(histories.items, TrendCounts(np.where(is_counted, histories.timestamps, NO_TIME), terms))

@@ -1,0 +1,42 @@
+import math
+from collections import defaultdict
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from coengage.build.executors.local_executor import LocalStore
+from coengage.build.memory_source import MemoryEventSource
+from coengage.build.stages import indexes
+from coengage.build.tables import read_columns
+from coengage.config.ranking import RankingConfig
+from coengage.graph.budgets import SMALL_SAMPLING
+from coengage.graph.trends import TREND_HALF_LIVES_MS
+from tests.support.graph_reference import ACKNOWLEDGED_AT, DEFAULT_WEIGHTS, create_events, create_topic_events
+
+
+def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
+    events = create_topic_events(50, 40, 600)
+    source = MemoryEventSource(pa.concat_tables([events, create_events(["u"], ["untimed"])]), ACKNOWLEDGED_AT)
+    store, ranking = LocalStore(tmp_path, "build"), RankingConfig()
+    inputs = indexes.AggregateInputs(source, 4, DEFAULT_WEIGHTS, ranking)
+    aggregates = [indexes.aggregate_partition(store, inputs, partition) for partition in range(4)]
+    pairs = defaultdict(dict)
+    for user, item, event_type, time in zip(*events.to_pydict().values(), strict=True):
+        weight, newest_time = pairs[item].get(user, (0, 0))
+        pairs[item][user] = weight + DEFAULT_WEIGHTS[event_type], max(newest_time, time)
+
+    for partition in range(4):
+        inputs = indexes.IndexInputs(aggregates, ranking, SMALL_SAMPLING, ACKNOWLEDGED_AT)
+        result = indexes.index_items(store, inputs, partition)
+        ids = read_columns(store, result.nodes, indexes.Nodes).ids.to_arrow().to_pylist()
+        trends = read_columns(store, result.trends, indexes.TrendingItems)
+        for item, degree, first_time, log_counts in zip(*trends, strict=True):
+            entries = pairs.pop(ids[item].decode()).values()
+            assert (degree, first_time) == (len(entries), min(time for _, time in entries))
+            expected = [
+                sum(math.log1p(weight) * 2 ** ((time - ACKNOWLEDGED_AT) / half_life) for weight, time in entries)
+                for half_life in TREND_HALF_LIVES_MS
+            ]
+            assert np.exp2(log_counts) == pytest.approx(expected, rel=1e-4)
+    assert not pairs
