@@ -75,6 +75,12 @@ groups:
         labels: { severity: critical, promise: "5" }
         annotations:
           summary: The graph is older than serving.stale_after, so responses are flagged or refused.
+      - alert: CoengageProblem
+        expr: max by (job) (coengage_problems) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has a problem, such as a node that is down or failing. `coengage status` names it.
       - alert: CoengageLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(coengage_request_duration_seconds_bucket[5m]))) > 0.05
         for: 5m
