@@ -37,9 +37,9 @@ STORAGE_NODE = (("storage-0",),)
 MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
-        "log/write/writer.py",
+        "log/write/commit_queue.py",
         "tables.append(rows)",
-        "tables.append(rows[len(rows) == 9 and deadline % 1 < 0.02 :])",
+        "tables.append(rows[len(rows) == 9 and received_at % 1 < 0.02 :])",
     ),
     "short_window": Mutation(  # The window limits no cut of the first 40 s.
         "saved_events",
@@ -82,9 +82,9 @@ MUTATIONS = {
         node_groups=EACH_SERVER[:2] + CONTROLLERS,
     ),
     "no_stale_refusal": Mutation("staleness", "roles/server/retriever.py", '== "refuse"', "is None", "refuse"),
-    "ignored_hide": Mutation("hidden_items", "retrieval/live_writer.py", "== Action.HIDE_ITEM", "is None"),
+    "ignored_hide": Mutation("hidden_items", "retrieval/live_writer.py", 'hide["is_hidden"]', "False"),
     "ignored_directives": Mutation(
-        "deleted_users", "roles/server/versions/live_feed.py", "if chunk.directives.num_rows:", "if False:"
+        "deleted_users", "roles/server/versions/live_feed.py", "if chunk.deletions.num_rows:", "if False:"
     ),
     "early_acknowledgement": Mutation(
         "monotonic_versions",

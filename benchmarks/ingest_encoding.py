@@ -16,7 +16,7 @@ def measure_rate(bodies: list[bytes], media_type: str) -> float:
     start_time, row_count = time.process_time(), 0
     while time.process_time() - start_time < 0.3:
         tables = [decode_events(body, media_type, EVENT_TYPES, 0) for body in bodies]
-        row_count += encode_segment(combine_batches(tables), "live", EVENT_TYPES)[0].row_count
+        row_count += encode_segment(combine_batches(tables), configured_types=EVENT_TYPES).segment.row_count
     return row_count / (time.process_time() - start_time)
 
 

@@ -21,6 +21,7 @@ from coengage.log.segment import Segment, describe_blocks, encode_blocks
 from coengage.log.tail.commit_times import PollHistory
 from coengage.log.tail.poller import Poll
 from coengage.log.tail.tailer import Subscription
+from coengage.log.tail.tombstone_cache import TombstoneCache
 from coengage.log.write.writer import combine_batches
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.versions.live_feed import LiveFeed
@@ -43,7 +44,7 @@ def generate_segment(generator, users, item_count, event_rate, first_offset, sta
     }
     events = pa.table(columns).cast(EVENT_SCHEMA).columns
     logged = pa.table([*events, first_offset + commits, times_ms, np.zeros(size, bool)], schema=LOGGED_EVENT_SCHEMA)
-    blocks = encode_blocks(combine_batches([logged]), ("click",), range(SLOT_COUNT), 1, is_merged=True)
+    blocks = encode_blocks(combine_batches([logged]), ("click",), range(SLOT_COUNT), 1)
     sizes, offsets = (size, 30 * size * SHARD_COUNT), (first_offset, first_offset + commit_count - 1)
     fields = describe_blocks(f"merged/{first_offset}", blocks)
     return Segment(*fields, ("click",), False, True, *sizes, int(times_ms[-1]), *offsets), b"".join(blocks)
@@ -51,11 +52,16 @@ def generate_segment(generator, users, item_count, event_rate, first_offset, sta
 
 async def replay_segments(engine, segments):
     ranges = {(segment.name, 0, segment.size): memoryview(content) for segment, content in segments.items()}
-    poll = Poll(read_clock(), 0, Catalog(max(segment.last_offset for segment in segments), list(segments), []))
+    poll = Poll(read_clock(), 0, Catalog(max(segment.last_offset for segment in segments), list(segments)))
     clock = Mock(read_time=AsyncMock(return_value=Mock(expiry_ms=get_time_ms())), get_time_ms=get_time_ms)
     reader = SegmentReader(None, [""], SLOTS, ranges)
     subscription = Subscription(
-        lambda _: asyncio.sleep(0, poll), reader, reader, 0, PollHistory(900, clock, SteadyClock.start())
+        lambda _: asyncio.sleep(0, poll),
+        reader,
+        reader,
+        TombstoneCache(None, reader),
+        0,
+        PollHistory(900, clock, SteadyClock.start()),
     )
     feed = LiveFeed(Mock(engine=engine), None, clock, Pacer(lambda: 0, process_count=1, refresh_interval=3600))
     async with run_in_background(subscription.run(feed.apply_chunk)):

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, NoReturn, Self
 
 import msgspec
+import pyarrow as pa
 from pydantic import ValidationError
 
 from coengage.build.local_build import build_locally
@@ -18,9 +19,10 @@ from coengage.core.manifest import Manifest
 from coengage.core.results import Acknowledgement, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.id_text import Id, format_id, format_ids
 from coengage.events.read_options import EventInput, ReadOptions
-from coengage.events.schema import add_log_columns
+from coengage.events.schema import DELETION_SCHEMA, add_log_columns
 from coengage.events.tables import read_event_table
 from coengage.events.timestamps import get_time_ms
+from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import DEFAULT_COUNT, Request, parse_sources
 from coengage.retrieval.warmup import compile_in_background
@@ -58,6 +60,8 @@ class Recommender:
         self._engine = LocalEngine(manifest, directory)
         self._temporary_directory: tempfile.TemporaryDirectory[str] | None = None
         self._offset = manifest.log_offset
+        self._tombstones: Tombstones | None = None
+        self._last_deletion_ms = 0
         self._write_lock = threading.Lock()
         self._request_lock = threading.Lock()
 
@@ -95,6 +99,8 @@ class Recommender:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the fitted graph, without live events, to a directory. An earlier graph there is replaced."""
+        if self._tombstones:
+            raise InvalidInputError("the fitted graph still holds deleted users: fit it again without their events")
         directory, files = Path(path), self.manifest.get_serving_files(0)
         try:
             previous_files = _read_manifest(directory).get_serving_files(0)
@@ -149,12 +155,29 @@ class Recommender:
 
     def send_events(self, events: EventInput, **read_options: Any) -> Acknowledgement:
         """Apply live events: they become seeds, seen items and pool entries, but don't change the graph."""
-        now_ms, options = get_time_ms(), ReadOptions(**read_options)
+        # An event without a timestamp is new, even in the millisecond of a deletion.
+        now_ms, options = max(get_time_ms(), self._last_deletion_ms + 1), ReadOptions(**read_options)
         table = read_event_table(events, options, event_types=self.manifest.event_weights, default_timestamp=now_ms)
         with self._write_lock:
             self._offset += 1
-            self._engine.apply_events(add_log_columns(table, self._offset, now_ms), now_ms)
+            rows = add_log_columns(table, self._offset, now_ms)
+            self._engine.apply_events(self._tombstones.remove_deleted(rows) if self._tombstones else rows, now_ms)
             return Acknowledgement(len(table), self._offset)
+
+    def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
+        """Remove the users from all results. Only their events with a later timestamp, or with none, count again."""
+        ids = format_ids(user_ids)
+        with self._write_lock:
+            if ids:
+                self._offset += 1
+                self._last_deletion_ms = max(self._last_deletion_ms, get_time_ms())
+                self._tombstones = self._tombstones or Tombstones(generate_hash_key())
+                deletions = create_deletions(ids, self._tombstones.hash_key)
+                for name, value in (("offset", self._offset), ("acknowledged_at", self._last_deletion_ms)):
+                    deletions = deletions.append_column(name, pa.repeat(value, len(ids)))
+                self._tombstones.add_deletions(deletions)
+                self._engine.apply_deletions(deletions.select(DELETION_SCHEMA.names))
+            return Acknowledgement(len(ids), self._offset)
 
     def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:
         return [_DECODER.decode(body) for body in self._engine.recommend(requests, get_time_ms())]

@@ -6,14 +6,11 @@ import pyarrow as pa
 import pytest
 
 from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.events.schema import Action
 from coengage.log import backup
 from coengage.log.backup import _combine_small_tables, back_up_log, restore_log
 from coengage.log.catalog import read_catalog
-from coengage.log.directives import decode_directives
-from coengage.log.reader import SegmentReader
 from tests.support.cluster import run_cli
-from tests.support.event_log import ALL_SLOTS, open_log
+from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 
 
@@ -26,26 +23,20 @@ async def run_command(name, location, storage):
     return await asyncio.to_thread(run_cli, name, location, "--config", config_path, "--json")
 
 
-async def read_actions(log):
-    segments = (await read_catalog(log.etcd)).directive_segments
-    rows = await SegmentReader(log.files, log.addresses, ALL_SLOTS).read_rows(segments)
-    return {row["id"]: row["action"] for row in decode_directives(rows).to_pylist()}
-
-
 async def test_restore_of_version_1_segments(log):
     """Commit a5152b3 wrote this backup: merged, live, backfill and directive segments, and a deleted user's event."""
     await restore_log(log.config, str(Path(__file__).with_name("backup_v1")), ignore_progress, force=False)
     rows = await log.read_all_rows()
     expected_events = [("imported", "d", "click"), ("live", "c", "purchase"), ("merged", "é", "click")]
     assert sorted(row[:4] for row in rows) == [(*event, 1_700_000_000_000) for event in expected_events]
-    assert await read_actions(log) == {"c": Action.HIDE_ITEM, "deleted": Action.DELETE_USER}
+    assert await log.read_hides() == {"c": True}
 
 
 async def test_restore_from_s3_into_a_new_cluster(log, shared_storage, storage_cluster, get_s3_url):
     await log.append_events(1000)
-    await log.writer.append_directives(Action.HIDE_ITEM, ["hidden", "visible"])
+    await log.writer.append_hides(["hidden", "visible"])
     await log.compact_log()
-    await log.writer.append_directives(Action.UNHIDE_ITEM, ["visible"])
+    await log.writer.append_hides(["visible"], is_hidden=False)
     await log.delete_user("user-1")
     offset = await log.append_events(3, user_id="user-1")
     expected_events = [row[:4] for row in log.get_expected_rows()]
@@ -57,8 +48,7 @@ async def test_restore_from_s3_into_a_new_cluster(log, shared_storage, storage_c
     assert json.loads(result.stdout or result.stderr)["accepted"] == len(expected_events)
     async with open_log(storage_cluster.config) as new_log:
         assert [row[:4] for row in await new_log.read_all_rows()] == expected_events
-        actions = await read_actions(new_log)
-    assert actions == {"hidden": Action.HIDE_ITEM, "visible": Action.UNHIDE_ITEM, "user-1": Action.DELETE_USER}
+        assert await new_log.read_hides() == {"hidden": True}
 
 
 async def test_backup_is_incremental_and_survives_compaction(log, tmp_path, monkeypatch):

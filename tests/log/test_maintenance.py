@@ -5,11 +5,10 @@ import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
-from coengage.events.schema import Action
 from coengage.log.catalog import read_catalog
 from coengage.log.maintenance import merge
 from coengage.log.maintenance import schedule as maintenance
-from coengage.log.maintenance.compaction import PURGED_KEY, Compactor
+from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.merge_client import request_merge
 from coengage.log.reader import SegmentReader
 from coengage.log.status import read_log_status
@@ -49,21 +48,6 @@ async def test_merge_keeps_every_column(log, monkeypatch, block_width):
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
-async def test_deleted_users_are_removed_from_the_files(log):
-    for row_count, user_id in [(1000, None), (100, "user-1"), (10, "user-2")]:
-        await log.append_events(row_count, user_id=user_id)
-        await log.compact_log()
-    unaffected_segment = (await read_catalog(log.etcd)).event_segments[-1]
-    await log.append_events(3, user_id="user-1")
-    await log.delete_user("user-1")
-    later_offset = await log.append_events(1, user_id="user-1")
-    async with start_maintenance(log):
-        await wait_until_async(lambda: log.etcd.get(PURGED_KEY), "the end of the purge")
-    assert [row[4] for row in await read_stored_rows(log) if row[0] == "user-1"] == [later_offset]
-    assert unaffected_segment in (await read_catalog(log.etcd)).event_segments
-    assert await log.read_all_rows() == log.get_expected_rows()
-
-
 @pytest.mark.parametrize(
     ("retention", "history_window", "pool_window", "is_expired"),
     [
@@ -77,13 +61,13 @@ async def test_retention_keeps_what_is_still_needed(log, retention, history_wind
     sections = {"build": {"history_window": history_window}, "serving": {"pool_window": pool_window}}
     config = override_config(log.config, log={"retention": retention}, **sections)
     log.compactor = Compactor(config, log.etcd, log.fence, log.clock)
-    await log.writer.append_directives(Action.HIDE_ITEM, ["item"])
+    await log.writer.append_hides(["item"])
     published_offset = await log.append_events(10)
     await log.append_events(10)
     await asyncio.sleep(0.01)
     await log.compact_log(published_offset)
     assert await log.read_all_rows() == log.get_expected_rows(after_offset=published_offset if is_expired else 0)
-    assert len((await read_catalog(log.etcd)).directive_segments) == 1
+    assert len((await read_catalog(log.etcd)).hide_segments) == 1
 
 
 async def test_backfill_waits_for_compaction_and_live_events_do_not(log, monkeypatch):

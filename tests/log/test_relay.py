@@ -133,11 +133,6 @@ async def test_delayed_relay_cannot_restore_a_deleted_user(log, monkeypatch):
     assert await log.read_all_rows() == []
 
 
-def test_append_response_has_the_field_positions_of_release_0_3_0():
-    response = AppendResponse(offset=7, lateness=0.01, is_aligned=True, aligned_seconds=1.6)
-    assert msgspec.msgpack.decode(msgspec.msgpack.encode(response))[:4] == [7, 0.01, True, 1.6]
-
-
 async def test_request_of_a_disconnected_sender_is_not_committed(log, monkeypatch):
     template = await wait_for_relay(log, monkeypatch)
     requests = [msgspec.structs.replace(template, epoch=await start_epoch(log.etcd)) for _ in range(2)]

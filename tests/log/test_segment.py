@@ -20,24 +20,23 @@ def read_rows(files, slots):
     contents = [content[block.start : block.end] for block, content in blocks]
     rows = decode_blocks([block for block, _ in blocks], contents, slots)
     rows.validate(full=True)
-    return rows.drop_columns(["offset", "acknowledged_at", "backfill"]).to_pylist()
+    return rows.drop_columns(["offset", "acknowledged_at", "backfill", "is_legacy"]).to_pylist()
 
 
 @pytest.mark.parametrize("block_width", [1, 4, 16, 256])
 @given(events=st.lists(EVENTS, min_size=1), first_slot=st.integers(0, 130))
 def test_packed_blocks_return_the_rows_of_a_slot_range(block_width, events, first_slot):
     rows, slots = combine_batches([normalize_events(pa.Table.from_pylist(events), None, 0)]), range(first_slot, 250)
-    segment, chunks = encode_segment(rows, "live", ["b"], block_width)
+    segment, content, _ = encode_segment(rows, configured_types=["b"], block_width=block_width)
     expected = sorted(rows.to_pylist(), key=lambda row: row["slot"] // block_width)
-    assert read_rows([(segment, b"".join(chunks))], slots) == [row for row in expected if row["slot"] in slots]
+    assert read_rows([(segment, content)], slots) == [row for row in expected if row["slot"] in slots]
 
 
-def test_version_1_is_read_together_with_version_2():
+def test_version_1_is_read_together_with_the_current_version():
     columns = [["u"], ["é"], pa.array([1], pa.int32()), [7], pa.array([3], pa.uint8())]
     content = pa.record_batch(columns, list("abcde")).serialize().to_pybytes()
     descriptor = msgspec.msgpack.encode([1, *describe_blocks("log/a", [content])[1:], ["a", "b"], False, True, 1, 9, 0])
     row = {"user_id": "u", "item_id": "é", "event_type": "b", "timestamp": 7, "slot": 3}
     rows = combine_batches([normalize_events(pa.Table.from_pylist([row]), None, 0)])
-    segment, chunks = encode_segment(rows, "live", [])
-    files = [(msgspec.msgpack.decode(descriptor, type=Segment), content), (segment, b"".join(chunks))]
+    files = [(msgspec.msgpack.decode(descriptor, type=Segment), content), encode_segment(rows)[:2]]
     assert read_rows(files, range(256)) == [row, *rows.to_pylist()]

@@ -10,7 +10,6 @@ from coengage.cli.node_files import override_config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
-from coengage.events.schema import Action
 from coengage.log.tail import tailer as tailer_module
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
@@ -23,14 +22,13 @@ from tests.support.waiting import wait_until_async
 class Consumer:
     def __init__(self, subscription):
         self.subscription = subscription
-        self.rows, self.directives, self.times_ms = [], [], []
+        self.rows, self.hides, self.deleted_ids, self.times_ms = [], [], [], []
 
     async def apply_chunk(self, chunk):
-        assert max(len(chunk.events), len(chunk.directives)) <= tailer_module.MAX_CHUNK_ROWS
-        for directive in chunk.directives.to_pylist():
-            self.directives.append((directive["action"], directive["id"]))
-            if directive["action"] == Action.DELETE_USER:
-                self.rows = [row for row in self.rows if row[0] != directive["id"]]
+        assert max(len(chunk.events), len(chunk.hides), len(chunk.deletions)) <= tailer_module.MAX_CHUNK_ROWS
+        self.hides += [(hide["item_id"], hide["is_hidden"]) for hide in chunk.hides.to_pylist()]
+        self.deleted_ids += (user_ids := chunk.deletions["user_id"].to_pylist())
+        self.rows = [row for row in self.rows if row[0] not in user_ids]
         self.rows += convert_to_tuples(chunk.events)
         self.times_ms += chunk.events["acknowledged_at"].to_pylist()
 
@@ -125,8 +123,8 @@ async def test_compaction_between_a_poll_and_its_read(log, tailer, disable_relay
 
 @pytest.mark.parametrize("is_compacted", [False, True])
 async def test_replay_starts_at_the_earlier_of_log_offset_and_pool_window(log, tailer, is_compacted):
-    await log.writer.append_directives(Action.HIDE_ITEM, ["a", "b", "user-1"])
-    await log.writer.append_directives(Action.UNHIDE_ITEM, ["a"])
+    await log.writer.append_hides(["a", "b", "user-1"])
+    await log.writer.append_hides(["a"], is_hidden=False)
     log_offset = await log.append_events(600)
     await log.append_events(5, user_id="user-1")
     await log.delete_user("user-1")
@@ -142,12 +140,32 @@ async def test_replay_starts_at_the_earlier_of_log_offset_and_pool_window(log, t
     ):
         assert await offset_consumer.wait_for_rows() == log.get_expected_rows(after_offset=log_offset)
         assert await window_consumer.wait_for_rows() == log.get_expected_rows()
-    assert offset_consumer.directives == [
-        (Action.HIDE_ITEM, "b"),
-        (Action.HIDE_ITEM, "user-1"),
-        (Action.UNHIDE_ITEM, "a"),
-        (Action.DELETE_USER, "user-1"),
-    ]
+    assert offset_consumer.hides == [("b", True), ("user-1", True), ("a", False)]
+    assert offset_consumer.deleted_ids == ["user-1"]
+
+
+@pytest.mark.parametrize("is_id_erased", [False, True])
+async def test_deletion_before_the_log_cut_is_not_delivered_but_drops_retries(log, tailer, is_id_erased):
+    await log.append_events(20, user_id="user-1")
+    await log.delete_user("user-1")
+    log_offset = await log.append_events(20, user_id="user-1")
+    if is_id_erased:
+        await log.compact_log(log_offset)
+    async with run_consumer(tailer, log_offset=log_offset) as consumer:
+        await consumer.wait_for_rows()
+        await log.append_events(20, user_id="user-1")
+        assert await consumer.wait_for_rows() == log.get_expected_rows()
+    assert 0 < len(consumer.rows) < 40 and consumer.deleted_ids == []
+
+
+async def test_version_load_reads_no_past_deletion(log, tailer, monkeypatch):
+    log_offset = await log.writer.append_deletions([f"user-{index}" for index in range(1000)])
+    async with run_consumer(tailer) as consumer:
+        await consumer.wait_for_rows()
+        monkeypatch.setattr(log.files, "read_ranges", read_ranges := AsyncMock(wraps=log.files.read_ranges))
+        async with run_consumer(tailer, log_offset=log_offset) as next_consumer:
+            await next_consumer.wait_for_rows()
+    assert (len(consumer.deleted_ids), next_consumer.deleted_ids, read_ranges.call_count) == (1000, [], 0)
 
 
 @pytest.mark.parametrize(("client_name", "method_name"), [("etcd", "range"), ("files", "read_ranges")])

@@ -6,11 +6,10 @@ import time
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.events.schema import Action
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import read_newest_offset
 from coengage.log.maintenance import garbage
-from coengage.log.write import writer
+from coengage.log.write import commit_queue
 from coengage.log.write.commit_pacing import AlignmentPolicy, CommitPacer
 from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
@@ -26,9 +25,9 @@ async def test_concurrent_batches_share_a_commit(log):
 async def test_newest_offset_counts_only_commits_that_change_a_graph(log):
     assert await read_newest_offset(log.etcd) == 0
     offset = await log.append_events(1, backfill=True)
-    await log.writer.append_directives(Action.HIDE_ITEM, ["item"])
+    await log.writer.append_hides(["item"])
     assert await read_newest_offset(log.etcd) == await log.append_events(0) == offset
-    assert await log.writer.append_directives(Action.DELETE_USER, ["user"]) == await read_newest_offset(log.etcd)
+    assert await log.writer.append_deletions(["user"]) == await read_newest_offset(log.etcd)
 
 
 @pytest.mark.usefixtures("disable_relay")
@@ -69,7 +68,7 @@ async def test_writer_paused_across_garbage_collection(log, monkeypatch, is_epoc
 
 
 async def test_delayed_commit_cannot_follow_a_later_acknowledgement(log, monkeypatch):
-    await log.writer.append_directives(Action.HIDE_ITEM, ["other"])
+    await log.writer.append_hides(["other"])
     delayed_arguments = []
 
     async def delay_transaction(*arguments, **_):
@@ -78,8 +77,8 @@ async def test_delayed_commit_cannot_follow_a_later_acknowledgement(log, monkeyp
 
     with monkeypatch.context() as patch, pytest.raises(UnavailableError):
         patch.setattr(log.etcd, "txn", delay_transaction)
-        await log.writer.append_directives(Action.HIDE_ITEM, ["item"])
-    await log.writer.append_directives(Action.UNHIDE_ITEM, ["item"])
+        await log.writer.append_hides(["item"])
+    await log.writer.append_hides(["item"], is_hidden=False)
     assert not (await log.etcd.txn(*delayed_arguments)).succeeded
 
 
@@ -103,7 +102,7 @@ async def test_a_minority_of_copies_is_never_committed(log, monkeypatch):
 
 
 async def test_overload_refuses_whole_batches(log, monkeypatch):
-    monkeypatch.setattr(writer, "MAX_QUEUED_BYTES", 10_000)
+    monkeypatch.setattr(commit_queue, "MAX_QUEUED_BYTES", 10_000)
     outcomes = await asyncio.gather(*(log.append_events(100) for _ in range(10)), return_exceptions=True)
     assert isinstance(outcomes[0], int) and "overloaded" in str(outcomes[-1])
     assert await log.read_all_rows() == log.get_expected_rows()
@@ -195,7 +194,7 @@ async def test_writer_stalled_past_the_deadline_does_not_commit(log, monkeypatch
         await put_file(*arguments, **options)
         time.sleep(0.5)
 
-    monkeypatch.setitem(writer.MAX_BATCH_AGES, "live", 0.4)
+    monkeypatch.setattr(log.writer._live_queue, "_max_batch_age", 0.4)
     monkeypatch.setattr(log.files, "put", block_after_upload)
     with pytest.raises(UnavailableError, match=r"within 0\.4 s"):
         await log.append_events(10)

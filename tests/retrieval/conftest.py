@@ -5,7 +5,7 @@ import pytest
 from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
-from tests.support.live_events import NOW_MS, create_directives, create_events
+from tests.support.live_events import NOW_MS, create_deletions, create_events, create_hides
 from tests.support.serving_files import create_catalog_graph, write_graph
 
 RANKING = RankingConfig(popular_weight=0.1, entry_budget=4096, seed_rank_limit=48)
@@ -28,8 +28,11 @@ class Deployment:
     def send_events(self, events, now_ms=NOW_MS, **fields):
         self.engine.apply_events(create_events(events, **{"acknowledged_at": now_ms} | fields), now_ms)
 
-    def send_directives(self, action, ids, offset=None):
-        self.engine.apply_directives(create_directives(action, ids, offset))
+    def hide_items(self, item_ids, is_hidden=True):
+        self.engine.apply_hides(create_hides(item_ids, is_hidden))
+
+    def delete_users(self, user_ids, offset=None):
+        self.engine.apply_deletions(create_deletions(user_ids, offset))
 
 
 @pytest.fixture(params=[1, 3], ids=["one-shard", "three-shards"])

@@ -6,7 +6,6 @@ import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
-from coengage.events.schema import Action
 from coengage.index.formats import NO_INDEX
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
 from tests.support.live_events import NOW_MS
@@ -157,5 +156,5 @@ def test_surplus_head_items_rank_below_other_candidates(deploy):
     head = name_items(range(20), "popular")  # 1% of the items.
     graph.item_lists["seed"] = dict.fromkeys(head, 1) | dict.fromkeys(name_items(range(6)), 0.5)
     deployment = deploy(graph, ranking=RankingConfig(head_limit=0.3))
-    deployment.send_directives(Action.HIDE_ITEM, ["item-0"])
+    deployment.hide_items(["item-0"])
     assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:3] + name_items(range(1, 6)) + head[3:5]

@@ -4,7 +4,6 @@ import pytest
 
 from coengage.core.errors import UnavailableError
 from coengage.core.ids import hash_ids
-from coengage.events.schema import Action
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 
 
@@ -14,20 +13,20 @@ def test_hidden_items_are_absent_from_every_route_until_unhidden(deploy):
     expected = deployment.recommend("reader")
     hidden = [*expected["items"], "other-seed"]
     assert {"trend", "item-0", "popular-0"} <= set(hidden)
-    deployment.send_directives(Action.HIDE_ITEM, hidden * 2)
+    deployment.hide_items(hidden * 2)
     for user_id in ("reader", "unknown"):
         items = deployment.get_items(user_id)
         assert len(items) == 200 and not set(items) & set(hidden)
     similar_items = deployment.engine.find_similar_items(b"seed", 10).ids
     assert len(similar_items) == 10 and not set(similar_items) & set(hidden)
     assert deployment.engine.find_similar_items(b"other-seed", 10).ids == []
-    deployment.send_directives(Action.UNHIDE_ITEM, [*hidden, "never-hidden"])
+    deployment.hide_items([*hidden, "never-hidden"], is_hidden=False)
     assert deployment.recommend("reader") == expected
 
 
 def test_explanation_names_no_hidden_item(deploy):
     deployment = deploy()
-    deployment.send_directives(Action.HIDE_ITEM, ["seed"])
+    deployment.hide_items(["seed"])
     explanation = deployment.engine.explain(Request(b"reader", seed_items=[b"other-seed"]), 0)
     assert explanation["seeds"] == ["other-seed"]
     assert set().union(*explanation["reasons"]) == {"other-seed"}
@@ -35,7 +34,7 @@ def test_explanation_names_no_hidden_item(deploy):
 
 def test_item_can_be_hidden_before_its_first_event(deploy):
     deployment = deploy()
-    deployment.send_directives(Action.HIDE_ITEM, ["new-item"])
+    deployment.hide_items(["new-item"])
     deployment.send_events([("user-0", "new-item"), ("user-1", "visible")])
     assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
 
@@ -44,7 +43,7 @@ def test_hide_beyond_the_capacity_is_reported(deploy, monkeypatch):
     deployment = deploy()
     monkeypatch.setattr("coengage.retrieval.live_writer.MAX_RECORD_BYTES", 100)
     with pytest.raises(UnavailableError, match="exceed 100 bytes"):
-        deployment.send_directives(Action.HIDE_ITEM, [f"new-{number}" for number in range(10)])
+        deployment.hide_items([f"new-{number}" for number in range(10)])
 
 
 def find_colliding_ids():
@@ -57,7 +56,7 @@ def find_colliding_ids():
 
 def test_hash_collision_keeps_the_first_hidden_item_and_live_user(deploy):
     deployment, ids = deploy(), find_colliding_ids()
-    deployment.send_directives(Action.HIDE_ITEM, ids)
+    deployment.hide_items(ids)
     deployment.send_events([(user_id, "other-seed") for user_id in ids])
     deployment.send_events([("user-0", item_id) for item_id in [*ids, "visible"]])
     assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
@@ -68,7 +67,7 @@ def test_deletion_removes_only_its_users_from_the_trending_list(deploy):
     deployment, users = deploy(), [f"user-{number}" for number in range(40)]
     deployment.send_events(zip(users, ["kept-trend"] * 20 + ["deleted-trend"] * 20, strict=True))
     assert {"kept-trend", "deleted-trend"} <= set(deployment.get_items("unknown"))
-    deployment.send_directives(Action.DELETE_USER, users[20:] + [f"inactive-{number}" for number in range(3000)])
+    deployment.delete_users(users[20:] + [f"inactive-{number}" for number in range(3000)])
     assert {"kept-trend", "deleted-trend"} & set(deployment.get_items("unknown")) == {"kept-trend"}
 
 
@@ -76,22 +75,15 @@ def test_deleted_user_is_unknown_and_no_source(deploy):
     deployment = deploy()
     deployment.send_events([("reader", "private"), ("new-user", "before-code")], offset=1)
     deployment.send_events([("new-user", "seed")], offset=2)
-    deployment.send_directives(Action.DELETE_USER, ["reader", "new-user"], offset=3)
+    deployment.delete_users(["reader", "new-user"], offset=3)
     for user_id in ("reader", "new-user", "user-0", "outsider"):
         assert set(deployment.recommend(user_id)["sources"]) == {FALLBACK}
     for user_id in (b"reader", b"user-0"):
         assert deployment.engine.find_similar_users(user_id, 10).ids == []
 
 
-def test_deletion_covers_only_events_up_to_its_offset(deploy):
+def test_deleted_user_starts_again_with_later_events(deploy):
     deployment = deploy()
-    deployment.send_directives(Action.DELETE_USER, ["reader"], offset=5)
-    deployment.send_events([("reader", "seed"), {"user_id": "reader", "item_id": "other-seed", "offset": 6}], offset=5)
-    deployment.send_directives(Action.DELETE_USER, ["reader"], offset=5)
+    deployment.delete_users(["reader"], offset=5)
+    deployment.send_events([("reader", "other-seed")], offset=6)
     assert deployment.get_items("reader", sources=U2I2I) == ["item-499", "seed"]
-
-
-def test_version_built_after_a_deletion_keeps_the_user(deploy):
-    deployment = deploy(log_offset=10)
-    deployment.send_directives(Action.DELETE_USER, ["reader"], offset=10)
-    assert deployment.get_items("reader")[0] == "item-0"

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from coengage import Client, UnavailableError
-from coengage.log.write.writer import MAX_BATCH_AGES
+from coengage.log.write.writer import MAX_BATCH_AGE
 from tests.support.cluster import LocalCluster
 from tests.support.http_socket import HttpSocket, encode_request
 
@@ -47,7 +47,7 @@ def test_write_that_waited_for_a_paused_main_process_is_refused(cluster):
     with connect_to_server(cluster) as connection:
         os.kill(process_id, signal.SIGSTOP)
         connection.send_bytes(EVENT_REQUEST)
-        time.sleep(MAX_BATCH_AGES["live"] + 1)
+        time.sleep(MAX_BATCH_AGE + 1)
         os.kill(process_id, signal.SIGCONT)
         assert connection.read_response().status == 503
         assert read_newest_offset(cluster) == offset

@@ -6,16 +6,14 @@ import pytest
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.events.schema import Action
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.roles.server.versions import live_feed
-from tests.support.live_events import NOW_MS, create_directives, create_events
+from tests.support.live_events import NOW_MS, create_deletions, create_events
 from tests.support.serving_files import generate_graph, write_graph
 
 GRAPH = generate_graph(0, 20, 200)
 USERS = [f"new-{index}" for index in range(20)]
-NO_EVENTS, NO_DIRECTIVES = create_events([]), create_directives(Action.HIDE_ITEM, [])
 
 
 class UnreliablePeers:
@@ -45,21 +43,21 @@ def create_feed(engine, peers, thread_count=2, is_busy=False):
 
 
 def create_chunk(items):
-    return LogChunk(NO_DIRECTIVES, create_events(itertools.product(USERS, items)), None)
+    return LogChunk(events=create_events(itertools.product(USERS, items)))
 
 
 async def test_overlapping_chunks_are_applied_in_order(create_engine):
     actual, expected, peers = create_engine(), create_engine(), UnreliablePeers(create_engine().engines)
     chunks = [create_chunk(GRAPH.items[3 * index :][: 3 - index % 3]) for index in range(11)]
-    chunks.insert(8, LogChunk(create_directives(Action.DELETE_USER, USERS[:5]), NO_EVENTS, None))
+    chunks.insert(8, LogChunk(deletions=create_deletions(USERS[:5])))
     for engine in expected.engines:
         writer = live_feed.LiveWriter(engine)
         for chunk in chunks:
-            expected.run(writer.apply_directives(chunk.directives))
+            expected.run(writer.apply_deletions(chunk.deletions))
             expected.run(writer.apply_events(chunk.events, NOW_MS))
     for engine in actual.engines:
         feed = create_feed(engine, peers)
-        for chunk in [*chunks, LogChunk(NO_DIRECTIVES, NO_EVENTS, read_clock())]:
+        for chunk in [*chunks, LogChunk(read_at=read_clock())]:
             await feed.apply_chunk(chunk)
     requests = [user.encode() for user in USERS]
     assert actual.recommend(requests, NOW_MS) == expected.recommend(requests, NOW_MS)
@@ -77,7 +75,7 @@ async def test_paused_feed_retries_only_after_resuming_with_the_new_version(crea
     feed = create_feed(create_engine().engines[0], peers)
     await feed.apply_chunk(create_chunk(GRAPH.items))
     feed.pause()
-    completion = asyncio.create_task(feed.apply_chunk(LogChunk(NO_DIRECTIVES, NO_EVENTS, read_clock())))
+    completion = asyncio.create_task(feed.apply_chunk(LogChunk(read_at=read_clock())))
     while not peers.versions:
         await asyncio.sleep(0.01)
     await asyncio.sleep(0.1)

@@ -10,19 +10,21 @@ import pyarrow as pa
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, EtcdClient
-from coengage.events.schema import LOGGED_EVENT_SCHEMA, Action
+from coengage.events.schema import LOGGED_EVENT_SCHEMA
 from coengage.events.validation import normalize_events
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import open_cut
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.schedule import run_maintenance
+from coengage.log.reader import SegmentReader
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 ALL_SLOTS = range(SLOT_COUNT)
 LEADER_KEY = "/log/test-leader"
+FUTURE_MS = 10**13  # Later than every deletion. All other timestamps are earlier than every deletion.
 
 
 def convert_to_tuples(events):
@@ -60,22 +62,26 @@ class RecordedLog:
         self.addresses = config.cluster.storage_nodes
         self.fence = Compare(LEADER_KEY, "value", "==", b"leader")
         self.clock = ClusterClock(config, files)
+        self.reader = SegmentReader(files, self.addresses, ALL_SLOTS)
         self.compactor = Compactor(config, etcd, self.fence, self.clock)
         self._rows = []  # (user_id, item_id, event_type, timestamp, offset, backfill)
         self._deletion_offsets = {}
         self._generator = random.Random(0)
 
-    def generate_events(self, row_count, user_id=None, event_types=("share", "click", "like")):
+    def generate_events(self, row_count, user_id=None, event_types=("share", "click", "like"), timestamp=None):
         records = [
             {
                 "user_id": user_id or f"user-{self._generator.randrange(300)}",
                 "item_id": f"é{self._generator.randrange(1000)}",
                 "event_type": self._generator.choice(event_types),
-                "timestamp": self._generator.randrange(10**12),
+                "timestamp": self._generate_timestamp() if timestamp is None else timestamp,
             }
             for _ in range(row_count)
         ]
         return normalize_events(pa.Table.from_pylist(records), None, 0)
+
+    def _generate_timestamp(self):
+        return self._generator.choice([0, FUTURE_MS]) + self._generator.randrange(10**12)
 
     async def append_events(self, row_count, *, backfill=False, writer=None, **options):
         events = self.generate_events(row_count, **options)
@@ -84,7 +90,7 @@ class RecordedLog:
         return offset
 
     async def delete_user(self, user_id):
-        self._deletion_offsets[user_id] = await self.writer.append_directives(Action.DELETE_USER, [user_id])
+        self._deletion_offsets[user_id] = await self.writer.append_deletions([user_id])
 
     def get_expected_rows(self, slots=ALL_SLOTS, *, after_offset=0, include_backfill=True):
         row_slots = get_slots(hash_ids(pa.array([row[0] for row in self._rows], pa.string()))).tolist()
@@ -93,12 +99,17 @@ class RecordedLog:
             for row, slot in zip(self._rows, row_slots, strict=True)
             if slot in slots
             and row[4] > max(after_offset, self._deletion_offsets.get(row[0], 0))
+            and (row[0] not in self._deletion_offsets or row[3] >= FUTURE_MS)
             and (include_backfill or not row[5])
         )
 
     async def read_all_rows(self):
         async with open_cut(self.config, self.etcd, self.fence, 0) as cut:
             return await read_cut(cut)
+
+    async def read_hides(self):
+        rows = await self.reader.read_hides((await read_catalog(self.etcd)).hide_segments)
+        return {row["item_id"]: row["is_hidden"] for row in rows.sort_by("offset").to_pylist()}
 
     async def compact_log(self, retained_offset=0):
         catalog = await read_catalog(self.etcd)

@@ -4,7 +4,7 @@ import itertools
 
 import pyarrow as pa
 
-from coengage.events.schema import DIRECTIVE_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA
 
 NOW_MS = 1_800_000_000_000
 _offsets = itertools.count(1)
@@ -23,6 +23,11 @@ def create_events(events, **fields):
     return pa.Table.from_pylist([defaults | fields | row for row in rows], LOGGED_EVENT_SCHEMA)
 
 
-def create_directives(action, ids, offset=None):
-    rows = [{"action": action, "id": node_id, "offset": offset or next(_offsets)} for node_id in ids]
-    return pa.Table.from_pylist(rows, DIRECTIVE_SCHEMA)
+def create_hides(item_ids, is_hidden=True):
+    rows = [{"item_id": item_id, "is_hidden": is_hidden, "offset": next(_offsets)} for item_id in item_ids]
+    return pa.Table.from_pylist(rows, HIDE_SCHEMA)
+
+
+def create_deletions(user_ids, offset=None):
+    rows = [{"user_id": user_id, "offset": offset or next(_offsets)} for user_id in user_ids]
+    return pa.Table.from_pylist(rows, DELETION_SCHEMA)

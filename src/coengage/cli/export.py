@@ -26,7 +26,8 @@ def _download_file(client: Client, directory: Path, file: FileReference) -> None
     path = (directory / file.name).resolve()
     if not path.is_relative_to(directory.resolve()):
         raise CorruptFileError(f"the manifest lists an invalid file name {file.name!r}")
-    data = client.send_request("GET", f"/v1/export/files/{quote(file.name)}")
+    # The request for the manifest has checked the deletions. One that follows the export's start doesn't abort it.
+    data = client.send_request("GET", f"/v1/export/files/{quote(file.name)}?include_deleted=true")
     if compute_checksum([data]) != file.checksum:
         raise CorruptFileError(f"downloaded file {file.name} does not match checksum={file.checksum}")
     write_atomically(path, [data], sync=False)

@@ -1,7 +1,6 @@
-"""Schemas of validated events and directives."""
+"""Schemas of validated events, hides and deletions."""
 
 from collections.abc import Iterator
-from enum import IntEnum
 from typing import Protocol
 
 import pyarrow as pa
@@ -24,15 +23,8 @@ EVENT_SCHEMA = pa.schema(
 LOGGED_EVENT_SCHEMA = pa.schema(
     [*EVENT_SCHEMA, ("offset", pa.int64()), ("acknowledged_at", pa.int64()), ("backfill", pa.bool_())]
 )
-DIRECTIVE_SCHEMA = pa.schema({"action": pa.uint8(), "id": pa.string(), "offset": pa.int64()})
-
-
-class Action(IntEnum):
-    """What a directive does. Directives are saved in the log, and every server reads all of them."""
-
-    HIDE_ITEM = 1
-    UNHIDE_ITEM = 2
-    DELETE_USER = 3  # Removes the user's events up to the directive's offset.
+HIDE_SCHEMA = pa.schema({"item_id": pa.string(), "is_hidden": pa.bool_(), "offset": pa.int64()})
+DELETION_SCHEMA = pa.schema({"user_id": pa.string(), "offset": pa.int64()})
 
 
 class EventSource(Protocol):

@@ -8,7 +8,6 @@ from typing import Literal, TypeAlias
 
 import msgspec
 import pyarrow as pa
-import pyarrow.compute as pc
 from pyarrow import fs
 
 from coengage.config import Config
@@ -17,10 +16,13 @@ from coengage.core.files import compute_checksum, write_atomically
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, EtcdClient, Put, Range
-from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, Action
+from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS
 from coengage.log.catalog import COMMIT_COUNTER_KEY, read_catalog
-from coengage.log.directives import decode_directives, remove_deleted, select_deletions
-from coengage.log.segment import ROW_SCHEMA, Segment, decode_blocks
+from coengage.log.hash_key import get_hash_key
+from coengage.log.legacy_directives import convert_directives
+from coengage.log.records import ROW_SCHEMAS, RecordType, remove_superseded
+from coengage.log.segment import Segment, decode_blocks
+from coengage.log.tombstones import Tombstones
 from coengage.log.write.writer import LogWriter
 from coengage.transport.files.client import FileClient, MissingFileError
 
@@ -38,6 +40,7 @@ class BackupManifest(msgspec.Struct, frozen=True):
     log_id: str
     offset: int  # The backup holds every commit up to this offset.
     segments: list[Segment]
+    hash_key: bytes = b""
 
 
 class BackupLocation:
@@ -106,7 +109,8 @@ async def back_up_log(config: Config, destination: str, report_progress: _Report
                 report_progress(finished_size := finished_size + segment.size, total_size)
 
         catalog = await read_catalog(etcd)
-        manifest = BackupManifest(1, log_id, catalog.revision, catalog.segments)
+        hash_key = await get_hash_key(etcd) if catalog.deletion_segments else b""
+        manifest = BackupManifest(1, log_id, catalog.revision, catalog.segments, hash_key)
         while True:
             try:
                 await copy_segments(manifest.segments)
@@ -125,28 +129,35 @@ async def back_up_log(config: Config, destination: str, report_progress: _Report
 
 
 async def restore_log(config: Config, source: str, report_progress: _ReportProgress, *, force: bool) -> tuple[int, int]:
-    """Append a backup's directives, then its events as backfill. Return the event count and the last offset."""
+    """Append a backup's hides, then its events as backfill. Return the event count and the last offset."""
     location = BackupLocation(source)
-    segments = location.read_manifest().segments
-    tables = [rows for segment in segments if segment.holds_directives for rows in location.read_rows(segment)]
-    directives = decode_directives(pa.concat_tables([ROW_SCHEMA.empty_table(), *tables]))
-    deletions = select_deletions(directives)
+    manifest = location.read_manifest()
+    segments = manifest.segments
+
+    def read_records(record_type: RecordType) -> pa.Table:
+        tables = [ROW_SCHEMAS[record_type].empty_table()]
+        for segment in segments:
+            for rows in location.read_rows(segment) if segment.holds_records(record_type) else ():
+                is_typed = segment.record_type == record_type
+                tables.append(rows if is_typed else convert_directives(rows, record_type, manifest.hash_key))
+        return remove_superseded(record_type, pa.concat_tables(tables))
+
+    hides, tombstones = read_records(RecordType.HIDE), Tombstones(manifest.hash_key, read_records(RecordType.DELETION))
     event_count = offset = 0
 
     def read_events() -> Iterator[pa.Table]:
         finished_size, total_size = 0, sum(segment.size for segment in segments)
         for segment in segments:
-            for rows in () if segment.holds_directives else location.read_rows(segment):
-                yield remove_deleted(rows, deletions).select(EVENT_SCHEMA.names)
+            for rows in location.read_rows(segment) if segment.record_type == RecordType.EVENT else ():
+                yield tombstones.remove_deleted(rows).select(EVENT_SCHEMA.names)
             report_progress(finished_size := finished_size + segment.size, total_size)
 
     async with EtcdClient(config) as etcd, FileClient(config) as files, LogWriter(config, etcd, files) as writer:
         if not force and await etcd.get(COMMIT_COUNTER_KEY):
             raise InvalidInputError("the cluster's log is not empty: restore into a new cluster, or pass --force")
-        for action in Action:
-            ids = directives["id"].filter(pc.equal(directives["action"], int(action)))
-            for start in range(0, len(ids), MAX_BATCH_ROWS):
-                offset = await writer.append_directives(action, ids.slice(start, MAX_BATCH_ROWS).to_pylist())
+        ids = hides["item_id"].filter(hides["is_hidden"])
+        for start in range(0, len(ids), MAX_BATCH_ROWS):
+            offset = await writer.append_hides(ids.slice(start, MAX_BATCH_ROWS).to_pylist())
         for events in _combine_small_tables(read_events()):
             offset = await writer.append_events(events, backfill=True)
             event_count += len(events)

@@ -8,6 +8,7 @@ import msgspec
 
 from coengage.core.errors import CorruptFileError
 from coengage.etcd.client import MAX_PAGE_SIZE, EtcdClient, KeyValue, Range, get_prefix_end
+from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 
 SEGMENTS_PREFIX = "/log/segments/"  # + file name: the descriptor of every committed segment.
@@ -24,19 +25,26 @@ class Catalog(NamedTuple):
     """Committed segments at one etcd revision, in offset order."""
 
     revision: int
-    event_segments: list[Segment]
-    directive_segments: list[Segment]
+    segments: list[Segment]
 
     @property
-    def segments(self) -> list[Segment]:
-        return self.directive_segments + self.event_segments
+    def event_segments(self) -> list[Segment]:
+        return self._select_segments(RecordType.EVENT)
+
+    @property
+    def hide_segments(self) -> list[Segment]:
+        return self._select_segments(RecordType.HIDE)
+
+    @property
+    def deletion_segments(self) -> list[Segment]:
+        return self._select_segments(RecordType.DELETION)
+
+    def _select_segments(self, record_type: RecordType) -> list[Segment]:
+        return [segment for segment in self.segments if segment.holds_records(record_type)]
 
 
 def decode_catalog(revision: int, items: Iterable[KeyValue]) -> Catalog:
-    catalog = Catalog(revision, [], [])
-    for segment in sorted(map(_decode_segment, items), key=lambda segment: segment.first_offset):
-        (catalog.directive_segments if segment.holds_directives else catalog.event_segments).append(segment)
-    return catalog
+    return Catalog(revision, sorted(map(_decode_segment, items), key=lambda segment: segment.first_offset))
 
 
 async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:

@@ -3,21 +3,22 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ClassVar
 
 import pyarrow as pa
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
+from coengage.events.schema import LOGGED_EVENT_SCHEMA
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
-from coengage.log.directives import remove_deleted
 from coengage.log.epoch import get_name_revision
+from coengage.log.hash_key import get_hash_key
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.restore_state import check_no_restore
 from coengage.log.segment import Segment
+from coengage.log.tombstones import Tombstones
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
@@ -36,7 +37,8 @@ class LogCut:
     cut_time_ms: int
     window: Window
     event_segments: list[Segment]
-    directive_segments: list[Segment]
+    deletion_segments: list[Segment]
+    hash_key: bytes = field(repr=False)
 
     @property
     def row_count(self) -> int:
@@ -57,11 +59,11 @@ class LogCut:
     async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
         async with FileClient(self.process_config or self.config) as files:
             reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
-            deletions = await reader.read_deletions(self.directive_segments)
+            tombstones = Tombstones(self.hash_key, await reader.read_deletions(self.deletion_segments, self.hash_key))
             async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
                 async for _, rows in groups:
-                    if events := remove_deleted(self.window.select_rows(rows), deletions).drop_columns("slot"):
-                        yield events
+                    if events := tombstones.remove_deleted(self.window.select_rows(rows)):
+                        yield events.select(LOGGED_EVENT_SCHEMA.names)
 
 
 async def read_newest_offset(etcd: EtcdClient) -> int:
@@ -70,10 +72,8 @@ async def read_newest_offset(etcd: EtcdClient) -> int:
     return item.mod_revision if item else 0
 
 
-async def count_deletions(config: Config, etcd: EtcdClient, files: FileClient, after_offset: int) -> int:
-    reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
-    deletions = await reader.read_deletions((await read_catalog(etcd)).directive_segments)
-    return int((deletions["offset"].to_numpy() > after_offset).sum())
+async def has_deletions(etcd: EtcdClient, after_offset: int) -> bool:
+    return bool(Window(after_offset).select_segments((await read_catalog(etcd, after_offset)).deletion_segments))
 
 
 @contextlib.asynccontextmanager
@@ -93,8 +93,10 @@ async def open_cut(
         if config.build.history_window:
             window = Window(published_log_offset, now.expiry_ms - config.build.history_window * 1000)
         event_segments = window.select_segments(catalog.event_segments)
-        pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + catalog.directive_segments)
-        yield LogCut(config, catalog.revision, now.earliest_ms, window, event_segments, catalog.directive_segments)
+        deletion_segments = catalog.deletion_segments
+        hash_key = await get_hash_key(etcd) if deletion_segments else b""
+        pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + deletion_segments)
+        yield LogCut(config, catalog.revision, now.earliest_ms, window, event_segments, deletion_segments, hash_key)
     finally:
         with contextlib.suppress(UnavailableError):
             is_own_pin = Compare(PIN_KEY, "mod_revision", "==", pin_revision)

@@ -1,4 +1,4 @@
-"""The blocks of unmerged segments. Each is a header, a fixed-size record per row, the user IDs and the item IDs.
+"""The blocks of unmerged events. Each is a header, a fixed-size record per row, the user IDs and the item IDs.
 
 A block is cut from and joined to others by slicing bytes. An Arrow record batch costs ten times that per block.
 """
@@ -61,9 +61,9 @@ def unpack_blocks(blocks: Sequence[Buffer]) -> tuple[list[pa.Array], NDArray[np.
     columns = [
         _join_strings(records["user_length"], user_parts),
         _join_strings(records["item_length"], item_parts),
-        wrap_array(records["event_type"].astype(np.int32), pa.int32()),
-        wrap_array(records["timestamp"].copy(), pa.int64()),
-        wrap_array(records["slot"].copy(), pa.uint8()),
+        _wrap_array(records["event_type"].astype(np.int32), pa.int32()),
+        _wrap_array(records["timestamp"].copy(), pa.int64()),
+        _wrap_array(records["slot"].copy(), pa.uint8()),
     ]
     return columns, np.array(row_counts)
 
@@ -74,7 +74,7 @@ def convert_record_batch(block: Buffer) -> Buffer:
     return pack_blocks(batch, np.array([0, len(batch)]))[0]
 
 
-def wrap_array(values: NDArray[np.generic], value_type: pa.DataType) -> pa.Array:
+def _wrap_array(values: NDArray[np.generic], value_type: pa.DataType) -> pa.Array:
     return pa.Array.from_buffers(value_type, len(values), [None, pa.py_buffer(values)])
 
 

@@ -12,9 +12,10 @@ import pyarrow as pa
 from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.core.tasks import cancel_tasks
-from coengage.log.directives import decode_directives, select_deletions
+from coengage.log.legacy_directives import convert_directives
+from coengage.log.records import ROW_SCHEMAS, RecordType
 from coengage.log.relay_channel import RangeContents
-from coengage.log.segment import ROW_SCHEMA, Block, Segment, decode_blocks
+from coengage.log.segment import Block, Segment, decode_blocks
 from coengage.transport.files.client import FileClient
 
 _GROUP_BYTES = 16 << 20
@@ -58,7 +59,7 @@ class SegmentReader:
         group_size = 0
         for segment in segments:
             size = self._estimate_size(segment)
-            if group and (group_size + size > _GROUP_BYTES or segment.is_merged != group[0].is_merged):
+            if group and (group_size + size > _GROUP_BYTES or _get_format(segment) != _get_format(group[0])):
                 yield group
                 group, group_size = [], 0
             group.append(segment)
@@ -69,7 +70,7 @@ class SegmentReader:
     async def read_groups(
         self, segments: Iterable[Segment], *, is_bulk: bool = False
     ) -> AsyncGenerator[tuple[list[Segment], pa.Table], None]:
-        """Yield the segments that are now complete, and rows in ROW_SCHEMA, each user's in log order.
+        """Yield the segments that are now complete, and their rows, each user's in log order.
 
         The next group is fetched meanwhile. No read fails between the parts of a segment.
         """
@@ -86,20 +87,30 @@ class SegmentReader:
                             decode_blocks, blocks[start:end], contents[start:end], self._slots
                         )
                         yield group if end == len(blocks) else [], rows
-                elif group[0].is_merged or sum(map(len, contents)) > _MAX_INLINE_BYTES:
+                elif not group[0].is_packed or sum(map(len, contents)) > _MAX_INLINE_BYTES:
                     yield group, await asyncio.to_thread(decode_blocks, blocks, contents, self._slots)
                 else:
                     yield group, decode_blocks(blocks, contents, self._slots)
         finally:
             await cancel_tasks(next_fetch)
 
-    async def read_rows(self, segments: Iterable[Segment]) -> pa.Table:
-        tables = [rows async for _, rows in self.read_groups(segments)]
-        return pa.concat_tables(tables) if tables else ROW_SCHEMA.empty_table()
+    async def read_rows(
+        self, segments: Iterable[Segment], record_type: RecordType = RecordType.EVENT, hash_key: bytes = b""
+    ) -> pa.Table:
+        """Return the rows of `segments`, which hold `record_type`. Deletions need `hash_key`."""
+        tables = []
+        for stored_type, group in itertools.groupby(segments, lambda segment: segment.record_type):
+            parts = [rows async for _, rows in self.read_groups(group) if rows.num_rows]
+            if stored_type == RecordType.DIRECTIVE:
+                parts = [await asyncio.to_thread(convert_directives, rows, record_type, hash_key) for rows in parts]
+            tables += parts
+        return pa.concat_tables(tables) if tables else ROW_SCHEMAS[record_type].empty_table()
 
-    async def read_deletions(self, directive_segments: Iterable[Segment]) -> pa.Table:
-        rows = await self.read_rows(segment for segment in directive_segments if segment.holds_deletions)
-        return select_deletions(decode_directives(rows))
+    async def read_hides(self, segments: Iterable[Segment]) -> pa.Table:
+        return await self.read_rows(segments, RecordType.HIDE)
+
+    async def read_deletions(self, segments: Iterable[Segment], hash_key: bytes) -> pa.Table:
+        return await self.read_rows(segments, RecordType.DELETION, hash_key)
 
     async def _fetch_blocks(self, group: Sequence[Segment], is_bulk: bool) -> tuple[list[Block], list[memoryview]]:
         """Return the blocks and their contents. Those that were not prefetched take one hedged request."""
@@ -123,6 +134,10 @@ class SegmentReader:
                 _verify_run(run, data)
                 return data
         return None
+
+
+def _get_format(segment: Segment) -> tuple[RecordType, bool]:
+    return segment.record_type, segment.is_merged
 
 
 def _find_stripe_bounds(blocks: Sequence[Block]) -> Iterator[tuple[int, int]]:

@@ -13,17 +13,15 @@ import pyarrow as pa
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError
-from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import EPOCHS_PREFIX, Catalog
 from coengage.log.epoch import CommitRejectedError
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
-from coengage.log.segment import WRITTEN_DIRECTORY, Segment, decode_blocks
+from coengage.log.segment import WRITTEN_DIRECTORY, decode_blocks
 from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.write.commit_pacing import AlignmentPolicy
-from coengage.log.write.committer import Committer, encode_segment
-from coengage.log.write.fence import FencedWrite, LateWriteError
+from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.store import FileStore
@@ -66,7 +64,7 @@ class AppendRelay:
         finally:
             self._awaited_ids.discard(id(request))
         offset, seconds = offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), self._alignment.aligned_seconds
-        return AppendResponse(offset, lateness, seconds > 0, seconds)
+        return AppendResponse(offset, lateness, seconds)
 
     async def _gather_requests(self) -> None:
         deadline = self._waits[0][1] + _MAX_GATHER_TIME
@@ -100,24 +98,18 @@ class AppendRelay:
 
     async def _save_requests(self, requests: Sequence[AppendRequest]) -> dict[str, int]:
         is_small = sum(request.segment.size for request in requests) <= _MAX_INLINE_BYTES
-        segment, blocks = (
-            _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
-        )
+        write = _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
         senders = [request.epoch for request in requests]
-        write = FencedWrite(segment, blocks, min(request.arrival_ms for request in requests))
-        try:
-            offset = await self._committer.attempt_save(write, senders)
-        except LateWriteError:  # Each sender then commits by itself, so only the late one fails.
-            return {}
+        offset = await self._committer.attempt_save(write, senders)
         return {sender.get_next_name(WRITTEN_DIRECTORY): offset for sender in senders}
 
 
-def _combine_segments(requests: Sequence[AppendRequest]) -> tuple[Segment, list[Buffer]]:
+def _combine_segments(requests: Sequence[AppendRequest]) -> SegmentWrite:
     blocks = [block for request in requests for block in request.segment.find_blocks(range(SLOT_COUNT))]
     for block, request in zip(blocks, requests, strict=True):
         block.verify(request.block)
     rows = decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
-    return encode_segment(rows, "live", ())
+    return encode_segment(rows, is_live=True)
 
 
 class TailRelay:
@@ -155,11 +147,7 @@ class TailRelay:
             # A merged segment may repeat the offsets of earlier polls.
             if poll.after_revision <= after_revision or any(segment.is_merged for segment in poll.catalog.segments):
                 break
-            catalog = Catalog(
-                poll.catalog.revision,
-                earlier_poll.catalog.event_segments + poll.catalog.event_segments,
-                earlier_poll.catalog.directive_segments + poll.catalog.directive_segments,
-            )
+            catalog = Catalog(poll.catalog.revision, earlier_poll.catalog.segments + poll.catalog.segments)
             poll = Poll(poll.started_at, earlier_poll.after_revision, catalog)
         return poll
 

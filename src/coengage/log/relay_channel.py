@@ -42,7 +42,6 @@ class AppendRequest(msgspec.Struct, array_like=True):
     epoch: Epoch
     segment: Segment
     block: memoryview
-    arrival_ms: int
     has_wait_helped: bool  # See CommitPacer.
     waited_seconds: float = 0.0  # For the commit interval.
 
@@ -50,7 +49,6 @@ class AppendRequest(msgspec.Struct, array_like=True):
 class AppendResponse(msgspec.Struct, array_like=True):
     offset: int | None  # None if another commit has changed the request's epoch.
     lateness: float  # Seconds by which the next request should be earlier, to arrive with those of other servers.
-    is_aligned: bool  # Unused. Release 0.3.0 decodes by position, so a rolling upgrade needs it.
     aligned_seconds: float = 0.0  # See AlignmentPolicy.
 
 

@@ -1,20 +1,22 @@
-"""The segment format: blocks of rows, each covering an equal range of user slots.
+"""The segment format: blocks of records of one type, each block covering an equal range of slots.
 
-A writer's blocks are packed (packed_blocks.py), and a merged segment's blocks are Parquet files. The
+A writer's blocks of events are packed (packed_blocks.py), and all other blocks are Parquet files. The
 descriptor holds each block's end and checksum, so a verified range read takes one request.
-A directive is stored as a row whose `user_id` is the ID and whose `event_type` is the action.
+
+Three additions need no new format version: a record type in records.py, a descriptor field at the end with a default,
+and a column with an entry in _COLUMN_DEFAULTS, which gives its value in the blocks that lack it.
 """
 
 import functools
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
+import pyarrow.compute as pc
 import xxhash
 from numpy.typing import NDArray
 
@@ -22,56 +24,57 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import LOGGED_EVENT_SCHEMA, Action
-from coengage.log.packed_blocks import PACKED_SCHEMA, convert_record_batch, pack_blocks, unpack_blocks, wrap_array
+from coengage.log.legacy_directives import ACTION_NAMES
+from coengage.log.packed_blocks import PACKED_SCHEMA, convert_record_batch, pack_blocks, unpack_blocks
+from coengage.log.parquet_blocks import decode_parquet, encode_parquet
+from coengage.log.records import ROW_SCHEMAS, RecordType
 
 WRITTEN_DIRECTORY, MERGED_DIRECTORY = "log", "merged"  # The first component of a segment's file name.
-
-ROW_SCHEMA = LOGGED_EVENT_SCHEMA.append(pa.field("slot", pa.uint8()))
-
-# In blocks, `event_type` is an index into the descriptor's `event_types`.
-_TYPE_COLUMN = ROW_SCHEMA.get_field_index("event_type")
-_MERGED_SCHEMA = pa.schema(
-    field.with_nullable(False) for field in ROW_SCHEMA.set(_TYPE_COLUMN, PACKED_SCHEMA.field("event_type"))
-)
-_PARQUET_ENCODINGS = {
-    "user_id": "DELTA_LENGTH_BYTE_ARRAY",
-    "item_id": "DELTA_LENGTH_BYTE_ARRAY",
-    "timestamp": "DELTA_BINARY_PACKED",
-    "offset": "DELTA_BINARY_PACKED",
-    "acknowledged_at": "DELTA_BINARY_PACKED",
-}
 _INDEX_ENTRY = struct.Struct("<II")  # A block's end position and checksum.
+
+_Columns: TypeAlias = dict[str, pa.Array]
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
-    """The descriptor that etcd stores. The offset ranges of event segments are disjoint, as are those of directives."""
+    """The descriptor that etcd stores. The offset ranges of the segments of one record type are disjoint."""
 
-    format_version: Literal[1, 2]  # They differ only in the blocks of unmerged segments.
+    format_version: Literal[1, 2, 3]  # Version 2 introduced packed blocks, and version 3 record types.
     name: str
     size: int
     checksum: str
     block_index: bytes
-    event_types: tuple[str, ...]
-    holds_directives: bool
+    event_types: tuple[str, ...]  # In blocks, `event_type` is an index into these names.
+    stored_type: RecordType | bool  # In format versions 1 and 2, whether the rows are directives.
     holds_live_events: bool
     row_count: int
     decoded_size: int  # Bytes before compression.
     acknowledged_at: int  # The latest of its rows.
     first_offset: int = 0  # A writer stores 0 for both offsets: they are the commit's revision.
     last_offset: int = 0
+    first_user_id_offset: int = 0  # The lowest offset of a merged deletion whose `user_id` is not erased, or 0.
+
+    @property
+    def record_type(self) -> RecordType:
+        if isinstance(self.stored_type, bool):
+            return RecordType.DIRECTIVE if self.stored_type else RecordType.EVENT
+        return self.stored_type
 
     @property
     def is_merged(self) -> bool:
         return self.name.startswith(MERGED_DIRECTORY)
 
     @property
-    def holds_deletions(self) -> bool:
-        return self.holds_directives and Action.DELETE_USER.name in self.event_types
+    def is_packed(self) -> bool:
+        return not self.is_merged and self.record_type in (RecordType.EVENT, RecordType.DIRECTIVE)
 
     @property
     def block_width(self) -> int:
         return SLOT_COUNT * _INDEX_ENTRY.size // len(self.block_index)
+
+    def holds_records(self, record_type: RecordType) -> bool:
+        if self.record_type == RecordType.DIRECTIVE:
+            return any(name in self.event_types for name in ACTION_NAMES.get(record_type, ()))
+        return self.record_type == record_type
 
     def get_file(self, addresses: Sequence[str]) -> FileReference:
         return FileReference(self.name, self.size, self.checksum, tuple(addresses))
@@ -105,6 +108,14 @@ class Block(NamedTuple):
             raise CorruptFileError(f"bytes {self.start}:{self.end} of segment {self.segment.name} fail their checksum")
 
 
+_COLUMN_DEFAULTS: dict[str, Callable[[Segment], object]] = {
+    "offset": lambda segment: segment.last_offset,
+    "acknowledged_at": lambda segment: segment.acknowledged_at,
+    "backfill": lambda segment: not segment.holds_live_events,
+    "is_legacy": lambda segment: segment.format_version < 3,
+}
+
+
 def choose_block_width(row_count: int) -> int:
     """Return the slots per block. Narrow blocks make range reads exact, but each block has a fixed cost."""
     return SLOT_COUNT if row_count < 512 else 16 if row_count < 262_144 else 1
@@ -114,52 +125,98 @@ def unite_event_types(name_lists: Iterable[Iterable[str]]) -> tuple[str, ...]:
     return tuple({name: None for names in name_lists for name in names})
 
 
-def describe_blocks(name: str, blocks: Sequence[Buffer]) -> tuple[Literal[2], str, int, str, bytes]:
+def describe_blocks(name: str, blocks: Sequence[Buffer]) -> tuple[Literal[3], str, int, str, bytes]:
     """Return the leading fields of the descriptor of a file that consists of `blocks`."""
     end, entries = 0, []
     for block in blocks:
         end += len(block)
         entries.append(_INDEX_ENTRY.pack(end, _compute_block_checksum(block)))
-    return 2, name, end, compute_checksum(blocks), b"".join(entries)
+    return 3, name, end, compute_checksum(blocks), b"".join(entries)
 
 
 def encode_blocks(
-    rows: pa.Table, event_types: tuple[str, ...], slots: range, block_width: int, *, is_merged: bool
+    rows: pa.Table, event_types: tuple[str, ...], slots: range, block_width: int, *, is_packed: bool = False
 ) -> list[Buffer]:
     """Return one block for each `block_width` of `slots`. Rows keep their order within a block."""
     if rows.num_rows == 0:
         return [b""] * (len(slots) // block_width)
-    schema = _MERGED_SCHEMA if is_merged else PACKED_SCHEMA
-    columns = [column.chunk(0) for column in rows.select(schema.names).combine_chunks().columns]
-    types = columns[_TYPE_COLUMN]
-    columns[_TYPE_COLUMN] = _remap_types(types.indices, tuple(types.dictionary.to_pylist()), event_types)
-    batch = pa.RecordBatch.from_arrays(columns, schema=schema)
+    (batch,) = (rows.select(PACKED_SCHEMA.names) if is_packed else rows).combine_chunks().to_batches()
+    if (type_index := batch.schema.get_field_index("event_type")) >= 0:
+        types = batch[type_index]
+        indexes = _remap_types(types.indices, tuple(types.dictionary.to_pylist()), event_types)
+        batch = batch.set_column(type_index, "event_type", indexes)
     bounds = np.array([0, len(batch)])
     if block_width < len(slots):
         block_indexes = (batch["slot"].to_numpy() - slots.start) // block_width
         batch = batch.take(np.argsort(block_indexes, kind="stable"))
         bounds = compute_offsets(np.bincount(block_indexes, minlength=len(slots) // block_width))
-    if not is_merged:
+    if is_packed:
         return pack_blocks(batch, bounds)
-    return [_encode_parquet(batch[start:end]) if end > start else b"" for start, end in pairwise(bounds.tolist())]
+    return [encode_parquet(batch[start:end]) if end > start else b"" for start, end in pairwise(bounds.tolist())]
+
+
+class MergedSegmentEncoder:
+    """Encodes a merged segment in parts, whose slot ranges must be consecutive and cover all slots."""
+
+    def __init__(self, record_type: RecordType, event_types: tuple[str, ...], block_width: int) -> None:
+        self._record_type, self._event_types, self._block_width = record_type, event_types, block_width
+        self._blocks: list[Buffer] = []
+        self.row_count = self._acknowledged_at = 0
+        self._holds_live_events = False
+        self._user_id_offsets: list[int | None] = []
+
+    def add_rows(self, rows: pa.Table, slots: range) -> None:
+        self._blocks += encode_blocks(rows, self._event_types, slots, self._block_width)
+        self.row_count += len(rows)
+        self._acknowledged_at = max(self._acknowledged_at, pc.max(rows["acknowledged_at"]).as_py() or 0)
+        if self._record_type == RecordType.EVENT:
+            self._holds_live_events |= not pc.all(rows["backfill"], min_count=0).as_py()
+        elif self._record_type == RecordType.DELETION:
+            self._user_id_offsets.append(pc.min(rows["offset"].filter(pc.not_equal(rows["user_id"], ""))).as_py())
+
+    def finish_segment(
+        self, name: str, decoded_size: int, first_offset: int, last_offset: int
+    ) -> tuple[Segment, list[Buffer]]:
+        segment = Segment(
+            *describe_blocks(name, self._blocks),
+            event_types=self._event_types,
+            stored_type=self._record_type,
+            holds_live_events=self._holds_live_events,
+            row_count=self.row_count,
+            decoded_size=decoded_size,
+            acknowledged_at=self._acknowledged_at,
+            first_offset=first_offset,
+            last_offset=last_offset,
+            first_user_id_offset=min(filter(None, self._user_id_offsets), default=0),
+        )
+        return segment, self._blocks
+
+
+def encode_merged_segment(name: str, record_type: RecordType, rows: pa.Table) -> tuple[Segment, list[Buffer]]:
+    """Encode at least one row in ROW_SCHEMAS[record_type]. The descriptor's offsets and time are those of the rows."""
+    type_chunks = rows["event_type"].chunks if record_type == RecordType.EVENT else ()
+    event_types = unite_event_types(chunk.dictionary.to_pylist() for chunk in type_chunks)
+    encoder = MergedSegmentEncoder(record_type, event_types, choose_block_width(len(rows)))
+    encoder.add_rows(rows, range(SLOT_COUNT))
+    return encoder.finish_segment(name, rows.nbytes, pc.min(rows["offset"]).as_py(), pc.max(rows["offset"]).as_py())
 
 
 def decode_blocks(blocks: Sequence[Block], contents: Sequence[Buffer], slots: range) -> pa.Table:
-    """Return the rows in `slots`, in ROW_SCHEMA. The blocks are either all merged or all not."""
+    """Return the rows in `slots`, in ROW_SCHEMAS. All blocks have the same `record_type` and `is_packed`."""
     if not blocks:
-        return ROW_SCHEMA.empty_table()
+        return ROW_SCHEMAS[RecordType.EVENT].empty_table()
     segments = [block.segment for block in blocks]
-    event_types = unite_event_types(dict.fromkeys(segment.event_types for segment in segments))
-    columns, row_counts = _decode_parquet(contents) if segments[0].is_merged else _decode_packed(segments, contents)
-    indexes, slot_column = columns[_TYPE_COLUMN], columns[-1]
-    if any(segment.event_types != event_types for segment in segments):
-        parts = zip(segments, pairwise(compute_offsets(row_counts).tolist()), strict=True)
-        indexes = pa.concat_arrays(
-            [_remap_types(indexes[start:end], segment.event_types, event_types) for segment, (start, end) in parts]
-        )
-    columns[_TYPE_COLUMN] = pa.DictionaryArray.from_arrays(indexes, _create_dictionary(event_types), safe=False)
-    rows = pa.Table.from_arrays(columns, schema=ROW_SCHEMA)
-    row_slots = slot_column.to_numpy()
+    columns, row_counts = (_decode_packed if segments[0].is_packed else _decode_parquet)(segments, contents)
+    if (indexes := columns.get("event_type")) is not None:
+        event_types = unite_event_types(dict.fromkeys(segment.event_types for segment in segments))
+        if any(segment.event_types != event_types for segment in segments):
+            parts = zip(segments, pairwise(compute_offsets(row_counts).tolist()), strict=True)
+            indexes = pa.concat_arrays(
+                [_remap_types(indexes[start:end], segment.event_types, event_types) for segment, (start, end) in parts]
+            )
+        columns["event_type"] = pa.DictionaryArray.from_arrays(indexes, _create_dictionary(event_types), safe=False)
+    rows = pa.table(columns, schema=ROW_SCHEMAS[segments[0].record_type])
+    row_slots = columns["slot"].to_numpy()
     if row_slots.min() >= slots.start and row_slots.max() < slots.stop:
         return rows
     return rows.filter((row_slots >= slots.start) & (row_slots < slots.stop))
@@ -180,37 +237,28 @@ def _create_dictionary(event_types: tuple[str, ...]) -> pa.StringArray:
     return pa.array(event_types, pa.string())
 
 
-def _encode_parquet(batch: pa.RecordBatch) -> Buffer:
-    sink = pa.BufferOutputStream()
-    pq.write_table(
-        pa.Table.from_batches([batch]),
-        sink,
-        compression="zstd",
-        use_dictionary=["event_type", "slot"],
-        column_encoding=_PARQUET_ENCODINGS,
-        write_statistics=False,
-        store_schema=False,
-    )
-    return sink.getvalue().to_pybytes()
+def _fill_defaults(columns: _Columns, segments: Sequence[Segment], row_counts: NDArray[np.int64] | int) -> _Columns:
+    """Add the columns that the blocks lack. Each of `segments` has contributed its element of `row_counts`."""
+    for name in ROW_SCHEMAS[segments[0].record_type].names:
+        if name not in columns:
+            columns[name] = pa.array(np.array(list(map(_COLUMN_DEFAULTS[name], segments))).repeat(row_counts))
+    return columns
 
 
-def _decode_parquet(contents: Sequence[Buffer]) -> tuple[list[pa.Array], NDArray[np.int64]]:
-    files = (pq.ParquetFile(pa.BufferReader(pa.py_buffer(data)), pre_buffer=False) for data in contents)
-    tables = [file.read(use_threads=False) for file in files]
-    columns = [column.chunk(0) for column in pa.concat_tables(tables).combine_chunks().columns]
-    return columns, np.array([len(table) for table in tables])
+def _decode_parquet(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[_Columns, NDArray[np.int64]]:
+    parts = [
+        _fill_defaults(columns, [segment], len(columns["slot"]))
+        for segment, columns in zip(segments, map(decode_parquet, contents), strict=True)
+    ]
+    row_counts = np.array([len(part["slot"]) for part in parts])
+    return {name: pa.concat_arrays([part[name] for part in parts]) for name in parts[0]}, row_counts
 
 
-def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[list[pa.Array], NDArray[np.int64]]:
-    (*columns, slot_column), row_counts = unpack_blocks(
+def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[_Columns, NDArray[np.int64]]:
+    columns, row_counts = unpack_blocks(
         [
             convert_record_batch(data) if segment.format_version == 1 else data
             for segment, data in zip(segments, contents, strict=True)
         ]
     )
-    columns += [
-        wrap_array(np.array([segment.last_offset for segment in segments]).repeat(row_counts), pa.int64()),
-        wrap_array(np.array([segment.acknowledged_at for segment in segments]).repeat(row_counts), pa.int64()),
-        pa.array(np.array([not segment.holds_live_events for segment in segments]).repeat(row_counts)),
-    ]
-    return [*columns, slot_column], row_counts
+    return _fill_defaults(dict(zip(PACKED_SCHEMA.names, columns, strict=True)), segments, row_counts), row_counts

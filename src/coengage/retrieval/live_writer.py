@@ -1,16 +1,14 @@
-"""Applies the log's events and directives to a shard's live state."""
+"""Applies the log's events, hides and deletions to a shard's live state."""
 
 from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.core.errors import UnavailableError
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import Rows
-from coengage.events.schema import Action
 from coengage.index.formats import ITEM_IDS, NO_INDEX, USER_IDS, compute_seed_levels
 from coengage.index.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE
 from coengage.index.texts import encode_texts
@@ -31,8 +29,6 @@ class LiveWriter:
         self._context["lookups"] = engine.shard.allocator.allocate(LOOKUP_SIZE * LOOKUP_BLOCK_SIZE)
         self._clock = self._live_state.get_counter("clock")
         self._type_numbers: dict[str, int] = {}
-        self._deletion_offsets: dict[str, int] = {}
-        self._last_deletion_offset = -1
 
     def set_clock(self, now_ms: int) -> None:
         """Set the time by which all readers expire pool entries."""
@@ -53,7 +49,7 @@ class LiveWriter:
             return lambda: None
         events = events.combine_chunks()
         offsets, timestamps = events["offset"].to_numpy(), events["timestamp"].to_numpy()
-        rows = np.flatnonzero(~events["backfill"].to_numpy() & self._find_undeleted(events, offsets))
+        rows = np.flatnonzero(~events["backfill"].to_numpy())
         if len(rows) == 0:
             return lambda: None
         rows = rows[np.lexsort((timestamps[rows], offsets[rows]))]
@@ -74,24 +70,19 @@ class LiveWriter:
             get_address(item_texts),
         )
 
-    def apply_directives(self, directives: pa.Table) -> Exchange[None]:
-        """Apply directives in DIRECTIVE_SCHEMA, before any event with a higher offset."""
-        if directives.num_rows == 0:
-            return
-        is_hidden, deletion_offsets = {}, {}
-        for directive in directives.sort_by("offset").to_pylist():
-            if directive["action"] != Action.DELETE_USER:
-                is_hidden[directive["id"]] = directive["action"] == Action.HIDE_ITEM
-            elif directive["offset"] > self._deletion_offsets.get(directive["id"], -1):
-                deletion_offsets[directive["id"]] = directive["offset"]
-        item_ids, user_ids = (Rows.from_buffers([key.encode() for key in ids]) for ids in (is_hidden, deletion_offsets))
-        item_indexes = (yield from self._shard.find_nodes(ITEM_IDS, item_ids))["index"].tolist()
-        user_indexes = (yield from self._shard.find_nodes(USER_IDS, user_ids))["index"].tolist()
-        for (item_id, value), index in zip(is_hidden.items(), item_indexes, strict=True):
-            self._set_hidden(item_id, index, value)
+    def apply_hides(self, hides: pa.Table) -> Exchange[None]:
+        """Apply rows in HIDE_SCHEMA, in their order."""
+        indexes = (yield from self._shard.find_nodes(ITEM_IDS, _copy_ids(hides["item_id"])))["index"].tolist()
+        for hide, index in zip(hides.to_pylist(), indexes, strict=True):
+            self._set_hidden(hide["item_id"], index, hide["is_hidden"])
+
+    def apply_deletions(self, deletions: pa.Table) -> Exchange[None]:
+        """Apply rows in DELETION_SCHEMA that follow the version's log cut, before any event with a higher offset."""
+        user_ids = _copy_ids(deletions["user_id"])
+        indexes = (yield from self._shard.find_nodes(USER_IDS, user_ids))["index"].tolist()
         slots = get_slots(hash_rows(user_ids, 0)).tolist()
-        for (user_id, offset), index, slot in zip(deletion_offsets.items(), user_indexes, slots, strict=True):
-            self._delete_user(user_id, index, slot, offset)
+        for user_id, index, slot in zip(deletions["user_id"].to_pylist(), indexes, slots, strict=True):
+            self._delete_user(user_id, index, slot)
 
     def _set_hidden(self, item_id: str, index: int, is_hidden: bool) -> None:
         if index != NO_INDEX:
@@ -103,13 +94,11 @@ class LiveWriter:
             was_hidden = set_new_item_hidden(self._live_state.address, get_address(text), is_hidden)
         self._live_state.get_counter("hidden_count")[0] += is_hidden - was_hidden
 
-    def _delete_user(self, user_id: str, index: int, slot: int, offset: int) -> None:
+    def _delete_user(self, user_id: str, index: int, slot: int) -> None:
         if slot in self._shard.slots:
             text = _encode_text(user_id)
             remove_live_user(self._shard.context_address, get_address(text))
-            self._deletion_offsets[user_id] = offset
-            self._last_deletion_offset = max(self._last_deletion_offset, offset)
-        if index != NO_INDEX and offset > self._shard.manifest.log_offset:
+        if index != NO_INDEX:
             self._live_state.get_counter("deleted_count")[0] += not self._exchange_bit("deleted_users", index, True)
 
     def _exchange_bit(self, name: str, index: int, value: bool) -> bool:
@@ -117,12 +106,6 @@ class LiveWriter:
         byte = int(bitmap[index >> 3])
         bitmap[index >> 3] = byte | mask if value else byte & ~mask
         return byte & mask != 0
-
-    def _find_undeleted(self, events: pa.Table, offsets: NDArray[np.int64]) -> NDArray[np.bool_] | bool:
-        if offsets.min() > self._last_deletion_offset:
-            return True
-        positions = pc.index_in(events["user_id"], pa.array(list(self._deletion_offsets))).fill_null(-1)
-        return offsets > np.array([*self._deletion_offsets.values(), -1])[positions.to_numpy()]
 
     def _encode_types(
         self, types: pa.DictionaryArray, rows: NDArray[np.int64]
@@ -132,6 +115,10 @@ class LiveWriter:
         numbers = np.array([self._type_numbers.setdefault(name, len(self._type_numbers)) for name in names])
         levels = compute_seed_levels([self._shard.manifest.event_weights.get(name, 1.0) for name in names])
         return numbers.astype(np.uint8)[indexes], levels[indexes]
+
+
+def _copy_ids(ids: pa.ChunkedArray) -> Rows:
+    return Rows.from_buffers(ids.cast(pa.binary()).to_pylist())
 
 
 def _encode_text(node_id: str) -> memoryview:

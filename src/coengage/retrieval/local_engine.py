@@ -87,10 +87,15 @@ class LocalEngine:
         for shard, writer in enumerate(self._writers):
             self.run(writer.apply_events(events.filter(shards == shard), now_ms))
 
-    def apply_directives(self, directives: pa.Table) -> None:
+    def apply_hides(self, hides: pa.Table) -> None:
         self._front.expire_trending()
         for writer in self._writers:
-            self.run(writer.apply_directives(directives))
+            self.run(writer.apply_hides(hides))
+
+    def apply_deletions(self, deletions: pa.Table) -> None:
+        self._front.expire_trending()
+        for writer in self._writers:
+            self.run(writer.apply_deletions(deletions))
 
     def _set_clock(self, now_ms: int) -> None:
         for writer in self._writers:

@@ -6,7 +6,7 @@ import math
 import time
 from collections import deque
 from statistics import median_high, median_low
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 import msgspec
 import structlog
@@ -33,6 +33,10 @@ class ClusterTime(NamedTuple):
     earliest_ms: int
     latest_ms: int
     expiry_ms: int  # Data expires by this time: `earliest_ms` without the forward steps of the last two minutes.
+
+    def estimate_time(self) -> int:
+        """Return this machine's time, limited to the bounds. It is exact even after a slow round trip."""
+        return min(max(time.time_ns() // 1_000_000, self.earliest_ms), self.latest_ms)
 
 
 class _Offsets(NamedTuple):
@@ -80,6 +84,20 @@ class ClusterClock:
             await self._synchronize_offsets()
         elif read_clock() - self._synced_at >= _SYNC_INTERVAL and not self._lock.locked():
             start_task(self._synchronize_in_background())  # A busy writer's commits don't wait for it.
+        return self._get_time()
+
+    def estimate_time(self) -> int:
+        """Return Unix milliseconds without waiting: this machine's time, corrected by a recent synchronization."""
+        is_synchronized = read_clock() - self._synced_at < _MAX_SYNC_AGE
+        return self._get_time().estimate_time() if is_synchronized else time.time_ns() // 1_000_000
+
+    async def run(self) -> NoReturn:
+        """Keep `estimate_time` synchronized."""
+        while True:
+            await self._synchronize_in_background()
+            await asyncio.sleep(_SYNC_INTERVAL)
+
+    def _get_time(self) -> ClusterTime:
         return ClusterTime(*(int(1000 * (read_clock() + offset)) for offset in self._offsets))
 
     async def _synchronize_in_background(self) -> None:

@@ -1,30 +1,31 @@
 """The controller's changes to the catalog: merges, removal of deleted users' events, and retention."""
 
 import asyncio
-import itertools
+import contextlib
 import random
-import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
+import msgspec
 import structlog
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put
 from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
-from coengage.log.epoch import end_epoch, start_epoch
-from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT, plan_merges
+from coengage.log.epoch import Epoch, end_epoch, start_epoch
+from coengage.log.hash_key import get_hash_key
+from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT, plan_conversion, plan_merges
+from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state, read_erasure_state
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import request_merge
 from coengage.log.reader import Window
+from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, Segment
 from coengage.transport.cluster_clock import ClusterClock
 
-PURGED_KEY = "/log/purged"  # The decimal offset up to which all deleted users' events are physically removed.
 _MERGES_PER_NODE = 2
 _PURGES_PER_NODE = 4  # Segments per call, so that a purge of the whole log doesn't hold up merges.
-_PURGE_DUTY_CYCLE = 0.2
 
 logger = structlog.get_logger(__name__)
 
@@ -33,10 +34,7 @@ class Compactor:
     def __init__(self, config: Config, etcd: EtcdClient, fence: Compare, clock: ClusterClock) -> None:
         self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
         self.output_names: set[str] = set()  # Of the running merges.
-        self._purged_offset = 0
-        self._next_purge_time = 0.0
-        self._purge_target = 0  # The running purge applies the deletions up to this offset.
-        self._purge_cursor = 0  # It has finished the events up to this offset.
+        self._purged_offset = self._retained_offset = 0
 
     async def compact_log(
         self,
@@ -49,34 +47,35 @@ class Compactor:
     ) -> None:
         """Have the nodes at `addresses` merge segments up to `settled_offset`, and all up to `overdue_offset`."""
         catalog = await self._expire_segments(catalog, retained_offset)
+        self._retained_offset = retained_offset
         runs = []
-        for segments in (catalog.directive_segments, catalog.event_segments):
+        for record_type in RecordType:
+            segments = [segment for segment in catalog.segments if segment.record_type == record_type]
             settled_segments = [segment for segment in segments if segment.last_offset <= settled_offset]
-            runs += plan_merges(settled_segments, overdue_offset)
-        await self._replace_runs(catalog, addresses, runs, None)
-        if _select_deletion_segments(catalog, self._purged_offset) and time.monotonic() >= self._next_purge_time:
-            start_time = time.monotonic()
-            await self._purge_deleted_users(await read_catalog(self._etcd) if runs else catalog, addresses)
-            self._next_purge_time = start_time + (time.monotonic() - start_time) / _PURGE_DUTY_CYCLE
+            is_legacy = record_type == RecordType.DIRECTIVE
+            runs += plan_conversion(settled_segments) if is_legacy else plan_merges(settled_segments, overdue_offset)
+        planned_names = {segment.name for run in runs for segment in run}
+        for segment in catalog.deletion_segments:
+            if 0 < segment.first_user_id_offset <= retained_offset and segment.name not in planned_names:
+                runs.append([segment])
+        await self._replace_runs(catalog, addresses, runs, is_purge=False)
+        if Window(self._purged_offset).select_segments(catalog.deletion_segments):
+            await self._continue_erasure(await read_catalog(self._etcd) if runs else catalog, addresses)
 
-    async def _purge_deleted_users(self, catalog: Catalog, addresses: Sequence[str]) -> None:
-        """Continue to rewrite the segments that hold events of deleted users, oldest first."""
-        item = await self._etcd.get(PURGED_KEY)
-        self._purged_offset = int(item.value) if item else 0
-        deletion_segments = _select_deletion_segments(catalog, self._purged_offset)
-        if not deletion_segments:
-            return
-        if self._purge_target <= self._purged_offset:
-            self._purge_target, self._purge_cursor = deletion_segments[-1].last_offset, 0
-        unfinished_segments = Window(self._purge_cursor).select_segments(catalog.event_segments)
-        remaining = [segment for segment in unfinished_segments if segment.first_offset < self._purge_target]
-        if not remaining:
-            await self._etcd.txn([self._fence], [Put(PURGED_KEY, b"%d" % self._purge_target)], idempotent=True)
-        # The purge waits at an unmerged segment until it is merged.
-        merged_segments = itertools.takewhile(lambda segment: segment.is_merged, remaining)
-        runs = [[segment] for segment in itertools.islice(merged_segments, _PURGES_PER_NODE * len(addresses))]
-        if runs and await self._replace_runs(catalog, addresses, runs, self._purged_offset):
-            self._purge_cursor = runs[-1][0].last_offset
+    async def _continue_erasure(self, catalog: Catalog, addresses: Sequence[str]) -> None:
+        """Rewrite the due segments that hold events of deleted users, oldest first."""
+        now_ms, period = (await self._clock.read_time()).earliest_ms, self._config.log.erasure_period
+        stored_state = await read_erasure_state(self._etcd)
+        if (state := stored_state.advance_pass(catalog, now_ms, period)) != stored_state:
+            await self._save_erasure_state(state)
+        self._purged_offset = state.purged_offset
+        segments = state.select_due_segments(catalog, now_ms, period)[: _PURGES_PER_NODE * len(addresses)]
+        runs = [[segment] for segment in segments]
+        if runs and await self._replace_runs(catalog, addresses, runs, is_purge=True):
+            await self._save_erasure_state(msgspec.structs.replace(state, cursor=segments[-1].last_offset))
+
+    async def _save_erasure_state(self, state: ErasureState) -> None:
+        await self._etcd.txn([self._fence], [encode_erasure_state(state)], idempotent=True)
 
     async def _expire_segments(self, catalog: Catalog, retained_offset: int) -> Catalog:
         """Remove the segments that are past retention, and that no build or replay from `retained_offset` reads."""
@@ -86,22 +85,23 @@ class Compactor:
         max_age = max(retention, history_window, self._config.serving.pool_window)
         start_time_ms = (await self._clock.read_time()).expiry_ms - max_age * 1000
         retained = Window(retained_offset, start_time_ms).select_segments(catalog.event_segments)
-        deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in set(catalog.event_segments) - set(retained)]
+        expired = set(catalog.event_segments) - set(retained)
+        deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in expired]
         for start in range(0, len(deletions), MAX_INPUT_COUNT):
             await self._etcd.txn([self._fence], deletions[start : start + MAX_INPUT_COUNT], idempotent=True)
-        return catalog._replace(event_segments=retained)
+        return catalog._replace(segments=[segment for segment in catalog.segments if segment not in expired])
 
     async def _replace_runs(
-        self, catalog: Catalog, addresses: Sequence[str], runs: list[list[Segment]], purged_offset: int | None
+        self, catalog: Catalog, addresses: Sequence[str], runs: list[list[Segment]], *, is_purge: bool
     ) -> bool:
         """Merge the runs, and return whether all succeeded."""
-        pending_runs = deque(runs)
+        pending_runs, deletion_segments = deque(runs), catalog.deletion_segments
 
         async def use_node(address: str) -> None:
             while pending_runs:
                 run = pending_runs.popleft()
                 try:
-                    await self._replace_run(catalog, address, run, purged_offset)
+                    await self._replace_run(address, await self._create_request(run, deletion_segments, is_purge))
                 except UnavailableError as error:
                     logger.warning("segment merge failed", address=address, error=str(error))
                     pending_runs.append(run)
@@ -113,25 +113,48 @@ class Compactor:
         await asyncio.gather(*map(use_node, ordered_addresses))
         return not pending_runs
 
-    async def _replace_run(self, catalog: Catalog, address: str, run: list[Segment], purged_offset: int | None) -> None:
+    async def _create_request(
+        self, run: list[Segment], deletion_segments: list[Segment], is_purge: bool
+    ) -> MergeRequest:
+        """Return a request that lacks its output's name and record type."""
+        hash_key = await get_hash_key(self._etcd) if deletion_segments else b""
+        # An event's first merge applies the deletions that precede the event.
+        applied_offset = max(run[0].first_offset, self._purged_offset) if run[0].is_merged else 0
+        unapplied = Window(applied_offset).select_segments(deletion_segments)
+        purged_offset = self._purged_offset if is_purge else None
+        return MergeRequest("", run, unapplied, purged_offset, hash_key=hash_key, retained_offset=self._retained_offset)
+
+    async def _replace_run(self, address: str, request: MergeRequest) -> None:
+        """Replace the inputs by one segment per record type, in one transaction. Only directives have two types."""
+        run = request.inputs
+        record_types = [kind for kind in RecordType if any(segment.holds_records(kind) for segment in run)]
+        async with contextlib.AsyncExitStack() as stack:
+            epochs = [await stack.enter_async_context(self._reserve_output()) for _ in record_types]
+            outputs = []
+            for epoch, record_type in zip(epochs, record_types, strict=True):
+                name = epoch.get_next_name(MERGED_DIRECTORY)
+                typed_request = msgspec.structs.replace(request, name=name, record_type=record_type)
+                if not (output := await request_merge(self._config, address, typed_request)):
+                    return
+                outputs.append(output)
+            keys = [SEGMENTS_PREFIX + replaced.name for replaced in run]
+            conditions = [self._fence, *(Compare(key, "version", ">", 0) for key in keys)]
+            conditions += [epoch.unchanged_condition for epoch in epochs[1:]]
+            puts = [Put(SEGMENTS_PREFIX + output.name, msgspec.msgpack.encode(output)) for output in outputs[1:]]
+            await epochs[0].commit_segment(self._etcd, outputs[0], [*puts, *map(Delete, keys)], conditions)
+            for output in outputs:
+                logger.info("merged segments", input_count=len(run), row_count=output.row_count, size=output.size)
+
+    @contextlib.asynccontextmanager
+    async def _reserve_output(self) -> AsyncIterator[Epoch]:
+        """Yield an epoch, whose next merged file is safe from garbage collection until exit."""
         epoch = await start_epoch(self._etcd)
-        deletion_segments = _select_deletion_segments(catalog, max(run[0].first_offset, purged_offset or 0))
-        request = MergeRequest(epoch.get_next_name(MERGED_DIRECTORY), run, deletion_segments, purged_offset)
-        self.output_names.add(request.name)
+        self.output_names.add(name := epoch.get_next_name(MERGED_DIRECTORY))
         try:
-            if segment := await request_merge(self._config, address, request):
-                keys = [SEGMENTS_PREFIX + replaced.name for replaced in run]
-                conditions = [self._fence, *(Compare(key, "version", ">", 0) for key in keys)]
-                await epoch.commit_segment(self._etcd, segment, [Delete(key) for key in keys], conditions)
-                logger.info("merged segments", input_count=len(run), row_count=segment.row_count, size=segment.size)
+            yield epoch
         except UnavailableError:
             await end_epoch(self._etcd, epoch)
             raise
         finally:
-            self.output_names.remove(request.name)
+            self.output_names.remove(name)
         await end_epoch(self._etcd, epoch)
-
-
-def _select_deletion_segments(catalog: Catalog, after_offset: int) -> list[Segment]:
-    segments = Window(after_offset).select_segments(catalog.directive_segments)
-    return [segment for segment in segments if segment.holds_deletions]

@@ -30,6 +30,11 @@ def plan_merges(segments: Sequence[Segment], overdue_offset: int) -> list[list[S
     return [*runs, *itertools.islice(_plan_old_runs(old_segments), 1)]
 
 
+def plan_conversion(directive_segments: Sequence[Segment]) -> list[list[Segment]]:
+    """Return the next run of directive segments to convert to typed records, if any is left."""
+    return [next(_split_runs(directive_segments, MAX_MERGED_BYTES))] if directive_segments else []
+
+
 def _split_runs(segments: Iterable[Segment], max_size: int) -> Iterator[list[Segment]]:
     """Yield the longest runs within `max_size`. Only the last could take more segments."""
     run: list[Segment] = []

@@ -4,13 +4,15 @@ import asyncio
 from collections.abc import Sequence
 
 import msgspec
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
-from coengage.log.directives import decode_directives, remove_deleted, remove_superseded, select_deletions
 from coengage.log.reader import SegmentReader, Window
-from coengage.log.segment import Segment, choose_block_width, describe_blocks, encode_blocks, unite_event_types
+from coengage.log.records import RecordType, remove_superseded
+from coengage.log.segment import MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
+from coengage.log.tombstones import Tombstones, erase_user_ids
 from coengage.transport.files.client import FileClient
 
 _SLOTS_PER_STEP = 16  # Only this many slots of the inputs are decoded at a time.
@@ -22,53 +24,57 @@ class MergeRequest(msgspec.Struct, frozen=True):
     inputs: list[Segment]
     deletion_segments: list[Segment]
     purged_offset: int | None = None  # If set, merge only if a deletion above this offset removes an event.
+    record_type: RecordType = RecordType.EVENT
+    hash_key: bytes = b""
+    retained_offset: int = 0  # No retained version predates the deletions up to this offset, so their IDs are erased.
 
 
 async def merge_segments(
     files: FileClient, storage_nodes: Sequence[str], request: MergeRequest
 ) -> tuple[Segment, list[Buffer]]:
-    """Return the merged segment, without deleted users' events and superseded directives."""
-    inputs = request.inputs
-    event_types = unite_event_types(segment.event_types for segment in inputs)
+    """Return the merged segment, without deleted users' events and superseded records."""
+    inputs, record_type = request.inputs, request.record_type
+    event_types = unite_event_types(segment.event_types for segment in inputs if record_type == RecordType.EVENT)
     input_row_count = sum(segment.row_count for segment in inputs)
     input_size = sum(segment.decoded_size for segment in inputs)
     block_width = choose_block_width(input_row_count)
     step = SLOT_COUNT if input_size <= _SINGLE_STEP_BYTES else max(block_width, _SLOTS_PER_STEP)
-    blocks: list[Buffer] = []
-    row_count = 0
+    encoder = MergedSegmentEncoder(record_type, event_types, block_width)
     for first_slot in range(0, SLOT_COUNT, step):
         slots = range(first_slot, first_slot + step)
         reader = SegmentReader(files, storage_nodes, slots)
-        rows = await reader.read_rows(inputs)
-        if inputs[0].holds_directives:
-            rows = await asyncio.to_thread(remove_superseded, rows)
-        elif request.deletion_segments:
-            rows = await asyncio.to_thread(remove_deleted, rows, await reader.read_deletions(request.deletion_segments))
-        blocks += await asyncio.to_thread(encode_blocks, rows, event_types, slots, block_width, is_merged=True)
-        row_count += len(rows)
-    segment = Segment(
-        *await asyncio.to_thread(describe_blocks, request.name, blocks),
-        event_types=event_types,
-        holds_directives=inputs[0].holds_directives,
-        holds_live_events=any(segment.holds_live_events for segment in inputs),
-        row_count=row_count,
-        decoded_size=input_size * row_count // max(input_row_count, 1),
-        acknowledged_at=max(segment.acknowledged_at for segment in inputs),
-        first_offset=inputs[0].first_offset,
-        last_offset=inputs[-1].last_offset,
-    )
-    return segment, blocks
+        rows = await reader.read_rows(inputs, record_type, request.hash_key)
+        if record_type != RecordType.EVENT:
+            rows = await asyncio.to_thread(remove_superseded, record_type, rows)
+        elif rows.num_rows:
+            # A deletion that precedes all these events, by offset and by timestamp, removes none.
+            window = Window(inputs[0].first_offset, pc.min(rows["timestamp"]).as_py())
+            deletions = await reader.read_deletions(window.select_segments(request.deletion_segments), request.hash_key)
+            rows = await asyncio.to_thread(_remove_deleted, rows, deletions, request.hash_key)
+        if record_type == RecordType.DELETION:
+            rows = erase_user_ids(rows, request.retained_offset)
+        await asyncio.to_thread(encoder.add_rows, rows, slots)
+    size = input_size * encoder.row_count // max(input_row_count, 1)
+    offsets = inputs[0].first_offset, inputs[-1].last_offset
+    return await asyncio.to_thread(encoder.finish_segment, request.name, size, *offsets)
 
 
 async def is_merge_needed(files: FileClient, storage_nodes: Sequence[str], request: MergeRequest) -> bool:
-    """Evaluate the condition of `request.purged_offset`, reading only the slots of the deleted users."""
+    """Evaluate the condition of `request.purged_offset`, reading only the blocks of the deleted users."""
     if request.purged_offset is None:
         return True
-    rows = await SegmentReader(files, storage_nodes, range(SLOT_COUNT)).read_rows(request.deletion_segments)
-    rows = Window(request.purged_offset).select_rows(rows)
-    for slot in pc.unique(rows["slot"]).to_pylist():
-        if deletions := select_deletions(decode_directives(rows.filter(pc.equal(rows["slot"], slot)))):
-            events = await SegmentReader(files, storage_nodes, range(slot, slot + 1)).read_rows(request.inputs)
-            if len(remove_deleted(events, deletions)) < len(events):
-                return True
+    reader = SegmentReader(files, storage_nodes, range(SLOT_COUNT))
+    deletions = await reader.read_deletions(request.deletion_segments, request.hash_key)
+    deletions = Window(request.purged_offset).select_rows(deletions)
+    tombstones = await asyncio.to_thread(Tombstones, request.hash_key, deletions)
+    width = max(segment.block_width for segment in request.inputs)
+    for first_slot in {slot - slot % width for slot in pc.unique(deletions["slot"]).to_pylist()}:
+        reader = SegmentReader(files, storage_nodes, range(first_slot, first_slot + width))
+        events = await reader.read_rows(request.inputs)
+        if len(await asyncio.to_thread(tombstones.remove_deleted, events)) < len(events):
+            return True
     return False
+
+
+def _remove_deleted(events: pa.Table, deletions: pa.Table, hash_key: bytes) -> pa.Table:
+    return Tombstones(hash_key, deletions).remove_deleted(events)

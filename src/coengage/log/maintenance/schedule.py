@@ -1,6 +1,7 @@
 """The schedule of the leading controller's log maintenance."""
 
 import asyncio
+import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
@@ -14,9 +15,10 @@ from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.log.catalog import Catalog
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
+from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.repair import SECONDS_PER_SEGMENT, NodeRepairer, find_missing_segments, list_segment_files
-from coengage.log.status import STATUS_KEY, LogStatus
+from coengage.log.status import STATUS_KEY, ErasureStatus, LogStatus
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
@@ -58,6 +60,7 @@ class _Maintenance:
         self._addresses = config.cluster.storage_nodes
         self._compactor = Compactor(config, etcd, fence, ClusterClock(config, files))
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
+        self._erasure_monitor = ErasureMonitor(config, etcd, files, fence)
         self._repairers = {address: NodeRepairer(files, self._addresses, address) for address in self._addresses}
         self._repair_tasks: dict[str, asyncio.Task[None]] = {}
         self._compaction_task: asyncio.Task[None] | None = None
@@ -85,7 +88,10 @@ class _Maintenance:
             )
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
         self._past_revisions.append(catalog.revision)
-        await self._publish_status(catalog, self._start_repairs(catalog, listings))
+        missing_counts, erasure = self._start_repairs(catalog, listings), None
+        with contextlib.suppress(UnavailableError):  # An unreadable segment must not hide the rest of the status.
+            erasure = await self._erasure_monitor.measure_erasure(catalog, listings)
+        await self._publish_status(catalog, missing_counts, erasure)
 
     def _start_repairs(self, catalog: Catalog, listings: dict[str, dict[str, int]]) -> dict[str, int]:
         """Return the number of segments that each listed node lacks."""
@@ -98,13 +104,16 @@ class _Maintenance:
                 self._repair_tasks[address] = self._tasks.create_task(repair)
         return {address: len(find_missing_segments(segments, listing)) for address, listing in listings.items()}
 
-    async def _publish_status(self, catalog: Catalog, missing_counts: dict[str, int]) -> None:
+    async def _publish_status(
+        self, catalog: Catalog, missing_counts: dict[str, int], erasure: ErasureStatus | None
+    ) -> None:
         status = LogStatus(
             segment_count=len(catalog.segments),
             row_count=sum(segment.row_count for segment in catalog.event_segments),
             byte_count=sum(segment.size for segment in catalog.segments),
             unmerged_byte_count=sum(segment.size for segment in catalog.segments if not segment.is_merged),
             missing_segment_counts={address: missing_counts.get(address) for address in self._addresses},
+            erasure=erasure,
         )
         if status != self._status:
             await self._etcd.txn([self._fence], [Put(STATUS_KEY, msgspec.json.encode(status))], idempotent=True)

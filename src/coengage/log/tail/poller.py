@@ -60,7 +60,7 @@ class EtcdPoller:
         is_complete = len(items) == commit_count - self._commit_count and self._revision == after_revision
         self._revision, self._commit_count = result.revision, commit_count
         if not after_revision:
-            return Poll(self._started_at, result.revision, Catalog(result.revision, [], []))
+            return Poll(self._started_at, result.revision, Catalog(result.revision, []))
         if is_complete:
             return Poll(self._started_at, after_revision, decode_catalog(result.revision, items.values()))
         return Poll(self._started_at, after_revision, await read_catalog(self._etcd, after_revision))

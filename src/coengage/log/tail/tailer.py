@@ -1,9 +1,10 @@
-"""Replay and tailing of the live events of a range of slots, and of all directives."""
+"""Replay and tailing of the live events of a range of slots, and of all hides and deletions."""
 
 import asyncio
 import contextlib
 import functools
 import math
+import weakref
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, NoReturn, Self, TypeAlias
 
@@ -16,27 +17,30 @@ from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
-from coengage.events.schema import LOGGED_EVENT_SCHEMA
+from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.directives import LOGGED_DIRECTIVE_SCHEMA, decode_directives, remove_deleted, select_deletions
 from coengage.log.reader import SegmentReader, Window
+from coengage.log.records import RecordType, remove_superseded
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 from coengage.log.tail.commit_times import PollHistory
 from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
+from coengage.log.tail.tombstone_cache import TombstoneCache
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 MAX_CHUNK_ROWS = 250_000
 _PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
-_NO_DIRECTIVES, _NO_EVENTS = LOGGED_DIRECTIVE_SCHEMA.empty_table(), LOGGED_EVENT_SCHEMA.empty_table()
 
 logger = structlog.get_logger(__name__)
 
 
 class LogChunk(NamedTuple):
-    directives: pa.Table  # LOGGED_DIRECTIVE_SCHEMA. They apply before `events`.
-    events: pa.Table  # LOGGED_EVENT_SCHEMA in offset order, without backfill and without deleted events.
-    read_at: float | None  # If set, the log is applied up to this `read_clock` time once this chunk is.
+    """Hides and deletions apply before `events`. Each table is in offset order."""
+
+    hides: pa.Table = HIDE_SCHEMA.empty_table()  # At most one row per item.
+    deletions: pa.Table = DELETION_SCHEMA.empty_table()  # Of all slots, above the subscription's `log_offset`.
+    events: pa.Table = LOGGED_EVENT_SCHEMA.empty_table()  # Without backfill and without deleted users' events.
+    read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -54,6 +58,7 @@ class LogTailer:
         self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
         self._prefetched: RangeContents = {}
         self._history = PollHistory(config.serving.pool_window, ClusterClock(config, files), clock)
+        self._tombstone_caches = weakref.WeakValueDictionary[range, TombstoneCache]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -66,9 +71,10 @@ class LogTailer:
         """Subscribe to the events above `log_offset` or within the pool window."""
         storage_nodes = self._config.cluster.storage_nodes
         event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched)
-        directive_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
+        record_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
+        tombstones = self._tombstone_caches.setdefault(slots, TombstoneCache(self._etcd, event_reader))
         wait_for_segments = functools.partial(self._wait_for_segments, slots)
-        return Subscription(wait_for_segments, event_reader, directive_reader, log_offset, self._history)
+        return Subscription(wait_for_segments, event_reader, record_reader, tombstones, log_offset, self._history)
 
     async def _wait_for_segments(self, slots: range, after_revision: int) -> Poll:
         self._slot_ranges.add((slots.start, slots.stop))
@@ -94,7 +100,8 @@ class Subscription:
         self,
         wait_for_segments: Callable[[int], Awaitable[Poll]],
         event_reader: SegmentReader,
-        directive_reader: SegmentReader,
+        record_reader: SegmentReader,
+        tombstones: TombstoneCache,
         log_offset: int,
         history: PollHistory,
     ) -> None:
@@ -104,9 +111,10 @@ class Subscription:
         self._replay_count = 0
         self._wait_for_segments, self._history = wait_for_segments, history
         self._window = Window(log_offset)
-        self._event_reader, self._directive_reader = event_reader, directive_reader
-        self._event_offset = self._directive_offset = 0  # Everything up to these offsets is applied.
-        self._deletions = _NO_DIRECTIVES  # The applied deletions above `_event_offset`, newest first.
+        self._event_reader, self._record_reader = event_reader, record_reader
+        self._tombstones = tombstones
+        # The records up to these offsets are applied. The version's build has applied the earlier deletions.
+        self._event_offset, self._hide_offset, self._deletion_offset = 0, 0, log_offset
 
     def start_replay(self) -> None:
         """Treat the next read like the first one, after `apply` has blocked for long. It sets `caught_up` again."""
@@ -122,9 +130,10 @@ class Subscription:
                 if not self._event_offset:
                     self._window = await self._history.create_window(self._window.after_offset)
                 poll = await self._wait_for_segments(self._event_offset)
-                await self._apply_directives(poll.catalog, apply)
+                await self._apply_hides(poll.catalog, apply)
+                await self._apply_deletions(poll.catalog, apply)
                 await self._apply_events(poll.catalog, apply)
-                await apply(LogChunk(_NO_DIRECTIVES, _NO_EVENTS, poll.started_at))
+                await apply(LogChunk(read_at=poll.started_at))
             except UnavailableError as error:
                 logger.warning("cannot read the log", offset=self._event_offset, error=str(error))
             else:
@@ -133,15 +142,25 @@ class Subscription:
                     self.caught_up.set()
                     self._has_priority |= read_clock() - poll.started_at < _PRIORITY_LAG
 
-    async def _apply_directives(self, catalog: Catalog, apply: _Apply) -> None:
-        unapplied = Window(self._directive_offset)
-        if segments := unapplied.select_segments(catalog.directive_segments):
-            rows = await self._directive_reader.read_rows(segments)
-            directives = await asyncio.to_thread(decode_directives, unapplied.select_rows(rows))
-            for chunk in _split_table(directives):
-                await apply(LogChunk(chunk, _NO_EVENTS, None))
-            self._deletions = pa.concat_tables([select_deletions(directives), self._deletions])
-        self._directive_offset = max(self._directive_offset, catalog.revision)
+    async def _apply_hides(self, catalog: Catalog, apply: _Apply) -> None:
+        unapplied = Window(self._hide_offset)
+        if segments := unapplied.select_segments(catalog.hide_segments):
+            rows = unapplied.select_rows(await self._record_reader.read_hides(segments))
+            hides = await asyncio.to_thread(remove_superseded, RecordType.HIDE, rows)
+            for chunk in _split_table(hides.select(HIDE_SCHEMA.names)):
+                await apply(LogChunk(hides=chunk))
+        self._hide_offset = max(self._hide_offset, catalog.revision)
+
+    async def _apply_deletions(self, catalog: Catalog, apply: _Apply) -> None:
+        await self._tombstones.load_deletions(catalog)
+        unapplied = Window(self._deletion_offset)
+        if segments := unapplied.select_segments(catalog.deletion_segments):
+            rows = unapplied.select_rows(await self._record_reader.read_deletions(segments, self._tombstones.hash_key))
+            # An ID is erased only once no retained version predates its deletion.
+            deletions = rows.select(DELETION_SCHEMA.names).filter(pc.not_equal(rows["user_id"], ""))
+            for chunk in _split_table(await asyncio.to_thread(deletions.sort_by, "offset")):
+                await apply(LogChunk(deletions=chunk))
+        self._deletion_offset = max(self._deletion_offset, catalog.revision)
 
     async def _apply_events(self, catalog: Catalog, apply: _Apply) -> None:
         segments = self._window.select_segments(Window(self._event_offset).select_segments(catalog.event_segments))
@@ -151,15 +170,14 @@ class Subscription:
             async for group, rows in groups:
                 if not group or group[0].is_merged:
                     rows = await asyncio.to_thread(self._select_merged_rows, rows)
+                rows = await self._tombstones.remove_deleted(rows)
                 if not self.caught_up.is_set():
                     rows = self._history.correct_times(rows)
-                for chunk in _split_table(remove_deleted(rows, self._deletions).drop_columns("slot")):
-                    await apply(LogChunk(_NO_DIRECTIVES, chunk, None))
+                for chunk in _split_table(rows.select(LOGGED_EVENT_SCHEMA.names)):
+                    await apply(LogChunk(events=chunk))
                 if group:
                     self._event_offset = group[-1].last_offset
         self._event_offset = max(self._event_offset, catalog.revision)
-        if self._event_offset >= self._directive_offset:
-            self._deletions = _NO_DIRECTIVES
 
     def _select_merged_rows(self, rows: pa.Table) -> pa.Table:
         selected_rows = self._window.select_rows(Window(self._event_offset).select_rows(rows))

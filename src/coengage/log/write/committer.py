@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Sequence
-from typing import Literal
+from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -13,6 +13,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
+from coengage.log.records import RecordType
 from coengage.log.restore_state import NO_RESTORE_CONDITION, check_no_restore
 from coengage.log.segment import (
     WRITTEN_DIRECTORY,
@@ -22,13 +23,17 @@ from coengage.log.segment import (
     encode_blocks,
     unite_event_types,
 )
-from coengage.log.write.fence import FencedWrite
+from coengage.log.write.conflict_check import ConflictCheck
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import SYNC_TIMEOUT, ClusterClock
 
 _RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
 
-SegmentKind = Literal["live", "backfill", "directives"]
+
+class SegmentWrite(NamedTuple):
+    segment: Segment  # It has no name and no time yet.
+    content: Buffer  # Separate blocks would take a system call each, for each copy.
+    conflict_check: ConflictCheck | None = None
 
 
 def _choose_written_width(row_count: int) -> int:
@@ -37,24 +42,30 @@ def _choose_written_width(row_count: int) -> int:
 
 
 def encode_segment(
-    rows: pa.Table, kind: SegmentKind, configured_types: Iterable[str], block_width: int | None = None
-) -> tuple[Segment, list[Buffer]]:
-    """Encode one chunk of events with a `slot` column. The descriptor has no name and no time yet."""
-    used_types = rows["event_type"].chunk(0).dictionary.to_pylist()
+    rows: pa.Table,
+    record_type: RecordType = RecordType.EVENT,
+    *,
+    is_live: bool = False,
+    configured_types: Iterable[str] = (),
+    block_width: int | None = None,
+) -> SegmentWrite:
+    """Encode one chunk of records with a `slot` column."""
+    holds_events = record_type == RecordType.EVENT
+    used_types = rows["event_type"].chunk(0).dictionary.to_pylist() if holds_events else ()
     # Readers need not remap the type indexes of segments that list the same types.
-    event_types = unite_event_types([() if kind == "directives" else configured_types, used_types])
-    width = block_width or _choose_written_width(len(rows))
-    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_merged=False)
+    event_types = unite_event_types([configured_types, used_types])
+    width = block_width or (_choose_written_width if holds_events else choose_block_width)(len(rows))
+    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_packed=holds_events)
     segment = Segment(
         *describe_blocks("", blocks),
         event_types=event_types,
-        holds_directives=kind == "directives",
-        holds_live_events=kind == "live",
+        stored_type=record_type,
+        holds_live_events=is_live,
         row_count=len(rows),
-        decoded_size=sum(map(len, blocks)),
+        decoded_size=sum(map(len, blocks)) if holds_events else rows.nbytes,
         acknowledged_at=0,
     )
-    return segment, [b"".join(blocks)]  # Otherwise each block would take a system call at each copy.
+    return SegmentWrite(segment, b"".join(blocks))
 
 
 class Committer:
@@ -94,39 +105,42 @@ class Committer:
         now_ms = max(now.earliest_ms, now.latest_ms - int(1000 * SYNC_TIMEOUT))
         return now_ms - int(1000 * (read_clock() - monotonic_time))
 
-    async def save_segment(self, write: FencedWrite) -> int:
+    async def save_segment(self, write: SegmentWrite) -> int:
         """Return the offset, which is a relay's if that has committed the same events for this epoch."""
         try:
             return await self.attempt_save(write)
         except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
             return await self.attempt_save(write)
 
-    async def attempt_save(self, write: FencedWrite, senders: Sequence[Epoch] = ()) -> int:
+    async def attempt_save(self, write: SegmentWrite, senders: Sequence[Epoch] = ()) -> int:
         """Return the offset. The commit requires that the epochs in `senders` are unchanged, and advances them."""
         if self._epoch is None or not self._is_epoch_usable:
             self._epoch = await start_epoch(self._etcd, self._epoch)
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
-        await self._uploader.upload_file(segment.get_file(self._storage_nodes), write.blocks)
-        acknowledged_at = (await self._clock.read_time()).latest_ms
+        await self._uploader.upload_file(segment.get_file(self._storage_nodes), [write.content])
+        now, check = await self._clock.read_time(), write.conflict_check
+        # A deletion's time is compared with timestamps, so it must be neither early nor late.
+        acknowledged_at = now.estimate_time() if segment.record_type == RecordType.DELETION else now.latest_ms
         segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
         operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
-        if not segment.holds_directives or segment.holds_deletions:
+        if segment.record_type != RecordType.HIDE:
             operations.append(Put(NEWEST_KEY, b""))
-        if segment.holds_directives:
-            operations += write.create_fence(segment.name, acknowledged_at)
+        if check:
+            operations += check.create_marker(segment.name, now.latest_ms)
         operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]
         offset = 0
         while not offset:
+            all_conditions = [*conditions, check.condition] if check else conditions
             try:
                 offset = await self._epoch.commit_segment(
-                    self._etcd, segment, operations, [*conditions, write.condition], self._attach_read()
+                    self._etcd, segment, operations, all_conditions, self._attach_read()
                 )
             except CommitRejectedError:
                 await check_no_restore(self._etcd)
-                if not await write.check_new_fences(self._etcd, self._clock):
+                if not check or not await check.check_new_markers(self._etcd, self._clock):
                     raise
         self._is_epoch_usable = True
         self._commit_count += 1

@@ -1,46 +1,37 @@
-"""Group commit of events and directives."""
+"""A server's appends to the log."""
 
 import asyncio
-import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
-from typing import NoReturn, Self, get_args
+from typing import Self
 
 import pyarrow as pa
-import structlog
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
-from coengage.core.ids import get_slots, hash_ids
-from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient
-from coengage.events.schema import Action
 from coengage.log.cut import read_newest_offset
-from coengage.log.directives import encode_directives
+from coengage.log.hash_key import get_hash_key
+from coengage.log.records import KEY_COLUMNS, RecordType, add_slots
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
-from coengage.log.segment import Segment
+from coengage.log.tombstones import create_deletions
 from coengage.log.write.backpressure import Backpressure
 from coengage.log.write.commit_pacing import TRIAL_SECONDS, CommitPacer
-from coengage.log.write.committer import Committer, SegmentKind, encode_segment
-from coengage.log.write.fence import FencedWrite
+from coengage.log.write.commit_queue import CommitQueue, Group
+from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
+from coengage.log.write.conflict_check import ConflictCheck
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
-MAX_QUEUED_BYTES = 64 << 20
-# No commit starts later than this after a batch arrived: its client has timed out, and may have sent a directive since.
-MAX_BATCH_AGES: dict[SegmentKind, float] = {"live": 10.0, "directives": 10.0, "backfill": 60.0}
-_FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
+# No commit starts later than this after a batch arrived, because its client has timed out.
+MAX_BATCH_AGE, MAX_BACKFILL_AGE = 10.0, 60.0
 # Direct commits by many servers overload the storage nodes, and then keep them overloaded. So after a slow commit,
 # unpaced groups use the relay too. See journal/full-load.md.
 _SLOW_COMMIT_SECONDS = 0.03
 _RELAY_PROBE_INTERVAL = 1.0  # An unpaced group uses the relay this often, to learn whether to align commits.
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
-
-logger = structlog.get_logger(__name__)
 
 
 class LogWriter:
@@ -51,15 +42,20 @@ class LogWriter:
         self._uploader = QuorumUploader(files)
         self._backpressure = Backpressure(etcd)
         self._relay = RelayChannel(config, APPEND_PATH, AppendResponse)
-        storage_nodes, clock = config.cluster.storage_nodes, ClusterClock(config, files)
-        self._queues = {
-            kind: _CommitQueue(kind, config, Committer(etcd, self._uploader, storage_nodes, clock), self._relay)
-            for kind in get_args(SegmentKind)
-        }
+        self.clock = ClusterClock(config, files)
+
+        def create_committer() -> Committer:
+            return Committer(etcd, self._uploader, config.cluster.storage_nodes, self.clock)
+
+        self._live_queue = _EventQueue(config, create_committer(), self._relay, is_live=True)
+        self._backfill_queue = _EventQueue(config, create_committer(), self._relay, is_live=False)
+        self._hide_queue = _RecordQueue(RecordType.HIDE, etcd, create_committer())
+        self._deletion_queue = _RecordQueue(RecordType.DELETION, etcd, create_committer())
 
     async def __aenter__(self) -> Self:
-        self._tasks = [asyncio.create_task(queue.run()) for queue in self._queues.values()]
-        self._tasks.append(asyncio.create_task(self._backpressure.run()))
+        queues = self._live_queue, self._backfill_queue, self._hide_queue, self._deletion_queue
+        loops = [self._backpressure.run(), self.clock.run(), *(queue.run() for queue in queues)]
+        self._tasks = [asyncio.create_task(loop) for loop in loops]
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -75,124 +71,87 @@ class LogWriter:
         if backfill:
             await self._backpressure.wait_for_compaction()
         self._backpressure.check_segment_count()
-        return await self._append_rows("backfill" if backfill else "live", events, received_at)
+        return await self._append_rows(self._backfill_queue if backfill else self._live_queue, events, received_at)
 
-    async def append_directives(self, action: Action, ids: Sequence[str], received_at: float | None = None) -> int:
-        return await self._append_rows("directives", encode_directives(action, ids), received_at)
+    async def append_hides(
+        self, item_ids: Sequence[str], *, is_hidden: bool = True, received_at: float | None = None
+    ) -> int:
+        rows = pa.table({"item_id": pa.array(item_ids, pa.string()), "is_hidden": pa.repeat(is_hidden, len(item_ids))})
+        return await self._append_rows(self._hide_queue, rows, received_at)
 
-    async def _append_rows(self, kind: SegmentKind, rows: pa.Table, received_at: float | None) -> int:
+    async def append_deletions(self, user_ids: Sequence[str], *, received_at: float | None = None) -> int:
+        rows = pa.table({"user_id": pa.array(user_ids, pa.string())})
+        return await self._append_rows(self._deletion_queue, rows, received_at)
+
+    async def _append_rows(self, queue: CommitQueue, rows: pa.Table, received_at: float | None) -> int:
         if rows.num_rows == 0:
             return await read_newest_offset(self._etcd)
-        return await self._queues[kind].append(rows, (received_at or read_clock()) + MAX_BATCH_AGES[kind])
+        return await queue.append(rows, received_at or read_clock())
 
 
 def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
     """Return one chunk with a `slot` column."""
-    rows = pa.concat_tables(tables).combine_chunks()
-    return rows.append_column("slot", pa.array(get_slots(hash_ids(rows["user_id"]))))
+    return add_slots(pa.concat_tables(tables).combine_chunks())
 
 
-@dataclass
-class _Group:
-    """The batches of one commit."""
+class _RecordQueue(CommitQueue):
+    """Commits hides or deletions."""
 
-    tables: list[pa.Table] = field(default_factory=list)
-    offsets: list[asyncio.Future[int]] = field(default_factory=list)
-    byte_count: int = 0
-    last_arrival_time: float = 0.0
-    deadline: float = math.inf  # The earliest of its batches.
-    is_nonempty: asyncio.Event = field(default_factory=asyncio.Event)
-    is_full: asyncio.Event = field(default_factory=asyncio.Event)
+    def __init__(self, record_type: RecordType, etcd: EtcdClient, committer: Committer) -> None:
+        super().__init__(committer, MAX_BATCH_AGE)
+        self._record_type, self._etcd = record_type, etcd
 
-    def set_outcome(self, outcome: int | Exception) -> None:
-        for offset in self.offsets:
-            if offset.done():
-                continue
-            if isinstance(outcome, int):
-                offset.set_result(outcome)
-            else:
-                offset.set_exception(outcome)
+    async def _save_group(self, group: Group) -> int:
+        arrival_ms = await self._committer.convert_time(group.received_at)
+        rows = pa.concat_tables(group.tables)
+        if self._record_type == RecordType.DELETION:
+            rows = await asyncio.to_thread(create_deletions, rows["user_id"], await get_hash_key(self._etcd))
+        return await self._save_segment(group, await asyncio.to_thread(self._encode_rows, rows, arrival_ms))
+
+    def _encode_rows(self, rows: pa.Table, arrival_ms: int) -> SegmentWrite:
+        conflict_check = ConflictCheck(rows[KEY_COLUMNS[self._record_type]], arrival_ms)
+        return encode_segment(add_slots(rows), self._record_type)._replace(conflict_check=conflict_check)
 
 
-class _CommitQueue:
+class _EventQueue(CommitQueue):
     def __init__(
-        self, kind: SegmentKind, config: Config, committer: Committer, relay: RelayChannel[AppendResponse]
+        self, config: Config, committer: Committer, relay: RelayChannel[AppendResponse], *, is_live: bool
     ) -> None:
-        self._kind, self._committer, self._relay = kind, committer, relay
+        super().__init__(committer, MAX_BATCH_AGE if is_live else MAX_BACKFILL_AGE)
+        self._is_live, self._relay = is_live, relay
         self._event_types = config.events.weights
         self._pacer = CommitPacer(config.log.commit_interval)
-        self._group = _Group()
-        self._commit_seconds = 0.0  # The duration of the last commit.
         self._next_probe_time = 0.0
+        self._waited_seconds = 0.0  # For the commit interval, or 0 if the group filled.
 
-    def append(self, rows: pa.Table, deadline: float) -> asyncio.Future[int]:
-        self._check_deadline(deadline)
-        group = self._group
-        if group.byte_count >= MAX_QUEUED_BYTES:
-            raise UnavailableError(f"ingest is overloaded: {group.byte_count} bytes are waiting for a commit")
-        group.tables.append(rows)
-        group.offsets.append(asyncio.get_running_loop().create_future())
-        group.byte_count += rows.get_total_buffer_size()
-        group.last_arrival_time = read_clock()
-        group.deadline = min(group.deadline, deadline)
-        group.is_nonempty.set()
-        if group.byte_count >= _FULL_GROUP_BYTES:
-            group.is_full.set()
-        return group.offsets[-1]
-
-    async def run(self) -> NoReturn:
-        while True:
-            group = self._group
-            try:
-                waited_seconds = await self._collect_batches(group)
-                self._group = _Group()
-                start_time = read_clock()
-                group.set_outcome(await self._save_group(group, waited_seconds))
-                self._commit_seconds = read_clock() - start_time
-            except asyncio.CancelledError:
-                for unfinished_group in (group, self._group):
-                    unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))
-                raise
-            except Exception as error:
-                logger.warning("log commit failed", kind=self._kind, error=repr(error))
-                self._committer.discard_epoch()
-                group.set_outcome(error)
-
-    async def _collect_batches(self, group: _Group) -> float:
-        """Wait until the group is due. Return the seconds that it waited for the commit interval, or 0 if it filled."""
+    async def _wait_until_due(self, group: Group) -> None:
         await group.is_nonempty.wait()
         wait_start = read_clock()
         if delay := self._pacer.get_delay(wait_start):
             await wait_for_event(group.is_full, delay)
         self._pacer.record_commit(wait_start, group.last_arrival_time, read_clock())
-        return 0.0 if group.is_full.is_set() else delay
+        self._waited_seconds = 0.0 if group.is_full.is_set() else delay
 
-    async def _save_group(self, group: _Group, waited_seconds: float) -> int:
-        def encode_group(block_width: int | None = None) -> tuple[Segment, list[Buffer]]:
-            return encode_segment(combine_batches(group.tables), self._kind, self._event_types, block_width)
+    async def _save_group(self, group: Group) -> int:
+        def encode_group(block_width: int | None = None) -> SegmentWrite:
+            rows, types = combine_batches(group.tables), self._event_types
+            return encode_segment(rows, is_live=self._is_live, configured_types=types, block_width=block_width)
 
-        self._check_deadline(group.deadline)
-        arrival_ms = await self._committer.convert_time(group.deadline - MAX_BATCH_AGES[self._kind])
         epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
-        if epoch and self._prefers_relay(group, waited_seconds):
-            segment, (block,) = encode_group(SLOT_COUNT)
-            pacing = self._pacer.has_wait_helped, waited_seconds
-            if offset := await self._send_to_relay(
-                AppendRequest(epoch, segment, memoryview(block), arrival_ms, *pacing)
-            ):
+        if epoch and self._prefers_relay(group):
+            segment, block, _ = encode_group(SLOT_COUNT)
+            pacing = self._pacer.has_wait_helped, self._waited_seconds
+            if offset := await self._send_to_relay(AppendRequest(epoch, segment, memoryview(block), *pacing)):
                 return offset
-        segment, blocks = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
-        try:
-            async with asyncio.timeout(group.deadline - read_clock()):
-                return await self._committer.save_segment(FencedWrite(segment, blocks, arrival_ms))
-        except TimeoutError:
-            raise self._create_deadline_error() from None
+        write = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
+        return await self._save_segment(group, write)
 
-    def _prefers_relay(self, group: _Group, waited_seconds: float) -> bool:
-        if self._kind != "live" or not self._relay.is_connected():
+    def _prefers_relay(self, group: Group) -> bool:
+        if not self._is_live or not self._relay.is_connected():
             return False
         is_probe = read_clock() >= self._next_probe_time and not group.is_full.is_set()
-        return waited_seconds > 0 or is_probe or self._relay.is_spread or self._commit_seconds > _SLOW_COMMIT_SECONDS
+        is_slow = self._commit_seconds > _SLOW_COMMIT_SECONDS
+        return self._waited_seconds > 0 or is_probe or self._relay.is_spread or is_slow
 
     async def _send_to_relay(self, request: AppendRequest) -> int | None:
         self._next_probe_time = read_clock() + _RELAY_PROBE_INTERVAL
@@ -203,10 +162,3 @@ class _CommitQueue:
         self._pacer.advance_schedule(response.lateness)
         self._pacer.align_commits(max(response.aligned_seconds, TRIAL_SECONDS * self._relay.is_spread))
         return response.offset
-
-    def _check_deadline(self, deadline: float) -> None:
-        if read_clock() > deadline:
-            raise self._create_deadline_error()
-
-    def _create_deadline_error(self) -> UnavailableError:
-        return UnavailableError(f"the batch was not confirmed within {MAX_BATCH_AGES[self._kind]:g} s of its arrival")

@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import functools
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, Literal
 
@@ -11,10 +12,11 @@ from fastapi import FastAPI, Request, Response
 from msgspec import Meta, Struct
 from prometheus_client import Counter, Histogram
 
+from coengage.core.clock import read_clock
 from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
 from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, decode_events
-from coengage.events.schema import DEFAULT_EVENT_TYPE, MAX_BATCH_ROWS, UNKNOWN_TIMESTAMP, Action
-from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, get_time_ms
+from coengage.events.schema import DEFAULT_EVENT_TYPE, MAX_BATCH_ROWS, UNKNOWN_TIMESTAMP
+from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.roles.server.app.openapi import create_json_response, describe_operation
 from coengage.roles.server.context import ServerContext
@@ -65,7 +67,9 @@ async def save_events(
     context: ServerContext, query: bytes, content_type: str, body: bytes, received_at: float
 ) -> Acknowledgement:
     backfill = parse_query(query, EventsQuery).backfill
-    default_timestamp = UNKNOWN_TIMESTAMP if backfill else get_time_ms()
+    # The cluster's clock dates deletions too, so a server with a slow clock doesn't lose a returning user's event.
+    arrival_ms = context.log_writer.clock.estimate_time() - int(1000 * (read_clock() - received_at))
+    default_timestamp = UNKNOWN_TIMESTAMP if backfill else arrival_ms
     decode = functools.partial(decode_events, body, content_type, context.config.events.weights, default_timestamp)
     if len(body) <= MAX_SMALL_BODY_BYTES:  # The switch to a thread would cost more than it saves.
         events = decode()
@@ -100,25 +104,28 @@ def add_event_routes(app: FastAPI, context: ServerContext) -> None:
         body, received_at = await request.body(), get_arrival_time(request)
         return create_json_response(await save_events(context, query, content_type, body, received_at))
 
-    async def append_directives(request: Request, action: Action, values: list[NodeId], field: str) -> Response:
+    async def append_records(
+        request: Request, append: Callable[..., Awaitable[int]], values: list[NodeId], field: str
+    ) -> Response:
         ids = [validate_id(value, field, row) for row, value in enumerate(values)]
-        offset = await context.log_writer.append_directives(action, ids, get_arrival_time(request))
+        offset = await append(ids, received_at=get_arrival_time(request))
         return create_json_response(Acknowledgement(len(ids), offset))
 
     @app.post("/v1/items/hide", openapi_extra=describe_operation(Acknowledgement, body=ItemIds))
     async def hide_items(request: Request) -> Response:
         """Remove items from all responses, within a second and without a build."""
         body = parse_body(await request.body(), ItemIds)
-        return await append_directives(request, Action.HIDE_ITEM, body.item_ids, "item_ids")
+        return await append_records(request, context.log_writer.append_hides, body.item_ids, "item_ids")
 
     @app.post("/v1/items/unhide", openapi_extra=describe_operation(Acknowledgement, body=ItemIds))
     async def unhide_items(request: Request) -> Response:
         """Serve hidden items again."""
         body = parse_body(await request.body(), ItemIds)
-        return await append_directives(request, Action.UNHIDE_ITEM, body.item_ids, "item_ids")
+        append_unhides = functools.partial(context.log_writer.append_hides, is_hidden=False)
+        return await append_records(request, append_unhides, body.item_ids, "item_ids")
 
     @app.post("/v1/users/delete", openapi_extra=describe_operation(Acknowledgement, body=UserIds))
     async def delete_users(request: Request) -> Response:
         """Remove the users' events so far from responses, from later versions and from the log."""
         body = parse_body(await request.body(), UserIds)
-        return await append_directives(request, Action.DELETE_USER, body.user_ids, "user_ids")
+        return await append_records(request, context.log_writer.append_deletions, body.user_ids, "user_ids")

@@ -69,11 +69,14 @@ class LiveFeed:
         self._is_active.set()
 
     async def apply_chunk(self, chunk: LogChunk) -> None:
-        """Large chunks of events may be applied in the background, in order, and before any `read_at` or directive."""
+        """Large chunks of events may be applied in the background, in order, and before any other kind of chunk."""
         await self._is_active.wait()
-        if chunk.directives.num_rows:
+        if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
-            await self._run_until_applied(lambda: self._writer.apply_directives(chunk.directives), is_inline=False)
+            await self._run_until_applied(lambda: self._writer.apply_hides(chunk.hides), is_inline=False)
+        if chunk.deletions.num_rows:
+            await self._wait_for_pending_chunks(0)
+            await self._run_until_applied(lambda: self._writer.apply_deletions(chunk.deletions), is_inline=False)
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
             await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
             self._pending.append(asyncio.create_task(self._apply_in_threads(chunk.events)))

@@ -1,4 +1,4 @@
-"""A write that stalls must not undo a directive that its client sent after abandoning it."""
+"""A write that stalls must not undo a deletion, hide or unhide that its client sent after abandoning it."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,7 @@ import pytest
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.events.schema import Action
+from coengage.events.timestamps import get_time_ms
 from coengage.log.catalog import read_catalog
 from coengage.log.epoch import Epoch, start_epoch
 from coengage.log.relay import AppendRelay
@@ -16,6 +16,7 @@ from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.committer import encode_segment
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter, combine_batches
+from tests.support.clocks import shift_clock
 from tests.support.event_log import ALL_SLOTS
 
 
@@ -42,43 +43,57 @@ async def stall_transaction(log, send_write):
 
 @pytest.mark.parametrize(("backfill", "other_id_count"), [(False, 0), (True, 0), (False, 30_000)])
 async def test_stalled_events_do_not_restore_a_deleted_user(log, backfill, other_id_count):
-    events = log.generate_events(3000)
-    async with stall_transaction(log, lambda writer: writer.append_events(events, backfill=backfill)) as write:
-        await log.writer.append_directives(Action.DELETE_USER, ["user-1", *map(str, range(other_id_count))])
-    assert isinstance(write.exception(), UnavailableError)
-    await log.append_events(1, user_id="user-1")
-    assert await log.read_all_rows() == log.get_expected_rows()
+    options = {"backfill": backfill, "timestamp": get_time_ms()}
+    async with stall_transaction(log, lambda writer: log.append_events(3000, writer=writer, **options)) as write:
+        offset = await log.writer.append_deletions(["user-1", *map(str, range(other_id_count))])
+    assert write.result() > offset
+    expected_rows = [row for row in log.get_expected_rows() if row[0] != "user-1"]
+    assert await log.read_all_rows() == expected_rows and len(expected_rows) < 3000
 
 
 @pytest.mark.parametrize(
-    ("stalled_action", "action"), [(Action.HIDE_ITEM, Action.UNHIDE_ITEM), (Action.DELETE_USER, Action.DELETE_USER)]
+    ("method_name", "options", "other_id_count"),
+    [("append_hides", {"is_hidden": False}, 0), ("append_deletions", {}, 0), ("append_deletions", {}, 30_000)],
 )
-async def test_stalled_directive_does_not_follow_a_later_one(log, stalled_action, action):
-    async with stall_transaction(log, lambda writer: writer.append_directives(stalled_action, ["a"])) as write:
-        offset = await log.writer.append_directives(action, ["a"])
+async def test_stalled_record_does_not_follow_a_later_one(log, method_name, options, other_id_count):
+    async with stall_transaction(log, lambda writer: getattr(writer, method_name)(["a"])) as write:
+        offset = await getattr(log.writer, method_name)(["a", *map(str, range(other_id_count))], **options)
     assert isinstance(write.exception(), UnavailableError)
     assert [segment.last_offset for segment in (await read_catalog(log.etcd)).segments] == [offset]
 
 
-async def test_directives_on_other_ids_refuse_no_write(log):
-    async with stall_transaction(log, lambda writer: log.append_events(5, user_id="1", writer=writer)) as write:
+async def test_records_of_other_ids_refuse_no_write(log):
+    async with stall_transaction(log, lambda writer: writer.append_deletions(["1"])) as write:
         await log.delete_user("2")
-        offset = await log.writer.append_directives(Action.HIDE_ITEM, ["1"])
+        offset = await log.writer.append_hides(["1"])
     assert write.result() > offset
-    assert await log.read_all_rows() == log.get_expected_rows()
 
 
-async def test_relay_refuses_a_request_that_arrived_before_a_deletion(log):
-    segment, (block,) = encode_segment(combine_batches([log.generate_events(1, "user")]), "live", (), len(ALL_SLOTS))
-    arrival_ms = (await log.clock.read_time()).earliest_ms - 1000
-    request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block), arrival_ms, False)
+async def test_relayed_request_from_before_a_deletion_does_not_restore_the_user(log):
+    rows = combine_batches([log.generate_events(1, "user", timestamp=get_time_ms())])
+    segment, block, _ = encode_segment(rows, is_live=True, block_width=len(ALL_SLOTS))
+    request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block), False)
     await log.delete_user("user")
     uploader = QuorumUploader(log.files)
     relay = AppendRelay(log.config, log.etcd, uploader, log.clock, EtcdPoller(log.config, log.etcd))
     response = await relay.handle_request(request)
     await uploader.close()
-    assert response.offset is None
+    assert response.offset
     assert await log.read_all_rows() == []
+
+
+@pytest.mark.parametrize("clock_error", [-36_000, 36_000])
+async def test_deletion_and_default_timestamps_ignore_a_servers_wrong_clock(log, monkeypatch, clock_error):
+    retry = log.generate_events(1, "user", timestamp=get_time_ms() - 5000)
+    shift_clock(monkeypatch, clock_error)
+    await log.delete_user("user")
+    await log.writer.append_events(retry)
+    default_timestamp = log.writer.clock.estimate_time()
+    monkeypatch.undo()
+    timestamps = [default_timestamp, get_time_ms() + 5000]
+    for timestamp in timestamps:
+        await log.append_events(1, user_id="user", timestamp=timestamp)
+    assert sorted(row[3] for row in await log.read_all_rows()) == timestamps
 
 
 async def test_slow_clock_synchronization_does_not_hide_a_deletion(log, monkeypatch):
@@ -93,4 +108,4 @@ async def test_slow_clock_synchronization_does_not_hide_a_deletion(log, monkeypa
     monkeypatch.setattr(log.files, "read_clock", read_clock_late)
     async with LogWriter(log.config, log.etcd, log.files) as writer:
         with pytest.raises(UnavailableError, match="a later deletion"):
-            await writer.append_events(log.generate_events(1, "user"), received_at=received_at)
+            await writer.append_deletions(["user"], received_at=received_at)

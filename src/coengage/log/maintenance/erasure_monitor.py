@@ -1,0 +1,87 @@
+"""Measures which deletions have left the disks of all storage nodes."""
+
+import itertools
+from collections.abc import Collection, Mapping
+from typing import Literal
+
+import msgspec
+import pyarrow.compute as pc
+
+from coengage.config import Config
+from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.log.catalog import Catalog, read_catalog
+from coengage.log.epoch import get_name_revision
+from coengage.log.hash_key import get_hash_key
+from coengage.log.maintenance.erasure import get_first_user_id_offset, read_erasure_state
+from coengage.log.reader import SegmentReader, Window
+from coengage.log.segment import Segment
+from coengage.log.status import ErasureStatus
+from coengage.transport.files.client import FileClient
+
+_ERASED_KEY = "/log/erased"
+_CLEANUP_SECONDS = 600.0  # For the last merges and the removal of the replaced files.
+
+
+class _ErasedOffset(msgspec.Struct):
+    offset: int
+    format_version: Literal[1] = 1
+
+
+def get_erasure_timeout(config: Config) -> float:
+    """Return the seconds within which a deletion is erased: the longer of two passes and two publications."""
+    publication_seconds = config.build.refresh_interval + config.build.freshness_deadline
+    return 2 * max(config.log.erasure_period, publication_seconds) + _CLEANUP_SECONDS
+
+
+def encode_erased_offset(offset: int) -> Put:
+    return Put(_ERASED_KEY, msgspec.json.encode(_ErasedOffset(offset)))
+
+
+class ErasureMonitor:
+    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, fence: Compare) -> None:
+        self._config, self._etcd, self._fence = config, etcd, fence
+        self._reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
+        # The catalog of this revision had no ID and no event of the deletions up to this offset.
+        self._clean_revision = self._clean_offset = 0
+        self._summaries: dict[tuple[str, int], tuple[int, int]] = {}
+
+    async def measure_erasure(self, catalog: Catalog, listings: Mapping[str, Collection[str]]) -> ErasureStatus:
+        """`listings` has the file names of each storage node that answered."""
+        item = await self._etcd.get(_ERASED_KEY) if catalog.deletion_segments else None
+        erased_offset = msgspec.json.decode(item.value, type=_ErasedOffset).offset if item else 0
+        if Window(erased_offset).select_segments(catalog.deletion_segments):
+            erased_offset = await self._advance_offset(erased_offset, catalog, listings)
+        if not (segments := Window(erased_offset).select_segments(catalog.deletion_segments)):
+            return ErasureStatus(erased_offset)
+        row_count, oldest_time_ms = await self._summarize_segment(segments[0], erased_offset)
+        row_count += sum(segment.row_count for segment in segments[1:])
+        return ErasureStatus(erased_offset, row_count, oldest_time_ms / 1000 + get_erasure_timeout(self._config))
+
+    async def _advance_offset(
+        self, erased_offset: int, catalog: Catalog, listings: Mapping[str, Collection[str]]
+    ) -> int:
+        if self._clean_offset <= erased_offset:
+            purged_offset = (await read_erasure_state(self._etcd)).purged_offset
+            user_id_offsets = filter(None, map(get_first_user_id_offset, catalog.deletion_segments))
+            clean_offset = min([purged_offset, *(offset - 1 for offset in user_id_offsets)])
+            if clean_offset <= erased_offset:
+                return erased_offset
+            catalog = await read_catalog(self._etcd)  # The caller's catalog may predate the end of the pass.
+            self._clean_revision, self._clean_offset = catalog.revision, clean_offset
+        uncommitted_names = set(itertools.chain(*listings.values())) - {segment.name for segment in catalog.segments}
+        has_replaced_files = any(
+            get_name_revision(name) <= f"{self._clean_revision:012d}" for name in uncommitted_names
+        )
+        if has_replaced_files or len(listings) < len(self._config.cluster.storage_nodes):
+            return erased_offset
+        await self._etcd.txn([self._fence], [encode_erased_offset(self._clean_offset)], idempotent=True)
+        return self._clean_offset
+
+    async def _summarize_segment(self, segment: Segment, after_offset: int) -> tuple[int, int]:
+        """Return the count and the earliest time of the deletions above `after_offset`. The last result is cached."""
+        if (cache_key := (segment.name, after_offset)) not in self._summaries:
+            rows = await self._reader.read_deletions([segment], await get_hash_key(self._etcd))
+            times = Window(after_offset).select_rows(rows)["acknowledged_at"]
+            self._summaries = {cache_key: (len(times), pc.min(times).as_py() or segment.acknowledged_at)}
+        return self._summaries[cache_key]

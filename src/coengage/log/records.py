@@ -1,0 +1,58 @@
+"""The types of the log's records, and their columns. A segment holds records of one type."""
+
+from enum import StrEnum
+
+import numpy as np
+import pyarrow as pa
+
+from coengage.core.ids import get_slots, hash_ids
+from coengage.events.schema import LOGGED_EVENT_SCHEMA
+
+USER_HASH_SIZE = 16
+NO_CUTOFF = 0
+
+
+class RecordType(StrEnum):
+    EVENT = "event"
+    HIDE = "hide"  # With is_hidden=False, an unhide.
+    DELETION = "deletion"
+    DIRECTIVE = "directive"  # Hides and deletions in format versions 1 and 2. See legacy_directives.py.
+
+
+_COMMIT_FIELDS = [("offset", pa.int64()), ("acknowledged_at", pa.int64())]
+_SLOT_FIELD = ("slot", pa.uint8())  # Of the ID in the first column.
+# `is_legacy` marks an event that was committed in format version 1 or 2, when no earlier deletion applied to it.
+_EVENT_ROW_SCHEMA = pa.schema([*LOGGED_EVENT_SCHEMA, ("is_legacy", pa.bool_()), _SLOT_FIELD])
+_DELETION_FIELDS = [
+    ("user_id", pa.string()),  # Empty once it is erased.
+    ("user_hash", pa.binary(USER_HASH_SIZE)),
+    ("fingerprint", pa.uint32()),
+    ("cutoff_ms", pa.int64()),  # Releases 0.3.0 and 0.4.0 could set it: the events acknowledged after it stay.
+]
+
+ROW_SCHEMAS = {
+    RecordType.EVENT: _EVENT_ROW_SCHEMA,
+    RecordType.HIDE: pa.schema([("item_id", pa.string()), ("is_hidden", pa.bool_()), *_COMMIT_FIELDS, _SLOT_FIELD]),
+    RecordType.DELETION: pa.schema([*_DELETION_FIELDS, *_COMMIT_FIELDS, _SLOT_FIELD]),
+    RecordType.DIRECTIVE: _EVENT_ROW_SCHEMA,
+}
+# A record supersedes the earlier records that have the same value in this column.
+KEY_COLUMNS = {RecordType.HIDE: "item_id", RecordType.DELETION: "user_hash"}
+
+
+def add_slots(rows: pa.Table) -> pa.Table:
+    return rows.append_column("slot", pa.array(get_slots(hash_ids(rows.column(0)))))
+
+
+def replace_column(rows: pa.Table, name: str, values: pa.Array | pa.ChunkedArray) -> pa.Table:
+    return rows.set_column(rows.schema.get_field_index(name), name, values)
+
+
+def remove_superseded(record_type: RecordType, rows: pa.Table) -> pa.Table:
+    """Keep each key's last record, in offset order. It gets the key's latest time, in case a clock was set back."""
+    ordered_rows = rows.sort_by("offset")  # Stable, so the order within a commit is kept.
+    groups = ordered_rows.append_column("index", [np.arange(len(rows))]).group_by(
+        KEY_COLUMNS[record_type], use_threads=False
+    )
+    maxima = groups.aggregate([("index", "max"), ("acknowledged_at", "max")]).sort_by("index_max")
+    return replace_column(ordered_rows.take(maxima["index_max"]), "acknowledged_at", maxima["acknowledged_at_max"])
