@@ -15,4 +15,4 @@ that version was also skipped, because the caller tested the same count.
 
 `map_concurrently` uses it too, which covers the prefetcher, the workers' file exchange and the clients. Of the other loops that
 catch an error and repeat, the controller's term and the worker's connection could discard a shutdown request that coincided with
-a failure, and now use it. The rest await no group.
+a failure, and now use it. So could the storage node's loop around etcd. The rest await no group.

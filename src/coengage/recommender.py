@@ -144,10 +144,10 @@ class Recommender:
         return self._answer([Request(user, count, source_mask, exclude_seen) for user in _encode_ids(user_ids)])
 
     def get_similar_items(self, item_id: Id, count: int = DEFAULT_COUNT) -> SimilarItems:
-        return SimilarItems(0, False, *self._engine.find_similar_items(format_id(item_id).encode(), count))
+        return SimilarItems(0, False, False, *self._engine.find_similar_items(format_id(item_id).encode(), count))
 
     def get_similar_users(self, user_id: Id, count: int = DEFAULT_COUNT) -> SimilarUsers:
-        return SimilarUsers(0, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
+        return SimilarUsers(0, False, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
 
     def explain(self, user_id: Id, count: int = DEFAULT_COUNT) -> dict[str, Any]:
         """Return a user's candidates with the seed items and the cluster behind each."""

@@ -1,8 +1,10 @@
-"""The HTTP behavior of a request process. The main process is replaced by an echo application."""
+"""The HTTP behavior of a request process. The main process is replaced by echo handlers."""
 
 import contextlib
+import gzip
 import select
 import socket
+import subprocess
 
 import psutil
 import pytest
@@ -19,8 +21,7 @@ MAX_CONNECTIONS = 20
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
-    # The directory's path is longer than the limit on a Unix socket's path.
-    directory = tmp_path_factory.mktemp("server") / ("d" * 150)
+    directory = tmp_path_factory.mktemp("server")
     with start_server(directory, serving={"client_timeout": "1s", "max_connections": MAX_CONNECTIONS}) as server:
         yield server
 
@@ -31,8 +32,8 @@ def connection(server):
         yield connection
 
 
-def test_target_and_body_reach_the_application_unchanged(connection):
-    target, body = "/a%2Fb/../c?d=%20+e", STREAM_CHUNK * (MAX_BODY_BYTES // len(STREAM_CHUNK))
+def test_target_and_body_reach_the_main_process_unchanged(connection):
+    target, body = "/v1/events?d=%20+e", STREAM_CHUNK * (MAX_BODY_BYTES // len(STREAM_CHUNK))
     response = connection.send_request(target, "POST", body)
     assert response.headers["x-target"] == target
     assert response.body == body
@@ -43,7 +44,7 @@ def test_pipelined_responses_keep_their_order_after_a_half_close(connection):
         encode_request("/?chunk_count=3"),
         encode_request("/v1/recommendations?user_id=a"),
         encode_request("/v1/recommendations"),
-        encode_request("/", "POST", b"body"),
+        encode_request("/", "GET", b"body"),
     ]
     connection.send_bytes(b"".join(requests) * 100)
     connection.socket.shutdown(socket.SHUT_WR)
@@ -56,14 +57,16 @@ def test_pipelined_responses_keep_their_order_after_a_half_close(connection):
 
 def test_a_head_response_has_no_body(connection):
     assert connection.send_request("/", "HEAD").status == 200
-    refusal = connection.send_request("/v1/recommendations", "HEAD")
-    assert (refusal.status, refusal.headers["allow"]) == (405, "GET, POST")
-    assert connection.send_request("/", "POST", b"next").body == b"next"
+    assert connection.send_request("/?chunk_count=2", "HEAD").headers["content-length"] == str(2 * len(STREAM_CHUNK))
+    assert connection.send_request("/v1/recommendations?user_id=a", "HEAD").status == 503
+    refusal = connection.send_request("/v1/events", "HEAD")
+    assert (refusal.status, refusal.headers["allow"]) == (405, "POST")
+    assert connection.send_request("/v1/events", "POST", b"next").body == b"next"
 
 
 def test_continue_follows_the_earlier_responses(connection):
-    head = encode_request("/", "POST", headers=["Expect: 100-continue", "Content-Length: 4"])
-    connection.send_bytes(encode_request("/", "POST", b"first") + head)
+    head = encode_request("/v1/events", "POST", headers=["Expect: 100-continue", "Content-Length: 4"])
+    connection.send_bytes(encode_request("/v1/events", "POST", b"first") + head)
     assert connection.read_response().body == b"first"
     assert connection.read_response(has_body=False).status == 100
     connection.send_bytes(b"next")
@@ -73,12 +76,36 @@ def test_continue_follows_the_earlier_responses(connection):
 @pytest.mark.parametrize("ending", [b"HTTP/1.0\r\n\r\n", b"HTTP/1.1\r\nConnection: close\r\n\r\n"])
 def test_a_request_without_keep_alive_closes_the_connection(connection, ending):
     connection.send_bytes(b"GET /?chunk_count=2 " + ending)
-    assert connection.read_response().body == STREAM_CHUNK * 2
+    response = connection.read_response()
+    assert (response.headers["connection"], response.body) == ("close", STREAM_CHUNK * 2)
+    assert connection.reader.read() == b""
+
+
+def test_http_1_0_gets_no_continue(connection):
+    connection.send_bytes(b"POST /v1/events HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\na")
+    assert connection.read_response().body == b"a"
+
+
+@pytest.mark.parametrize(
+    ("encoding", "body", "expected_status"),
+    [
+        ("gzip", gzip.compress(b"events"), 200),
+        ("gzip", gzip.compress(b"events")[:-1], 400),
+        ("gzip", gzip.compress(b"events") * 2, 400),
+        ("gzip", b"events", 400),
+        ("gzip", gzip.compress(bytes(MAX_BODY_BYTES + 1)), 413),
+        ("br", b"events", 415),
+    ],
+    ids=["valid", "truncated", "two members", "plain", "oversized", "unsupported"],
+)
+def test_a_body_is_decompressed_whole_or_refused(connection, encoding, body, expected_status):
+    response = connection.send_request("/v1/events", "POST", body, [f"Content-Encoding: {encoding}"])
+    assert (response.status, response.body == b"events") == (expected_status, expected_status == 200)
 
 
 def test_an_oversized_body_is_refused_before_and_while_it_is_sent(server):
-    assert server.send_request("/", "POST", headers=[f"Content-Length: {MAX_BODY_BYTES + 1}"]).status == 413
-    assert server.send_request("/", "POST", bytes(MAX_BODY_BYTES + 1)).status == 413
+    assert server.send_request("/v1/events", "POST", headers=[f"Content-Length: {MAX_BODY_BYTES + 1}"]).status == 413
+    assert server.send_request("/v1/events", "POST", bytes(MAX_BODY_BYTES + 1)).status == 413
     with HttpSocket(server.port) as connection:
         connection.send_bytes(encode_request("/v1/recommendations", "POST", headers=["Transfer-Encoding: chunked"]))
         connection.send_bytes(b"400000\r\n" + bytes(4 << 20))
@@ -87,7 +114,9 @@ def test_an_oversized_body_is_refused_before_and_while_it_is_sent(server):
     assert response.decode_json()["status"] == 413
 
 
-@pytest.mark.parametrize("prefix", [b"GET / HTTP/1.1\r\nA: ", b"POST / HTTP/1.1\r\nContent-Length: 9999\r\n\r\n"])
+@pytest.mark.parametrize(
+    "prefix", [b"GET / HTTP/1.1\r\nA: ", b"POST /v1/events HTTP/1.1\r\nContent-Length: 9999\r\n\r\n"]
+)
 def test_a_slow_sender_is_refused(connection, prefix):
     connection.send_bytes(prefix)
     while not select.select([connection.socket], [], [], 0.1)[0]:
@@ -114,25 +143,56 @@ def test_connections_past_the_limit_are_refused(server):
     wait_until(lambda: server.send_request("/").status == 200, "a free connection")
 
 
+def test_idle_connections_beyond_the_descriptor_limit_leave_others_a_refusal(tmp_path, monkeypatch):
+    start_process = subprocess.Popen
+    monkeypatch.setattr(
+        subprocess, "Popen", lambda command, **options: start_process(["prlimit", "--nofile=400", *command], **options)
+    )
+    with start_server(tmp_path) as server:
+        with contextlib.ExitStack() as stack:
+            for _ in range(600):
+                stack.enter_context(HttpSocket(server.port))
+            refusal = server.send_request("/")
+            assert refusal.status == 503 and "ulimit -n" in refusal.decode_json()["detail"]
+        wait_until(lambda: server.send_request("/").status == 200, "a free connection")
+
+
+def test_a_draining_server_announces_each_close_and_refuses_new_connections(tmp_path):
+    target = "/v1/recommendations?user_id=a"
+    with start_server(tmp_path) as server, HttpSocket(server.port) as active, HttpSocket(server.port) as idle:
+        assert idle.send_request(target).headers["connection"] is None
+        draining = server.start_draining()
+        while active.send_request(target).headers["connection"] != "close":
+            pass
+        assert active.reader.read() == b""
+        with pytest.raises(ConnectionRefusedError):
+            HttpSocket(server.port)
+        assert idle.reader.read() == b""
+        draining.result()
+
+
 def test_api_keys_are_enforced_over_tls(tmp_path):
     write_credentials(tmp_path / "secrets", ["127.0.0.1"])
     files = TlsFiles.from_directory(tmp_path / "secrets")
     keys = {scope: [f"{scope}-0123456789abcdef"] for scope in ("read", "write", "admin")}
     expected_statuses = {  # Without a key, then with an unknown, a read, a write and an admin key.
-        "/healthz": [200, 200, 200, 200, 200],
-        "/v1/status": [401, 401, 200, 200, 200],
-        "/v1/recommendations?user_id=a": [401, 401, 503, 403, 503],
-        "/v1/events": [401, 401, 403, 200, 200],
-        "/v1/builds": [401, 401, 403, 403, 200],
-        "/healthz/../v1/builds": [401, 401, 403, 403, 200],
+        "GET /healthz": [200, 200, 200, 200, 200],
+        "OPTIONS /readyz": [200, 200, 200, 200, 200],
+        "GET /v1/export/files/a": [401, 401, 403, 403, 200],
+        "GET /v1/status": [401, 401, 200, 200, 200],
+        "GET /v1/recommendations?user_id=a": [401, 401, 503, 403, 503],
+        "POST /v1/events": [401, 401, 403, 200, 200],
+        "POST /v1/builds": [401, 401, 403, 403, 200],
+        "POST /healthz/../v1/builds": [401, 401, 404, 404, 404],
     }
     headers = [[], ["Authorization: Bearer x"], *([f"Authorization: bearer {key}"] for (key,) in keys.values())]
     security = {"api_keys": keys, "tls_certificate": files.certificate, "tls_key": files.key}
     with start_server(tmp_path, security=security) as server:
-        for target, statuses in expected_statuses.items():
+        for request_line, statuses in expected_statuses.items():
+            method, target = request_line.split()
             for request_headers, status in zip(headers, statuses, strict=True):
                 with HttpSocket(server.port, create_tls_context(files, is_server=False)) as connection:
-                    assert connection.send_request(target, headers=request_headers).status == status
+                    assert connection.send_request(target, method, headers=request_headers).status == status
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coengage.roles.server.http.parser import MAX_HEADER_BYTES, MAX_URL_BYTES
-from coengage.roles.server.http.problems import HttpError
+from coengage.roles.server.http.responses import HttpError
 from tests.support.http_socket import encode_request, parse_stream
 
 UPGRADE_HEADERS = ["Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c"]

@@ -47,6 +47,11 @@ def test_an_invalid_query_names_its_cause(query, expected_text):
         parse_query(query.encode(), RecommendationQuery).to_request()
 
 
+def test_null_selects_the_default_of_every_option():
+    values = dict.fromkeys(RecommendationBody.__struct_fields__) | {"user_id": "null"}
+    assert parse_body(json.dumps(values).encode(), RecommendationBody).to_request() == Request(b"null")
+
+
 def test_a_body_needs_a_user_or_seed_items():
     with pytest.raises(InvalidInputError, match="user_id is required"):
         parse_body(b"{}", RecommendationBody).to_request()

@@ -2,7 +2,10 @@
 
 import collections
 import contextlib
+import gzip
 import json
+import time
+from email.utils import parsedate_to_datetime
 from urllib.parse import urlencode
 
 import psutil
@@ -10,6 +13,7 @@ import pytest
 
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
+from coengage.roles.server.metrics import Counter
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import start_server
@@ -18,7 +22,18 @@ from tests.support.waiting import wait_until
 
 GRAPH = generate_graph(seed=1)
 RECOMMENDATION_TARGET = "/v1/recommendations?user_id=user-1"
-TARGETS = [RECOMMENDATION_TARGET, "/v1/similar-items?item_id=item-1", "/v1/similar-users?user_id=user-1"]
+TARGETS = [
+    RECOMMENDATION_TARGET,
+    "/v1/similar-items?item_id=item-1",
+    "/v1/similar-users?user_id=user-1",
+    "/v1/explain?user_id=user-1",
+]
+READS = [
+    *((target, "GET", b"") for target in TARGETS),
+    ("/v1/recommendations", "POST", b'{"user_id": "user-1", "seed_items": ["item-2"], "exclude_items": ["item-3"]}'),
+    ("/v1/recommendations/batch", "POST", gzip.compress(b'{"user_ids": ["user-1", 2]}'), ["Content-Encoding: gzip"]),
+    ("/v1/explain", "POST", b'{"seed_items": ["item-1"]}'),
+]
 
 
 @pytest.fixture(scope="module", params=[False, True], ids=["sharded IDs", "replicated IDs"])
@@ -32,12 +47,15 @@ def running_servers(tmp_path_factory, graph_files):
     with (
         start_server(tmp_path_factory.mktemp("server"), serving={"processes": 2}) as first,
         start_server(tmp_path_factory.mktemp("server"), serving={"stale_policy": "refuse"}) as second,
+        start_server(tmp_path_factory.mktemp("server")) as third,
     ):
-        addresses = [(server.config.node.address,) for server in (first, second)]
-        for shard, server in enumerate((first, second)):
-            server.set_routes({1: [ShardRoute(address, address) for address in addresses]})
-            server.load_version(1, *graph_files, shard)
-        yield first, second
+        replicas = [(first,), (second, third)]
+        addresses = [tuple(server.config.node.address for server in servers) for servers in replicas]
+        for shard, servers in enumerate(replicas):
+            for server in servers:
+                server.set_routes({1: [ShardRoute(address, address) for address in addresses]})
+                server.load_version(1, *graph_files, shard)
+        yield first, second, third
 
 
 @pytest.fixture
@@ -137,13 +155,58 @@ def test_a_stale_version_is_flagged_or_refused(servers, target):
     assert "stale_after" in servers[1].send_request(target).decode_json()["detail"]
 
 
-def test_the_lag_of_any_shard_degrades_the_pool(servers):
-    def read_flags():
-        return [server.send_request(RECOMMENDATION_TARGET).decode_json()["pool_degraded"] for server in servers]
+def read_document(server, read):
+    document = server.send_request(*read).decode_json()
+    return document.get("results", [document])[0]
 
-    assert read_flags() == [False, False]
-    servers[1].set_state(pool_lag=1.1)
-    assert read_flags() == [True, True]
+
+@pytest.mark.parametrize("read", READS, ids=lambda read: f"{read[1]} {read[0]}")
+def test_a_lagging_server_lets_a_current_one_answer_or_else_reports_its_lag(servers, read):
+    def count_forwarded_reads():
+        return [server.metrics.read_totals().counters[Counter.FORWARDED_READS] for server in servers]
+
+    expected = read_document(servers[1], read)
+    assert expected["pool_degraded"] is False
+    servers[1].set_state(pool_lag=1.1, has_lease=False)
+    wait_until(lambda: read_document(servers[1], read) == expected, "the answer of a current server")
+    for server in servers:
+        server.set_state(pool_lag=1.1)
+    assert read_document(servers[1], read) == expected | {"pool_degraded": True}
+    first_count, second_count, third_count = count_forwarded_reads()
+    assert (first_count, second_count > 0, third_count) == (0, True, 0)
+
+
+def test_the_lag_of_all_replicas_of_a_shard_degrades_the_pool(servers):
+    for server in servers[1:]:
+        server.set_state(pool_lag=1.1)
+    targets = [f"/v1/recommendations?user_id=user-{number}" for number in range(20)]
+    assert any(servers[0].send_request(target).decode_json()["pool_degraded"] for target in targets)
+
+
+def test_batch_and_explain_equal_single_requests(server, compute_expected):
+    user_ids = [f"user-{number}" for number in range(300)]
+    body = json.dumps({"user_ids": user_ids, "count": 9, "sources": None}).encode()
+    results = server.send_request("/v1/recommendations/batch", "POST", body).decode_json()["results"]
+    assert results == compute_expected([Request(user_id.encode(), 9) for user_id in user_ids])
+    options = {
+        "user_id": "user-1",
+        "seed_items": ["item-2"],
+        "exclude_items": results[1]["items"],
+        "sources": ["u2i2i"],
+    }
+    response, explanation = (
+        server.send_request(path, "POST", json.dumps(options).encode()).decode_json()
+        for path in ("/v1/recommendations", "/v1/explain")
+    )
+    assert response["items"] and explanation | response == explanation and "item-2" in explanation["seeds"]
+
+
+def test_every_response_has_a_date_and_head_has_no_body(server):
+    with HttpSocket(server.port) as connection:
+        responses = [connection.send_request(RECOMMENDATION_TARGET, method) for method in ("GET", "GET", "HEAD", "GET")]
+    for response in responses:
+        assert int(response.headers["content-length"]) == len(responses[-1].body)
+        assert abs(parsedate_to_datetime(response.headers["date"]).timestamp() - time.time()) < 60
 
 
 def test_metrics_count_responses_and_latencies(server):
@@ -154,7 +217,7 @@ def test_metrics_count_responses_and_latencies(server):
     invalid_count, success_count, latency_count = count_responses()
     for target in [*TARGETS, "/v1/similar-items"]:
         server.send_request(target)
-    wait_until(lambda: count_responses() == (invalid_count + 1, success_count + 3, latency_count + 3), "the metrics")
+    wait_until(lambda: count_responses() == (invalid_count + 1, success_count + 4, latency_count + 5), "the metrics")
 
 
 def count_connections_by_process(server, connection_count):

@@ -6,13 +6,17 @@ from unittest.mock import Mock
 
 import numpy as np
 
+from coengage.config.serving import ServingConfig
 from coengage.jit.intrinsics import get_address
+from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.http.access import AccessPolicy
-from coengage.roles.server.http.connection import ConnectionGroup, HttpConnection
-from coengage.roles.server.http.problems import encode_json_response
+from coengage.roles.server.http.connection import HttpConnection
+from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.responses import encode_response
+from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.router import Router
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.waiting import wait_until_async
@@ -20,7 +24,7 @@ from tests.support.waiting import wait_until_async
 
 async def echo_user_ids(batch, send_responses):
     await asyncio.sleep(0.005)
-    responses = [encode_json_response(int(user_id)) for user_id in batch.records["user_id"]]
+    responses = [encode_response(int(user_id))[0] for user_id in batch.records["user_id"]]
     vectors = np.array([(get_address(response), len(response)) for response in responses])
     send_responses(SimpleNamespace(vectors=vectors, degraded_count=0))
 
@@ -42,9 +46,12 @@ async def test_each_request_gets_its_own_response_or_a_refusal_in_order(monkeypa
     monkeypatch.setattr("coengage.roles.server.batching.batcher.MAX_BATCH_SIZE", 4)
     monkeypatch.setattr("coengage.roles.server.batching.batcher._BACKLOG_SECONDS", 0)
     snapshot = SimpleNamespace(recommend_packed=echo_user_ids, is_stale=lambda: False)
-    retriever, clients = Mock(get_snapshot=lambda _: snapshot), ConnectionGroup(Mock(), 100, 10.0)
-    batcher = Batcher(clients.sockets, Responder(retriever, clients), BatchInterval(0.01))
-    router = Router(AccessPolicy({}), retriever, batcher, Mock(), Mock())
+    retriever, clients = (
+        Mock(get_snapshot=lambda _: snapshot, is_lagging=lambda: False),
+        ConnectionGroup(Mock(), ServingConfig()),
+    )
+    batcher = Batcher(clients.sockets, Responder(retriever, clients, Mock()), BatchInterval(0.01))
+    router = Router(RouteTable(ROUTES), AccessPolicy({}), retriever, batcher, *[Mock()] * 4)
     server = await asyncio.get_running_loop().create_server(lambda: HttpConnection(clients, router), "127.0.0.1", 0)
     async with server:
         port = server.sockets[0].getsockname()[1]

@@ -5,13 +5,16 @@ import contextlib
 import math
 import threading
 import time
-from unittest.mock import AsyncMock
-
-from aiohttp import web
+from dataclasses import replace
 
 from coengage.config import parse_config
 from coengage.core.clock import read_clock
-from coengage.roles.server.http.problems import encode_json_response
+from coengage.events.schema import MAX_BODY_BYTES
+from coengage.roles.server.app.routes import ROUTES
+from coengage.roles.server.http.parser import HttpRequest
+from coengage.roles.server.http.responses import Content
+from coengage.roles.server.http.route import RouteTable
+from coengage.roles.server.main_requests import MainProcessService
 from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.node import create_process_settings
 from coengage.roles.server.process_pool import ProcessPool
@@ -25,15 +28,14 @@ from tests.support.waiting import wait_until
 STREAM_CHUNK = bytes(range(256)) * 256
 
 
-async def _echo_request(request):
-    """Return the body, or stream the number of chunks that the parameter `chunk_count` gives."""
-    if "chunk_count" not in request.query:
-        return web.Response(body=await request.read(), headers={"x-target": request.raw_path})
-    response = web.StreamResponse()
-    await response.prepare(request)
-    for _ in range(int(request.query["chunk_count"])):
-        await response.write(STREAM_CHUNK)
-    return response
+async def _echo_request(_, request: HttpRequest):
+    """Return the decoded body, or the number of chunks that the parameter `chunk_count` gives."""
+    name, _, value = request.query.partition(b"=")
+    chunks = [STREAM_CHUNK] * int(value) if name == b"chunk_count" else [request.decode_body(MAX_BODY_BYTES)]
+    return Content(chunks, headers=f"x-target: {request.path}?{request.query.decode()}\r\n")
+
+
+ECHO_ROUTES = RouteTable(replace(route, handler=_echo_request, status=200) for route in ROUTES)
 
 
 class ControlledServer:
@@ -50,16 +52,15 @@ class ControlledServer:
         self.metrics = SharedMetrics(settings.node_state.metrics_path, 0)
         self._state = SharedServingState(settings.node_state.serving_state_path, create=True)
         self._freshness = self._stack.enter_context(contextlib.closing(SharedFile("freshness", 8)))
-        application = web.Application(client_max_size=1 << 30)
-        application.router.add_route("*", "/{path:.*}", _echo_request)
-        runner = web.AppRunner(application, shutdown_timeout=1)
-        await runner.setup()
-        self._stack.push_async_callback(runner.cleanup)
-        await web.UnixSite(runner, settings.application_socket_path).start()
         self.accepting_flags = map_shared_file(settings.http_listener.rotation_path).cast("q")[:-1]
         self._pool = ProcessPool(settings)
-        handlers = {"confirm": self._confirm_version, "save_events": AsyncMock(return_value=encode_json_response({}))}
-        self._task = asyncio.create_task(self._pool.run(handlers))
+        self._task = asyncio.create_task(self._pool.run(self._create_handlers))
+
+    def _create_handlers(self):
+        return {"confirm": self._confirm_version, **MainProcessService(ECHO_ROUTES, None).handlers}
+
+    def start_draining(self):
+        return asyncio.run_coroutine_threadsafe(self._pool.drain(), self._loop)
 
     async def stop(self):
         self._task.cancel()

@@ -282,8 +282,7 @@ class AsyncClient:
         self._median_read_seconds *= 1.05 if is_slower else 1 / 1.05
         result = msgspec.json.decode(body, type=result_type)
         self._observe_version(result.version)
-        if isinstance(result, Recommendations):
-            attempt.endpoint.record_degradation(result.pool_degraded)
+        attempt.endpoint.record_degradation(result.pool_degraded)
         return result
 
     async def _find_responsive_endpoint(self) -> Endpoint:

@@ -29,5 +29,7 @@ class ServingConfig(Section):
     """The longest time that a request waits for others to share its batch. An unloaded server doesn't wait."""
     max_connections: int = Field(default=10_000, ge=1)
     """Client connections per request process. Further connections get 503."""
+    idle_timeout: Duration = 75.0
+    """How long a connection without requests stays open. It must exceed a load balancer's keep-alive timeout."""
     client_timeout: Duration = 10.0
     """How long a client may stall while it sends a request or reads a response."""

@@ -19,6 +19,7 @@ class Recommendations(Struct, frozen=True):
 class SimilarItems(Struct, frozen=True):
     version: int
     stale: bool
+    pool_degraded: bool
     items: list[str]
     scores: list[float]
 
@@ -26,6 +27,7 @@ class SimilarItems(Struct, frozen=True):
 class SimilarUsers(Struct, frozen=True):
     version: int
     stale: bool
+    pool_degraded: bool
     users: list[str]
     scores: list[float]
 

@@ -1,14 +1,17 @@
-"""What the web application can use of its server."""
+"""What the handlers of the main process can use."""
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple, Protocol
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from coengage.config import Config
+from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient
 from coengage.log.write.writer import LogWriter
-from coengage.retrieval.requests import Request
-from coengage.roles.server.metrics import RequestMetrics
+from coengage.roles.server.http.route import Route
+from coengage.roles.server.metrics import RequestMetrics, SharedMetrics
+from coengage.roles.server.retriever import Retriever
 from coengage.transport.files.client import FileClient
 
 
@@ -22,23 +25,39 @@ class ServingStatus(NamedTuple):
     pool_degraded: bool
 
 
-class ServerContext(Protocol):
+@dataclass(eq=False)
+class ServerContext:
     config: Config
     etcd: EtcdClient
     files: FileClient
     log_writer: LogWriter
+    retriever: Retriever
+    metrics: SharedMetrics
+    routes: Sequence[Route]
+    is_leaving: bool = False
 
     def get_serving_status(self) -> ServingStatus | None:
         """Return the state of the version that this server answers from, or None if there is none."""
+        snapshot = self.retriever.get_snapshot(min_version=0)
+        if snapshot is None:
+            return None
+        loaded = snapshot.loaded
+        return ServingStatus(
+            version=loaded.version,
+            manifest=loaded.manifest,
+            shard=loaded.shard,
+            age_seconds=snapshot.state.get_age(),
+            stale=snapshot.is_stale(),
+            pool_lag_seconds=loaded.get_pool_lag(),
+            pool_degraded=loaded.is_lagging(),
+        )
 
     async def check_ready(self) -> None:
-        """Raise UnavailableError with the cause unless this server answers recommendation requests."""
+        """Raise UnavailableError with the cause unless this server should get recommendation requests."""
+        if self.is_leaving:
+            raise UnavailableError("this server is shutting down")
+        (await self.retriever.confirm_snapshot(None)).check_staleness()
 
     def read_metrics(self) -> RequestMetrics:
         """Return the totals of this server's request processes."""
-
-    async def recommend_batch(self, requests: Sequence[Request], min_version: int | None = None) -> list[bytes]:
-        """Return one JSON document per request, all from one version."""
-
-    async def explain(self, request: Request, min_version: int | None = None) -> dict[str, Any]:
-        """Return a response with the seed items and the cluster that produced each candidate."""
+        return self.metrics.read_totals()

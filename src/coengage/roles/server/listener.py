@@ -5,6 +5,8 @@ SO_REUSEPORT assigns by hash, which is uneven for the few, long-lived connection
 
 import asyncio
 import contextlib
+import errno
+import os
 import socket
 import time
 from collections.abc import Awaitable, Callable
@@ -17,6 +19,7 @@ from coengage.core.errors import CoengageError
 from coengage.core.tasks import start_task
 from coengage.roles.server.shared_memory import SharedFile, map_shared_file
 
+RESERVED_DESCRIPTOR_COUNT = 64  # No connection gets these, so that a process can still load a version.
 _BACKLOG = 65535
 # These limit a burst of connections to about a sixth of a busy process's time, however long its loop iterations are.
 _MIN_ACCEPT_COUNT, _MAX_ACCEPT_COUNT, _ACCEPTS_PER_SECOND = 8, 32, 500
@@ -82,6 +85,18 @@ class Acceptor:
         self._rotation[self._process_index] = False
         self._loop.remove_reader(self._listener)
 
+    def close_listener(self) -> None:
+        """Serve the waiting connections, and have Linux refuse later ones, which a proxy then sends elsewhere."""
+        self.stop()
+        connections = []
+        with contextlib.suppress(OSError):  # None is waiting, or another process has closed the listener.
+            while True:
+                connections.append(self._listener.accept()[0])
+        with contextlib.suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RD)
+        for connection in connections:
+            self._start_connection(connection)
+
     def _repeat_while_ready(self, read_socket: Callable[[], None]) -> None:
         now = time.monotonic()
         count = int(_ACCEPTS_PER_SECOND * (now - self._read_times.pop(read_socket, now)))
@@ -95,28 +110,38 @@ class Acceptor:
             connection, _ = self._listener.accept()
         except (BlockingIOError, ConnectionAbortedError):
             raise
-        except OSError as error:  # Such as the limit on open files.
-            _logger.warning("cannot accept connections", error=str(error))
+        except OSError as error:  # Such as the system's limit on open files.
             self.stop()
-            self._loop.call_later(1.0, self.start)
+            if error.errno != errno.EINVAL:  # Otherwise another process has closed the listener.
+                _logger.warning("cannot accept connections", error=str(error))
+                self._loop.call_later(1.0, self.start)
             raise BlockingIOError from error
         self._assign_connection(connection)
 
     def _assign_connection(self, connection: socket.socket) -> None:
         process_count, previous = len(self._outboxes), self._rotation[-1]
         candidates = ((previous + step + 1) % process_count for step in range(process_count))
-        target = self._rotation[-1] = next(index for index in candidates if self._rotation[index])
+        target = self._rotation[-1] = next(
+            (index for index in candidates if self._rotation[index]), self._process_index
+        )
         if target != self._process_index:
             with contextlib.suppress(OSError):  # If the target's inbox is full, this process serves the connection.
                 socket.send_fds(self._outboxes[target], [b"\0"], [connection.fileno()])
                 connection.close()
                 return
-        start_task(self._serve_connection(connection))
+        self._start_connection(connection)
 
     def _receive_connection(self) -> None:
         with contextlib.suppress(BlockingIOError):
             for descriptor in socket.recv_fds(self._inbox, 1, 1)[1]:
-                start_task(self._serve_connection(socket.socket(fileno=descriptor)))
+                self._start_connection(socket.socket(fileno=descriptor))
+
+    def _start_connection(self, connection: socket.socket) -> None:
+        # A new descriptor is the lowest free one. Only unfinished handshakes get this far: other clients get 503 first.
+        if connection.fileno() >= os.sysconf("SC_OPEN_MAX") - RESERVED_DESCRIPTOR_COUNT:
+            connection.close()
+        else:
+            start_task(self._serve_connection(connection))
 
     async def _serve_connection(self, connection: socket.socket) -> None:
         try:

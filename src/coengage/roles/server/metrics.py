@@ -19,13 +19,14 @@ class Counter(StrEnum):
     STALE_RESPONSES = "Responses flagged as stale."
     DEGRADED_RESPONSES = "Responses that reported a degraded pool."
     SHED_REQUESTS = "Requests refused because of overload."
+    FORWARDED_READS = "Requests that another server answered, because this one lagged behind the log."
     SHARD_READS = "Messages sent to other shards."
     HEDGED_SHARD_READS = "Messages repeated to another replica after a delay or failure."
     SHARD_READ_BYTES = "Bytes received from other shards."
     CONNECTIONS = "Accepted client connections."
 
 
-_STATUSES = (200, 400, 401, 403, 405, 408, 413, 414, 431, 500, 503)
+_STATUSES = (200, 400, 401, 403, 404, 405, 408, 413, 414, 415, 431, 500, 503)
 _COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*_STATUSES, *Counter))}
 _LATENCY_SUM_COLUMN = len(_COLUMNS)  # In microseconds.
 _FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1

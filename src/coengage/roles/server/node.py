@@ -1,15 +1,9 @@
 """The main process of a server."""
 
 import asyncio
-import functools
 import gc
-import os
 import sys
-from collections.abc import Iterator
-from contextlib import AsyncExitStack, closing, contextmanager
-from pathlib import Path
-
-import uvicorn
+from contextlib import AsyncExitStack, closing
 
 from coengage.config import Config
 from coengage.core.clock import SteadyClock
@@ -18,12 +12,15 @@ from coengage.etcd.membership import Registration
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.retrieval.warmup import compile_event_loop_kernels
-from coengage.roles.server.app.application import create_app
-from coengage.roles.server.app.event_routes import handle_event_call
+from coengage.roles.server.app.event_routes import load_event_decoder
+from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
+from coengage.roles.server.context import ServerContext
+from coengage.roles.server.failover import FAILOVER_PORT_OFFSET
+from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.listener import open_listener
+from coengage.roles.server.main_requests import MainProcessService
 from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
-from coengage.roles.server.node_context import NodeContext
 from coengage.roles.server.node_state import NodeState
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.process_pool import ProcessPool
@@ -31,48 +28,12 @@ from coengage.roles.server.request_process import ProcessSettings, create_public
 from coengage.roles.server.retriever import Retriever
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.service import SHARD_PORT_OFFSET
-from coengage.roles.server.shared_memory import SharedFile, get_descriptor_path
+from coengage.roles.server.shared_memory import SharedFile
 from coengage.roles.server.versions.agent import VersionAgent
 from coengage.roles.server.versions.graph_host import GraphHost
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
-
-
-class _ApplicationServer(uvicorn.Server):
-    @contextmanager
-    def capture_signals(self) -> Iterator[None]:
-        """Leave signals to the node, which drains its connections first."""
-        yield
-
-    async def main_loop(self) -> None:
-        """Refresh the Date header. uvicorn's own loop wakes ten times as often."""
-        while not await self.on_tick(0):
-            await asyncio.sleep(1)
-
-
-async def _serve_application(context: NodeContext, socket_path: str) -> None:
-    options = uvicorn.Config(
-        create_app(context),
-        uds=socket_path,
-        lifespan="off",
-        ws="none",
-        log_config=None,
-        access_log=False,
-        proxy_headers=False,
-        server_header=False,
-        timeout_keep_alive=86400,  # The proxy closes idle connections, so that none closes under a request.
-    )
-    await _ApplicationServer(options).serve()
-
-
-def _open_private_directory(directory: Path, stack: AsyncExitStack) -> Path:
-    """Return an alias of `directory` that is short enough for the 108-byte limit on a Unix socket's path."""
-    directory.mkdir(parents=True, exist_ok=True)
-    directory.chmod(0o700)  # The application behind the socket does not check API keys.
-    descriptor = os.open(directory, os.O_PATH)
-    stack.callback(os.close, descriptor)
-    return get_descriptor_path(descriptor)
 
 
 def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
@@ -84,9 +45,9 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
     return ProcessSettings(
         config,
         NodeState(SteadyClock.start(), state_file.path, metrics_file.path),
-        str(_open_private_directory(node.data_directory / "run", stack) / "application.sock"),
         open_listener(node.host, node.http_port, process_count, stack),
         open_listener(node.host, node.port + SHARD_PORT_OFFSET, process_count, stack),
+        open_listener(node.host, node.port + FAILOVER_PORT_OFFSET, process_count, stack),
         arrivals_file.path,
     )
 
@@ -113,15 +74,15 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         host = GraphHost(config.serving, node_state.clock, pool, shards, tailer, pacer, tasks)
         agent = VersionAgent(config, etcd, files, directory, host, serving_state, pacer)
         retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
-        context = NodeContext(config, etcd, files, log_writer, retriever, metrics)
-        tasks.create_task(_serve_application(context, settings.application_socket_path))
-        save_events = functools.partial(handle_event_call, context)
-        tasks.create_task(pool.run({"confirm": agent.confirm, "save_events": save_events}))
+        context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
+        routes = RouteTable(ROUTES)
+        tasks.create_task(pool.run(lambda: {"confirm": agent.confirm, **MainProcessService(routes, context).handlers}))
         registration = Registration(etcd, config, "server", pool.get_fault)
         tasks.create_task(registration.run())
         tasks.create_task(registration.run_when_registered(agent.run))
 
         await stop_requested.wait()
+        context.is_leaving = True
         await agent.leave()
         await pool.drain()
         raise asyncio.CancelledError  # Makes the task group cancel its tasks.
@@ -131,6 +92,7 @@ async def run_node(config: Config) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     compile_event_loop_kernels()
+    load_event_decoder()
     gc.freeze()
     lower_background_priority()
     stop_requested = asyncio.Event()

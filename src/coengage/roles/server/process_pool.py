@@ -5,7 +5,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 
 import structlog
 
@@ -23,7 +23,7 @@ _logger = structlog.get_logger(__name__)
 class ProcessPool:
     def __init__(self, settings: ProcessSettings) -> None:
         self._settings = settings
-        self._listeners = (settings.http_listener, settings.shard_listener)
+        self._listeners = (settings.http_listener, settings.shard_listener, settings.failover_listener)
         self._descriptors = [descriptor for listener in self._listeners for descriptor in listener.list_descriptors()]
         self._channels: set[ControlChannel] = set()
         self._versions: dict[int, VersionLocation] = {}
@@ -35,11 +35,11 @@ class ProcessPool:
         late_count = sum(time.monotonic() > deadline for deadline in self._ping_deadlines)
         return f"{late_count} of {len(self._ping_deadlines)} request processes do not answer" if late_count else None
 
-    async def run(self, handlers: Handlers) -> None:
-        """Run until cancelled. The processes call `handlers` by name."""
+    async def run(self, create_handlers: Callable[[], Handlers]) -> None:
+        """Run until cancelled. Each new process calls its own `create_handlers()` by name."""
         async with asyncio.TaskGroup() as tasks:
             for process_index in range(self._settings.config.serving.processes):
-                tasks.create_task(self._supervise_process(process_index, handlers))
+                tasks.create_task(self._supervise_process(process_index, create_handlers))
 
     async def load_version(self, files: VersionLocation) -> None:
         """Return when every process that accepts connections has loaded the version."""
@@ -63,9 +63,9 @@ class ProcessPool:
     def _broadcast(self, name: str, *arguments: object) -> Awaitable[object]:
         return asyncio.gather(*(channel.call(name, *arguments) for channel in self._channels))
 
-    async def _supervise_process(self, process_index: int, handlers: Handlers) -> None:
+    async def _supervise_process(self, process_index: int, create_handlers: Callable[[], Handlers]) -> None:
         while True:
-            channel = ControlChannel(handlers)
+            channel = ControlChannel(create_handlers())
             own_socket, child_socket = socket.socketpair()
             with child_socket:
                 process = self._start_process(child_socket.fileno())

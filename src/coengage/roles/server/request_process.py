@@ -21,17 +21,23 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
 from coengage.retrieval.warmup import compile_event_loop_kernels, compile_kernels
+from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.control_channel import ControlChannel
+from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
-from coengage.roles.server.http.connection import ConnectionGroup, HttpConnection
-from coengage.roles.server.http.proxy import ApplicationProxy
+from coengage.roles.server.http.connection import HttpConnection
+from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.roles.server.listener import Acceptor, ListenerHandles
+from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.node_state import NodeState
+from coengage.roles.server.peer_router import PeerRouter
+from coengage.roles.server.reads import ReadRunner
 from coengage.roles.server.retriever import Retriever
 from coengage.roles.server.router import Router
 from coengage.roles.server.shards.client import ShardClient
@@ -42,15 +48,16 @@ from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.peer_transport import PeerTransport
 
 _DRAIN_TIMEOUT = 3.0
+_CONFIRM_TIMEOUT = 5.0  # Bounds the requests that wait for a paused main process.
 _BACKGROUND_NICENESS = 10
 
 
 class ProcessSettings(NamedTuple):
     config: Config
     node_state: NodeState
-    application_socket_path: str
     http_listener: ListenerHandles
     shard_listener: ListenerHandles
+    failover_listener: ListenerHandles
     arrival_sums_path: Path
 
 
@@ -99,22 +106,27 @@ class RequestProcess:
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
         self._shards = ShardClient(config, metrics)
         self._shard_service = ShardService(self._shards.streams)
-        retriever = Retriever(
-            config.serving, settings.node_state, self._versions, self._shards, lambda: self.channel.call("confirm")
-        )
-        proxy = ApplicationProxy(settings.application_socket_path, self.channel)
-        self._clients = ConnectionGroup(metrics, config.serving.max_connections, config.serving.client_timeout)
+        retriever = Retriever(config.serving, settings.node_state, self._versions, self._shards, self._confirm_version)
+        self._forwarder = ReadForwarder(config)
+        self._clients = ConnectionGroup(metrics, config.serving)
         arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
         interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
-        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients), interval)
-        self._router = Router(AccessPolicy(config.security.api_keys), retriever, batcher, proxy, metrics)
+        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients, self._forwarder), interval)
+        reads, main_process = ReadRunner(retriever, self._clients.read_memory), MainProcessClient(self.channel)
+        routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
+        self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)
+        self._peer_router = PeerRouter(retriever, reads)
         self._tls_context = create_public_tls_context(config.security)
         self._peer_transport = PeerTransport(config)
         self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
         self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
+        self._failover_acceptor = Acceptor(settings.failover_listener, process_index, self._serve_lagging_peer)
 
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
+        self._forwarder.set_servers(
+            address for shards in routes.values() for route in shards for address in route.ready
+        )
 
     async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:
@@ -136,6 +148,7 @@ class RequestProcess:
             compile_event_loop_kernels()
             self._client_acceptor.start()
             self._peer_acceptor.start()
+            self._failover_acceptor.start()
             start_task(self._clients.enforce_timeouts())
             start_task(asyncio.to_thread(compile_kernels))  # In a new cluster, this overlaps the first build.
 
@@ -143,17 +156,26 @@ class RequestProcess:
         return True
 
     async def drain(self) -> None:
-        self._client_acceptor.stop()
+        self._client_acceptor.close_listener()
+        self._failover_acceptor.close_listener()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._clients.drain_connections(), _DRAIN_TIMEOUT)
+
+    async def _confirm_version(self) -> bool:
+        call = self.channel.call("confirm")
+        await asyncio.wait([call], timeout=_CONFIRM_TIMEOUT)
+        return call.done() and call.result()
 
     async def _serve_client(self, connection: socket.socket) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(
             lambda: HttpConnection(self._clients, self._router),
             connection,
             ssl=self._tls_context,
-            ssl_handshake_timeout=self._clients.timeout if self._tls_context else None,
+            ssl_handshake_timeout=self._config.serving.client_timeout if self._tls_context else None,
         )
+
+    async def _serve_lagging_peer(self, connection: socket.socket) -> None:
+        await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)
 
     async def _serve_peer(self, connection: socket.socket) -> None:
         await self._peer_transport.accept(self._shard_service.create_protocol, connection)

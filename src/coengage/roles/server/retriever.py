@@ -10,8 +10,8 @@ from coengage.retrieval.engine import PackedResponses
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import Envelope, Request, Responses
-from coengage.roles.server.http.problems import JSON_RESPONSE_HEAD
 from coengage.roles.server.http.request_queue import Batch
+from coengage.roles.server.http.responses import get_json_response_head
 from coengage.roles.server.node_state import NodeState
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.read_kernels import LIVE_READ
@@ -40,6 +40,11 @@ class Retriever:
         self.versions = versions
         self.slice_lock = asyncio.Lock()  # Batches finish in order, instead of sharing the CPU.
         self._confirm_version = confirm_version
+
+    def is_lagging(self) -> bool:
+        """Return whether this server has a version, and may have missed hides and deletions in the log."""
+        loaded = self.versions.get(self.serving_state.read().version)
+        return loaded is not None and loaded.is_lagging()
 
     def get_snapshot(self, min_version: int | None) -> "ServingSnapshot | None":
         """Return the version for requests that have already arrived, or None if it must be confirmed first."""
@@ -90,7 +95,10 @@ class ServingSnapshot:
 
     async def recommend_packed(self, batch: Batch, send_responses: Callable[[PackedResponses], None]) -> None:
         """Call `send_responses` with the HTTP responses of consecutive slices of `batch`."""
-        now_ms, get_envelope = self._retriever.clock.get_time_ms(), lambda: self._create_envelope(JSON_RESPONSE_HEAD)
+        now_ms, get_envelope = (
+            self._retriever.clock.get_time_ms(),
+            lambda: self._create_envelope(get_json_response_head()),
+        )
         slice_size = _SLICE_SIZE if self.loaded.manifest.shard_count > 1 else _SINGLE_SHARD_SLICE_SIZE
         exchange = self.loaded.engine.recommend_packed(*batch, get_envelope, now_ms, send_responses, slice_size)
         await self._run_exchange(exchange)
@@ -103,7 +111,8 @@ class ServingSnapshot:
         engine = self.loaded.engine
         find_neighbors = engine.find_similar_items if namespace == "items" else engine.find_similar_users
         ids, scores = await self._run_exchange(find_neighbors(node_id, count))
-        return {"version": self.state.version, "stale": self.check_staleness(), namespace: ids, "scores": scores}
+        flags = {"stale": self.check_staleness(), "pool_degraded": self._is_lagging}
+        return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
 
     def _create_envelope(self, http_head: bytes = b"") -> Envelope:
         return Envelope(self.state.version, self.check_staleness(), self._is_lagging, http_head)

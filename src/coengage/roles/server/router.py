@@ -1,108 +1,97 @@
-"""Sends each request to the batcher, the engine or the main process."""
+"""Sends each request of the public port to the batcher, the read runner or the main process."""
 
+import contextlib
 import time
 from collections.abc import AsyncGenerator
-from typing import Literal
+from dataclasses import dataclass
 
-from coengage.events.schema import MAX_BODY_BYTES
+from coengage.core.clock import read_clock
+from coengage.core.errors import CoengageError, OverloadError, UnavailableError
 from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
-from coengage.roles.server.http.connection import HttpConnection
-from coengage.roles.server.http.parameters import (
-    ListOptions,
-    RecommendationBody,
-    RecommendationQuery,
-    SimilarItemsQuery,
-    SimilarUsersQuery,
-    encode_id,
-    parse_body,
-    parse_query,
-)
+from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.problems import HttpError, convert_error, encode_error_response, encode_json_response
-from coengage.roles.server.http.proxy import ApplicationProxy
+from coengage.roles.server.http.responses import HttpError
+from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
+from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import Counter, SharedMetrics
+from coengage.roles.server.reads import ReadRunner
 from coengage.roles.server.retriever import Retriever
 
-MAX_RETRIEVAL_BODY_BYTES = 2 << 20
-_RETRIEVAL_METHODS = {
-    "/v1/recommendations": ("GET", "POST"),
-    "/v1/similar-items": ("GET",),
-    "/v1/similar-users": ("GET",),
-}
+_IGNORED_BODY = Admission(body_limit=32 << 10, is_read=True)
+_FLAG_SEARCH_BYTES = 512  # A read's head and flags end before this. In an ID, the flags' quotes would be escaped.
 
 
+@dataclass
 class Router:
-    def __init__(
-        self,
-        access: AccessPolicy,
-        retriever: Retriever,
-        batcher: Batcher,
-        proxy: ApplicationProxy,
-        metrics: SharedMetrics,
-    ) -> None:
-        self._access = access
-        self._retriever = retriever
-        self._proxy = proxy
-        self._metrics = metrics
-        self._batcher = batcher
+    routes: RouteTable
+    access: AccessPolicy
+    retriever: Retriever
+    batcher: Batcher
+    reads: ReadRunner
+    forwarder: ReadForwarder
+    main_process: MainProcessClient
+    metrics: SharedMetrics
 
-    def admit_request(self, request: HttpRequest) -> int:
-        self._access.check_access(request.path, request.headers)
-        return MAX_RETRIEVAL_BODY_BYTES if request.path in _RETRIEVAL_METHODS else MAX_BODY_BYTES
+    def admit_request(self, request: HttpRequest) -> Admission:
+        route = self.routes.find_route(request)
+        self.access.check_access(route.scopes if route else ANY_KEY, request.headers)
+        if route and route.method == "POST":
+            return Admission(route.body_limit, is_read=not route.is_write())
+        return _IGNORED_BODY
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
-        methods = _RETRIEVAL_METHODS.get(request.path)
-        try:
-            if methods is None:
-                connection.send_response(sequence, self._proxy.forward_request(request, connection.has_client_closed))
-            elif request.method not in methods:
-                raise HttpError(405, f"method {request.method} is not allowed", f"allow: {', '.join(methods)}\r\n")
-            elif request.path == "/v1/recommendations":
-                parameters = _parse_recommendation(request)
-                arguments = parameters.to_request(), parameters.min_version
-                connection.learn_template(request, *arguments)
-                self._batcher.submit_request(connection.get_reply_address(sequence), *arguments)
-            else:
-                connection.send_response(sequence, self._find_similar(*_parse_similarity(request)))
-        except Exception as error:
-            response = self._encode_error(error)
-            if request.method == "HEAD":
-                response = response[: response.index(b"\r\n\r\n") + 4]
-            connection.send_response(sequence, response)
+        route = self.routes.get_route(request)
+        if route.runner == "batcher":
+            arguments = route.handler(**route.parse_arguments(request))
+            connection.learn_template(request, *arguments)
+            self.batcher.submit_request(connection.get_reply_address(sequence), *arguments)
+        elif route.runner == "read":
+            connection.stream_response(sequence, request, self._answer_read(route, request))
+        else:
+            connection.stream_response(sequence, request, self._answer_in_main_process(route, request, connection))
 
-    async def _find_similar(
-        self, namespace: Literal["items", "users"], node_id: bytes, options: ListOptions
-    ) -> AsyncGenerator[bytes, None]:
+    def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:
+        route = request and self.routes.find_route(request)
+        if not route or route.runner != "main":
+            self.metrics.increment(error.status)
+        self.metrics.increment(Counter.SHED_REQUESTS, isinstance(error, OverloadError))
+
+    async def _answer_read(self, route: Route, request: HttpRequest) -> AsyncGenerator[bytes, None]:
         arrival_time = time.monotonic()
         try:
-            snapshot = await self._retriever.confirm_snapshot(options.min_version)
-            result = await snapshot.find_similar(namespace, node_id, options.count)
-            response = encode_json_response(result)
-            self._metrics.increment(200)
-            self._metrics.increment(Counter.STALE_RESPONSES, result["stale"])
-        except Exception as error:
-            response = self._encode_error(error)
-        self._metrics.record_latency(arrival_time)
-        yield response
+            first_chunk, chunks = await self._start_read(route, request)
+        finally:
+            self.metrics.record_latency(arrival_time)
+        async with contextlib.aclosing(chunks):
+            self.metrics.increment(200)
+            self.metrics.increment(Counter.STALE_RESPONSES, b'"stale":true' in first_chunk[:_FLAG_SEARCH_BYTES])
+            self.metrics.increment(
+                Counter.DEGRADED_RESPONSES, b'"pool_degraded":true' in first_chunk[:_FLAG_SEARCH_BYTES]
+            )
+            yield first_chunk
+            async for chunk in chunks:
+                yield chunk
 
-    def _encode_error(self, error: Exception) -> bytes:
-        refusal = convert_error(error)
-        self._metrics.increment(refusal.status)
-        return encode_error_response(refusal)
+    async def _start_read(self, route: Route, request: HttpRequest) -> tuple[bytes, AsyncGenerator[bytes, None]]:
+        """Return the first and the other chunks of the response, from a current server if this one lags."""
+        if self.retriever.is_lagging():
+            with contextlib.suppress(UnavailableError):
+                chunks = self.forwarder.forward_read(request, is_bulk=route.response_limit > 0)
+                first_chunk = await anext(chunks)
+                self.metrics.increment(Counter.FORWARDED_READS)
+                return first_chunk, chunks
+        chunks = self.reads.answer_read(route, request)
+        return await anext(chunks), chunks
 
-
-def _parse_recommendation(request: HttpRequest) -> RecommendationQuery | RecommendationBody:
-    if request.method == "GET":
-        return parse_query(request.query, RecommendationQuery)
-    if request.query:
-        raise HttpError(400, "POST /v1/recommendations takes its parameters in the JSON body, not in the query")
-    return parse_body(request.body, RecommendationBody)
-
-
-def _parse_similarity(request: HttpRequest) -> tuple[Literal["items", "users"], bytes, ListOptions]:
-    if request.path == "/v1/similar-items":
-        item_query = parse_query(request.query, SimilarItemsQuery)
-        return "items", encode_id(item_query.item_id, "item_id"), item_query
-    user_query = parse_query(request.query, SimilarUsersQuery)
-    return "users", encode_id(user_query.user_id, "user_id"), user_query
+    async def _answer_in_main_process(
+        self, route: Route, request: HttpRequest, connection: HttpConnection
+    ) -> AsyncGenerator[bytes, None]:
+        # After a pause, the socket may hold a write that its client has abandoned, and since followed by others.
+        request.received_at = read_clock()
+        if route.is_write() and connection.has_client_closed():
+            raise HttpError(400, "a write's connection must stay open until its response")
+        async with contextlib.aclosing(self.main_process.send_request(request)) as chunks:
+            async for chunk in chunks:
+                yield chunk

@@ -1,1 +1,1 @@
-"""The routes that are off the hot path, and the status page."""
+"""The route table, its handlers and the status page."""

@@ -2,28 +2,25 @@
 
 import asyncio
 import datetime
-import functools
-from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, Literal
 
 import msgspec
-from fastapi import FastAPI, Request, Response
+import pyarrow as pa
 from msgspec import Meta, Struct
 from prometheus_client import Counter, Histogram
 
 from coengage.core.clock import read_clock
 from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
 from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, decode_events
-from coengage.events.schema import DEFAULT_EVENT_TYPE, MAX_BATCH_ROWS, UNKNOWN_TIMESTAMP
+from coengage.events.schema import DEFAULT_EVENT_TYPE, MAX_BATCH_ROWS, MAX_BODY_BYTES, UNKNOWN_TIMESTAMP
 from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP
 from coengage.events.validation import validate_id
-from coengage.roles.server.app.openapi import create_json_response, describe_operation
 from coengage.roles.server.context import ServerContext
-from coengage.roles.server.http.parameters import NodeId, parse_body, parse_query
-from coengage.roles.server.http.problems import convert_error, encode_error_response, encode_json_response
-from coengage.roles.server.http.proxy import MAX_SMALL_BODY_BYTES, RECEIVED_AT_HEADER
+from coengage.roles.server.http.parameters import NodeId
+from coengage.roles.server.http.parser import HttpRequest
 
+_MAX_INLINE_BODY_BYTES = 1 << 18  # Up to this size, the switch to a thread would cost more than it saves.
 _DECODER_POOL = ThreadPoolExecutor(2, "event-decoder")
 
 SAVED_EVENTS = Counter("coengage_saved_events", "Events that this server has acknowledged.")
@@ -59,73 +56,52 @@ def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
     return {JSON_MEDIA_TYPE: events, NDJSON_MEDIA_TYPE: event, ARROW_MEDIA_TYPE: bytes}
 
 
-def get_arrival_time(request: Request) -> float:
-    return float(request.headers[RECEIVED_AT_HEADER])
+def load_event_decoder() -> None:
+    """PyArrow's first conversion imports pandas if it is installed, which would block the event loop for 1 s."""
+    decode_events(b'[{"user_id": 1, "item_id": 1}]', JSON_MEDIA_TYPE, None, UNKNOWN_TIMESTAMP)
 
 
-async def save_events(
-    context: ServerContext, query: bytes, content_type: str, body: bytes, received_at: float
-) -> Acknowledgement:
-    backfill = parse_query(query, EventsQuery).backfill
+async def send_events(context: ServerContext, request: HttpRequest, query: EventsQuery) -> Acknowledgement:
+    """Save a batch of events, whole or not at all. The response follows an fsync on a storage majority."""
     # The cluster's clock dates deletions too, so a server with a slow clock doesn't lose a returning user's event.
-    arrival_ms = context.log_writer.clock.estimate_time() - int(1000 * (read_clock() - received_at))
-    default_timestamp = UNKNOWN_TIMESTAMP if backfill else arrival_ms
-    decode = functools.partial(decode_events, body, content_type, context.config.events.weights, default_timestamp)
-    if len(body) <= MAX_SMALL_BODY_BYTES:  # The switch to a thread would cost more than it saves.
-        events = decode()
+    arrival_ms = context.log_writer.clock.estimate_time() - int(1000 * (read_clock() - request.received_at))
+    default_timestamp = UNKNOWN_TIMESTAMP if query.backfill else arrival_ms
+    content_type = request.headers.get(b"content-type", b"").decode("latin-1")
+
+    def decode_request() -> pa.Table:
+        body = request.decode_body(MAX_BODY_BYTES)
+        return decode_events(body, content_type, context.config.events.weights, default_timestamp)
+
+    if len(request.body) <= _MAX_INLINE_BODY_BYTES and not request.is_compressed():
+        events = decode_request()
     else:
-        events = await asyncio.get_running_loop().run_in_executor(_DECODER_POOL, decode)
+        events = await asyncio.get_running_loop().run_in_executor(_DECODER_POOL, decode_request)
     with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
-        offset = await context.log_writer.append_events(events, backfill=backfill, received_at=received_at)
+        offset = await context.log_writer.append_events(
+            events, backfill=query.backfill, received_at=request.received_at
+        )
     SAVED_EVENTS.inc(len(events))
     return Acknowledgement(len(events), offset)
 
 
-async def handle_event_call(context: ServerContext, *arguments: Any) -> bytes:
-    """Return the HTTP response to a batch that a request process sent over its control channel."""
-    try:
-        return encode_json_response(await save_events(context, *arguments))
-    except Exception as error:
-        return encode_error_response(convert_error(error))
+def _validate_ids(values: list[NodeId], field: str) -> list[str]:
+    return [validate_id(value, field, row) for row, value in enumerate(values)]
 
 
-def add_event_routes(app: FastAPI, context: ServerContext) -> None:
-    event_types = tuple(context.config.events.weights)
-    # PyArrow's first conversion imports pandas if it is installed. Later, that would block the event loop for 1 s.
-    decode_events(b'[{"user_id": 1, "item_id": 1}]', JSON_MEDIA_TYPE, None, UNKNOWN_TIMESTAMP)
-    operation = describe_operation(
-        Acknowledgement, query=EventsQuery, body=describe_event_bodies(event_types), error_statuses=[413, 415]
-    )
+async def hide_items(context: ServerContext, request: HttpRequest, body: ItemIds) -> Acknowledgement:
+    """Remove items from all responses, within a second and without a build."""
+    ids = _validate_ids(body.item_ids, "item_ids")
+    return Acknowledgement(len(ids), await context.log_writer.append_hides(ids, received_at=request.received_at))
 
-    @app.post("/v1/events", openapi_extra=operation)
-    async def send_events(request: Request) -> Response:
-        """Save a batch of events, whole or not at all. The response follows an fsync on a storage majority."""
-        query, content_type = request.scope["query_string"], request.headers.get("content-type", "")
-        body, received_at = await request.body(), get_arrival_time(request)
-        return create_json_response(await save_events(context, query, content_type, body, received_at))
 
-    async def append_records(
-        request: Request, append: Callable[..., Awaitable[int]], values: list[NodeId], field: str
-    ) -> Response:
-        ids = [validate_id(value, field, row) for row, value in enumerate(values)]
-        offset = await append(ids, received_at=get_arrival_time(request))
-        return create_json_response(Acknowledgement(len(ids), offset))
+async def unhide_items(context: ServerContext, request: HttpRequest, body: ItemIds) -> Acknowledgement:
+    """Serve hidden items again."""
+    ids = _validate_ids(body.item_ids, "item_ids")
+    offset = await context.log_writer.append_hides(ids, is_hidden=False, received_at=request.received_at)
+    return Acknowledgement(len(ids), offset)
 
-    @app.post("/v1/items/hide", openapi_extra=describe_operation(Acknowledgement, body=ItemIds))
-    async def hide_items(request: Request) -> Response:
-        """Remove items from all responses, within a second and without a build."""
-        body = parse_body(await request.body(), ItemIds)
-        return await append_records(request, context.log_writer.append_hides, body.item_ids, "item_ids")
 
-    @app.post("/v1/items/unhide", openapi_extra=describe_operation(Acknowledgement, body=ItemIds))
-    async def unhide_items(request: Request) -> Response:
-        """Serve hidden items again."""
-        body = parse_body(await request.body(), ItemIds)
-        append_unhides = functools.partial(context.log_writer.append_hides, is_hidden=False)
-        return await append_records(request, append_unhides, body.item_ids, "item_ids")
-
-    @app.post("/v1/users/delete", openapi_extra=describe_operation(Acknowledgement, body=UserIds))
-    async def delete_users(request: Request) -> Response:
-        """Remove the users' events so far from responses, from later versions and from the log."""
-        body = parse_body(await request.body(), UserIds)
-        return await append_records(request, context.log_writer.append_deletions, body.user_ids, "user_ids")
+async def delete_users(context: ServerContext, request: HttpRequest, body: UserIds) -> Acknowledgement:
+    """Remove the users' events so far from responses, from later versions and from the log."""
+    ids = _validate_ids(body.user_ids, "user_ids")
+    return Acknowledgement(len(ids), await context.log_writer.append_deletions(ids, received_at=request.received_at))

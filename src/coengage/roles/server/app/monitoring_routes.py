@@ -3,12 +3,12 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import hashlib
 from importlib import resources
 from typing import Annotated
 
-from fastapi import FastAPI, Request, Response
-from fastapi.responses import HTMLResponse, PlainTextResponse
+import msgspec
 from msgspec import Meta, Struct
 from prometheus_client import generate_latest
 
@@ -18,11 +18,11 @@ from coengage.core.slots import get_shard_slots
 from coengage.etcd.membership import remove_node
 from coengage.publication.commands import read_status
 from coengage.roles.server.app.health import describe_unserved_shards
-from coengage.roles.server.app.openapi import create_json_response, describe_operation
+from coengage.roles.server.app.openapi import create_document
 from coengage.roles.server.app.prometheus import ServerCollector
 from coengage.roles.server.app.status import Status, StatusReader
 from coengage.roles.server.context import ServerContext
-from coengage.roles.server.http.parameters import parse_body
+from coengage.roles.server.http.responses import Content
 
 METRICS_ETCD_TIMEOUT_SECONDS = 2.5
 
@@ -56,7 +56,8 @@ class ReadinessCheck:
             self._has_been_ready = True
 
 
-def render_status_page() -> tuple[str, dict[str, str]]:
+@functools.cache
+def render_status_page() -> Content:
     """Return the page with its style and script inlined, and headers that allow nothing else to run."""
     directory = resources.files(__package__) / "static"
     page = (directory / "status.html").read_text(encoding="utf-8")
@@ -65,52 +66,57 @@ def render_status_page() -> tuple[str, dict[str, str]]:
         source = (directory / name).read_text(encoding="utf-8")
         page = page.replace(f"<{tag}></{tag}>", f"<{tag}>{source}</{tag}>")
         policy += f"; {tag}-src 'sha256-{base64.b64encode(hashlib.sha256(source.encode()).digest()).decode()}'"
-    return page, {"Content-Security-Policy": policy}
+    return Content([page.encode()], "text/html; charset=utf-8", f"content-security-policy: {policy}\r\n")
 
 
-def add_monitoring_routes(app: FastAPI, context: ServerContext) -> None:
-    page, page_headers = render_status_page()
-    reader, readiness = StatusReader(context), ReadinessCheck(context)
+_get_status_reader = functools.cache(StatusReader)
+_get_readiness_check = functools.cache(ReadinessCheck)
 
-    @app.get("/v1/status", openapi_extra=describe_operation(Status))
-    async def get_status() -> Response:
-        """Return the current version, the running or last build, and the nodes."""
-        return create_json_response(await reader.read_status())
 
-    @app.post("/v1/nodes/remove", openapi_extra=describe_operation(NodeRemoval, body=NodeName))
-    async def remove_down_node(request: Request) -> Response:
-        """Stop listing a server, worker or controller that is down."""
-        name = parse_body(await request.body(), NodeName).name
-        return create_json_response(NodeRemoval(await remove_node(context.etcd, name)))
+async def get_status(context: ServerContext) -> Status:
+    """Return the current version, the running or last build, and the nodes."""
+    return await _get_status_reader(context).read_status()
 
-    @app.head("/healthz", include_in_schema=False)
-    @app.get("/healthz", openapi_extra=describe_operation(Health))
-    async def check_liveness() -> Response:
-        """Succeed if this server is running."""
-        return create_json_response(Health())
 
-    @app.head("/readyz", include_in_schema=False)
-    @app.get("/readyz", openapi_extra=describe_operation(Readiness))
-    async def check_readiness() -> Response:
-        """Succeed if this server can answer from the current version."""
-        await readiness.check_ready()
-        status = context.get_serving_status()
-        slots = get_shard_slots(status.shard, status.manifest.shard_count) if status else range(0)
-        return create_json_response(Readiness("ok", (slots.start, slots.stop)))
+async def remove_down_node(context: ServerContext, body: NodeName) -> NodeRemoval:
+    """Stop listing a server, worker or controller that is down."""
+    return NodeRemoval(await remove_node(context.etcd, body.name))
 
-    @app.get("/metrics", response_class=PlainTextResponse, openapi_extra=describe_operation({"text/plain": str}))
-    async def get_metrics() -> Response:
-        """Return this server's Prometheus metrics."""
-        status, is_ready = None, False
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            status = await asyncio.wait_for(reader.read_status(), METRICS_ETCD_TIMEOUT_SECONDS)
-        with contextlib.suppress(UnavailableError):
-            await readiness.check_ready()
-            is_ready = True
-        # The default registry holds the ingest metrics, and the CPU and memory of this process.
-        body = generate_latest(ServerCollector(context, status, is_ready)) + generate_latest()
-        return Response(body, media_type="text/plain; version=0.0.4")
 
-    @app.get("/", include_in_schema=False)
-    async def get_status_page() -> Response:
-        return HTMLResponse(page, headers=page_headers)
+async def check_liveness(context: ServerContext) -> Health:
+    """Succeed if this server is running."""
+    return Health()
+
+
+async def check_readiness(context: ServerContext) -> Readiness:
+    """Succeed if this server can answer from the current version."""
+    await _get_readiness_check(context).check_ready()
+    status = context.get_serving_status()
+    slots = get_shard_slots(status.shard, status.manifest.shard_count) if status else range(0)
+    return Readiness("ok", (slots.start, slots.stop))
+
+
+async def get_metrics(context: ServerContext) -> Content:
+    """Return this server's Prometheus metrics."""
+    status, is_ready = None, False
+    with contextlib.suppress(UnavailableError, TimeoutError):
+        status = await asyncio.wait_for(get_status(context), METRICS_ETCD_TIMEOUT_SECONDS)
+    with contextlib.suppress(UnavailableError):
+        await _get_readiness_check(context).check_ready()
+        is_ready = True
+    # The default registry holds the ingest metrics, and the CPU and memory of this process.
+    body = generate_latest(ServerCollector(context, status, is_ready)) + generate_latest()
+    return Content([body], "text/plain; version=0.0.4; charset=utf-8")
+
+
+@functools.cache
+def _encode_openapi_document(context: ServerContext) -> Content:
+    return Content([msgspec.json.encode(create_document(context.routes, context.config))])
+
+
+async def get_openapi_document(context: ServerContext) -> Content:
+    return _encode_openapi_document(context)
+
+
+async def get_status_page(context: ServerContext) -> Content:
+    return render_status_page()

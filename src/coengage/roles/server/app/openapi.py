@@ -1,109 +1,123 @@
-"""The OpenAPI document, generated from the msgspec types that also parse requests and encode responses."""
+"""The OpenAPI document, generated from the route table and the types that also parse requests."""
 
-import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from http import HTTPStatus
+from importlib import metadata
 from typing import Any
 
 import msgspec
-from fastapi import FastAPI, Response
 
+from coengage.config import Config
+from coengage.core.errors import Problem
 from coengage.events.decoding import JSON_MEDIA_TYPE
-from coengage.roles.server.http.access import get_required_scopes
-from coengage.roles.server.http.problems import PROBLEM_MEDIA_TYPE
+from coengage.roles.server.http.responses import PROBLEM_MEDIA_TYPE
+from coengage.roles.server.http.route import Route
 
 # In OpenAPI 3.1, 7.0 is an integer. The server refuses it, because a float may be a rounded ID.
 OPENAPI_VERSION = "3.0.3"
 Schema = dict[str, Any]
 
 
-class Problem(msgspec.Struct):
-    """An error, as in RFC 9457. A 503 response has a Retry-After header."""
-
-    type: str
-    title: str
-    status: int
-    detail: str
-
-
-def create_json_response(value: object, status: int = 200) -> Response:
-    return Response(msgspec.json.encode(value), status, media_type=JSON_MEDIA_TYPE)
+def _describe_type(value_type: Any, components: Schema) -> Schema:
+    """Return the schema of `value_type`, and add those that it refers to to `components`."""
+    if value_type is bytes:
+        return {"type": "string", "format": "binary"}
+    (schema,), schemas = msgspec.json.schema_components([value_type], ref_template="#/components/schemas/{name}")
+    components.update(schemas)
+    return schema
 
 
-def describe_operation(
-    response: type | Mapping[str, type],
-    *,
-    query: type | None = None,
-    body: type | Mapping[str, Any] | None = None,
-    status: int = 200,
-    error_statuses: Sequence[int] = (),
-) -> Schema:
-    """Return an OpenAPI operation. `response` and `body` are a JSON type, or a type for each media type."""
-    components: Schema = {}
+def _describe_content(types: Mapping[str, Any], components: Schema) -> Schema:
+    return {media_type: {"schema": _describe_type(value_type, components)} for media_type, value_type in types.items()}
 
-    def get_schema(value_type: Any) -> Schema:
-        if value_type is bytes:
-            return {"type": "string", "format": "binary"}
-        (schema,), schemas = msgspec.json.schema_components([value_type], ref_template="#/components/schemas/{name}")
-        components.update(schemas)
-        return schema
 
-    def describe_content(types: type | Mapping[str, Any]) -> Schema:
-        types = types if isinstance(types, Mapping) else {JSON_MEDIA_TYPE: types}
-        return {media_type: {"schema": get_schema(value_type)} for media_type, value_type in types.items()}
-
-    contents = {status: response} | {code: {PROBLEM_MEDIA_TYPE: Problem} for code in (400, *error_statuses, 503)}
-    responses = {
-        str(code): {"description": HTTPStatus(code).phrase, "content": describe_content(types)}
-        for code, types in contents.items()
-    }
-    responses["4XX"] = responses["400"] | {
-        "description": "An API key is missing or lacks a scope, or a limit is exceeded"
-    }
-    operation: Schema = {"responses": responses, "x-schemas": components}
-    if body:
-        operation["requestBody"] = {"required": True, "content": describe_content(body)}
-    if query:
-        get_schema(query)
-        query_schema = components.pop(query.__name__)
-        operation["parameters"] = [
-            {"name": name, "in": "query", "required": name in query_schema["required"], "schema": schema}
-            for name, schema in query_schema["properties"].items()
+def _describe_parameters(route: Route) -> list[Schema]:
+    parameters = []
+    if "name" in route.annotations:
+        parameters.append({"name": "name", "in": "path", "required": True, "schema": {"type": "string"}})
+    if query_type := route.annotations.get("query"):
+        query = msgspec.json.schema(query_type)["$defs"][query_type.__name__]
+        parameters += [
+            {"name": name, "in": "query", "required": name in query["required"], "schema": schema}
+            for name, schema in query["properties"].items()
         ]
+    return parameters
+
+
+def _describe_responses(route: Route, components: Schema) -> Schema:
+    contents = {route.status: route.response_types or {JSON_MEDIA_TYPE: route.annotations["return"]}}
+    contents |= {status: {PROBLEM_MEDIA_TYPE: Problem} for status in (400, *route.error_statuses, 503)}
+    responses = {
+        str(status): {"description": HTTPStatus(status).phrase, "content": _describe_content(types, components)}
+        for status, types in contents.items()
+    }
+    description = "An API key is missing or lacks a scope, or a limit is exceeded"
+    return responses | {"4XX": responses["400"] | {"description": description}}
+
+
+def _allow_null_options(schema: Schema) -> None:
+    """Describe that `parse_body` reads null as the default."""
+    for name in schema["properties"].keys() - schema["required"]:
+        option = schema["properties"][name]
+        keywords = {key: option.pop(key) for key in ("default", "description") if key in option}
+        alternatives = [other for other in option.get("anyOf", [option]) if other != {"type": "null"}]
+        schema["properties"][name] = keywords | {"anyOf": [*alternatives, {"type": "null"}]}
+
+
+def _describe_operation(route: Route, config: Config, components: Schema) -> Schema:
+    name = route.handler.__name__
+    operation: Schema = {
+        "operationId": name,
+        "summary": name.replace("_", " ").capitalize(),
+        "description": route.handler.__doc__,
+        "parameters": _describe_parameters(route),
+        "responses": _describe_responses(route, components),
+    }
+    if route.get_body_types:
+        content = _describe_content(route.get_body_types(tuple(config.events.weights)), components)
+        operation["requestBody"] = {"required": True, "content": content}
+    elif body_type := route.annotations.get("body"):
+        content = _describe_content({JSON_MEDIA_TYPE: body_type}, components)
+        operation["requestBody"] = {"required": True, "content": content}
+        _allow_null_options(components[body_type.__name__])
+        components[body_type.__name__] |= getattr(body_type, "extra_json_schema", {})
+    if route.scopes and any(config.security.api_keys.values()):
+        operation["security"] = [{"apiKey": []}]
+        operation["description"] += f" The API key needs the scope {' or '.join(route.scopes)}."
     return operation
 
 
-def replace_null_types(value: Any) -> Any:
-    """Rewrite JSON Schema's null type as the `nullable` keyword of OpenAPI 3.0."""
+def _convert_schemas(value: Any) -> Any:
+    """Rewrite the keywords of JSON Schema 2020-12 that OpenAPI 3.0 lacks."""
     match value:
-        case {"anyOf": [{"type": _} as first, *others, {"type": "null"}], **keywords}:
+        case {"anyOf": [*alternatives], **keywords} if {"type": "null"} in alternatives:
+            first, *others = (other for other in alternatives if other != {"type": "null"})
+            if "type" not in first:  # `nullable` needs a `type` beside it, which a reference can't have.
+                first, others = {"type": "object", "enum": [None]}, [first, *others]
             first = {**first, "nullable": True}
-            return replace_null_types(keywords | ({"anyOf": [first, *others]} if others else first))
-        case {"type": "null"}:
-            return {"type": "object", "nullable": True, "enum": [None]}
+            return _convert_schemas(keywords | ({"anyOf": [first, *others]} if others else first))
+        case {"prefixItems": [first, *others], **keywords} if all(other == first for other in others):
+            return _convert_schemas(keywords | {"items": first})
+        case {"required": [], **keywords}:
+            return _convert_schemas(keywords)
         case dict():
-            return {key: replace_null_types(child) for key, child in value.items()}
+            return {key: _convert_schemas(child) for key, child in value.items()}
         case list():
-            return list(map(replace_null_types, value))
+            return list(map(_convert_schemas, value))
     return value
 
 
-def add_openapi_route(app: FastAPI, other_paths: Schema, has_api_keys: bool) -> None:
-    @functools.cache
-    def create_document() -> Schema:
-        document = app.openapi()
-        document["paths"] = other_paths | document["paths"]
-        schemas: Schema = {}
-        for path, operations in document["paths"].items():
-            for operation in operations.values():
-                schemas |= operation.pop("x-schemas")
-                if has_api_keys and (scopes := get_required_scopes(path)):
-                    operation["security"] = [{"apiKey": []}]
-                    operation["description"] += f" The API key needs the scope {' or '.join(scopes)}."
-        scheme = {"type": "http", "scheme": "bearer", "description": "Required if security.api_keys is set."}
-        components = {"schemas": schemas, "securitySchemes": {"apiKey": scheme}}
-        return replace_null_types(document | {"openapi": OPENAPI_VERSION, "components": components})
-
-    @app.get("/openapi.json", include_in_schema=False)
-    async def get_document() -> Response:
-        return create_json_response(create_document())
+def create_document(routes: Iterable[Route], config: Config) -> Schema:
+    paths: Schema = {}
+    schemas: Schema = {}
+    for route in routes:
+        if route.is_documented:
+            paths.setdefault(route.path, {})[route.method.lower()] = _describe_operation(route, config, schemas)
+    package = metadata.metadata("coengage")
+    scheme = {"type": "http", "scheme": "bearer", "description": "Required if security.api_keys is set."}
+    return {
+        "openapi": OPENAPI_VERSION,
+        "info": {"title": "coengage", "description": package["Summary"], "version": package["Version"]},
+        "paths": _convert_schemas(paths),
+        "components": {"schemas": _convert_schemas(schemas), "securitySchemes": {"apiKey": scheme}},
+    }

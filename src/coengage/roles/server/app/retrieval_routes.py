@@ -1,14 +1,13 @@
-"""Batch and explained recommendations, and the description of the routes that the request processes answer."""
+"""The handlers of the reads, which run in the request processes."""
 
+import asyncio
 from typing import Annotated
 
-import msgspec
-from fastapi import FastAPI, Request, Response
 from msgspec import Meta
 
-from coengage.core.results import MAX_BATCH_USERS, RecommendationBatch, Recommendations, SimilarItems, SimilarUsers
-from coengage.roles.server.app.openapi import Schema, create_json_response, describe_operation
-from coengage.roles.server.context import ServerContext
+from coengage.core.errors import InvalidInputError
+from coengage.core.results import MAX_BATCH_USERS, Recommendations, SimilarItems, SimilarUsers
+from coengage.retrieval.requests import Request
 from coengage.roles.server.http.parameters import (
     NodeId,
     RecommendationBody,
@@ -16,9 +15,13 @@ from coengage.roles.server.http.parameters import (
     RecommendationQuery,
     SimilarItemsQuery,
     SimilarUsersQuery,
-    parse_body,
-    parse_query,
+    encode_id,
 )
+from coengage.roles.server.http.responses import Content
+from coengage.roles.server.retriever import Retriever
+
+MAX_BATCH_RESPONSE_BYTES = 320 << 20  # Only IDs that are mostly escape sequences exceed this.
+_SLICE_USER_COUNT, _SLICE_ITEM_COUNT = 128, 16_000  # Other requests wait for at most one such slice of a batch.
 
 
 class BatchBody(RecommendationOptions, kw_only=True):
@@ -31,55 +34,55 @@ class Explanation(Recommendations, frozen=True):
     reasons: Annotated[list[list[str]], Meta(description="For each item, the seeds that contribute most.")]
 
 
-def add_retrieval_routes(app: FastAPI, context: ServerContext) -> None:
-    @app.post("/v1/recommendations/batch", openapi_extra=describe_operation(RecommendationBatch, body=BatchBody))
-    async def recommend_batch(request: Request) -> Response:
-        """Return candidates for many users, in order and all from one version. This is meant for offline use."""
-        body = parse_body(await request.body(), BatchBody)
-        results = await context.recommend_batch(list(map(body.create_request, body.user_ids)), body.min_version)
-        return create_json_response({"results": list(map(msgspec.Raw, results))})
-
-    @app.get("/v1/explain", openapi_extra=describe_operation(Explanation, query=RecommendationQuery))
-    async def explain_recommendations(request: Request) -> Response:
-        """Return a user's candidates with the seed items and the cluster behind each."""
-        query = parse_query(request.scope["query_string"], RecommendationQuery)
-        return create_json_response(await context.explain(query.to_request(), query.min_version))
+def get_recommendations(query: RecommendationQuery) -> tuple[Request, int | None]:
+    """Return a user's candidates, best first. An unknown user gets the fallback."""
+    return query.to_request(), query.min_version
 
 
-def describe_hot_routes() -> Schema:
-    def name_operation(name: str, description: str, operation: Schema) -> Schema:
-        return {"operationId": name, "summary": name.replace("_", " ").title(), "description": description} | operation
+def query_recommendations(body: RecommendationBody) -> tuple[Request, int | None]:
+    """Return candidates for a user, for seed items or for both, without the excluded items."""
+    return body.to_request(), body.min_version
 
-    post_operation = describe_operation(Recommendations, body=RecommendationBody)
-    post_operation["x-schemas"][RecommendationBody.__name__]["anyOf"] = [
-        {"required": ["user_id"], "properties": {"user_id": {"anyOf": [{"type": "string"}, {"type": "integer"}]}}},
-        {"required": ["seed_items"], "properties": {"seed_items": {"minItems": 1}}},
-    ]
-    return {
-        "/v1/recommendations": {
-            "get": name_operation(
-                "get_recommendations",
-                "Return a user's candidates, best first. An unknown user gets the fallback.",
-                describe_operation(Recommendations, query=RecommendationQuery),
-            ),
-            "post": name_operation(
-                "query_recommendations",
-                "Return candidates for a user, for seed items or for both, without the excluded items.",
-                post_operation,
-            ),
-        },
-        "/v1/similar-items": {
-            "get": name_operation(
-                "get_similar_items",
-                "Return an item's PageRank neighbors. An unknown item has none.",
-                describe_operation(SimilarItems, query=SimilarItemsQuery),
-            )
-        },
-        "/v1/similar-users": {
-            "get": name_operation(
-                "get_similar_users",
-                "Return a user's PageRank neighbors. An unknown user has none.",
-                describe_operation(SimilarUsers, query=SimilarUsersQuery),
-            )
-        },
-    }
+
+async def recommend_batch(retriever: Retriever, body: BatchBody) -> Content:
+    """Return candidates for many users, in order and all from one version. This is meant for offline use."""
+    requests = list(map(body.create_request, body.user_ids))
+    snapshot = await retriever.confirm_snapshot(body.min_version)
+    chunks: list[bytes] = []
+    step = min(_SLICE_USER_COUNT, _SLICE_ITEM_COUNT // body.count)
+    for start in range(0, len(requests), step):
+        bodies = (await snapshot.recommend(requests[start : start + step])).bodies
+        chunks.append((b"," if chunks else b'{"results":[') + b",".join(bodies))
+        if sum(map(len, chunks)) > MAX_BATCH_RESPONSE_BYTES:
+            raise InvalidInputError(f"the response exceeds {MAX_BATCH_RESPONSE_BYTES} bytes: send fewer user_ids")
+        await asyncio.sleep(0)
+    chunks[-1] += b"]}"
+    return Content(chunks)
+
+
+async def get_similar_items(retriever: Retriever, query: SimilarItemsQuery) -> SimilarItems:
+    """Return an item's PageRank neighbors. An unknown item has none."""
+    item_id = encode_id(query.item_id, "item_id")
+    snapshot = await retriever.confirm_snapshot(query.min_version)
+    return SimilarItems(**await snapshot.find_similar("items", item_id, query.count))
+
+
+async def get_similar_users(retriever: Retriever, query: SimilarUsersQuery) -> SimilarUsers:
+    """Return a user's PageRank neighbors. An unknown user has none."""
+    user_id = encode_id(query.user_id, "user_id")
+    snapshot = await retriever.confirm_snapshot(query.min_version)
+    return SimilarUsers(**await snapshot.find_similar("users", user_id, query.count))
+
+
+async def _explain(retriever: Retriever, request: Request, min_version: int | None) -> Explanation:
+    return Explanation(**await (await retriever.confirm_snapshot(min_version)).explain(request))
+
+
+async def explain_recommendations(retriever: Retriever, query: RecommendationQuery) -> Explanation:
+    """Return a user's candidates with the seed items and the cluster behind each."""
+    return await _explain(retriever, *get_recommendations(query))
+
+
+async def explain_query(retriever: Retriever, body: RecommendationBody) -> Explanation:
+    """Return the candidates of any recommendation request, with the seed items and the cluster behind each."""
+    return await _explain(retriever, *query_recommendations(body))

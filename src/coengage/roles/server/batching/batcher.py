@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 
-from coengage.core.errors import OVERLOAD_DETAIL, UnavailableError
+from coengage.core.errors import OVERLOAD_DETAIL, OverloadError
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.roles.server.batching.interval import BatchInterval
@@ -35,7 +35,7 @@ class Batcher:
 
     def submit_request(self, address: ReplyAddress, request: Request, min_version: int | None) -> None:
         if self._queue.length >= MAX_QUEUE_LENGTH:
-            raise UnavailableError(OVERLOAD_DETAIL)
+            raise OverloadError(OVERLOAD_DETAIL)
         self._queue.append_request(address, request, min_version)
         if not self._is_scheduled:
             self._is_scheduled = True

@@ -1,5 +1,6 @@
 """Answers a batch of recommendation requests on the connections that they came from."""
 
+import asyncio
 import ctypes
 from collections import deque
 from concurrent.futures import Future
@@ -8,17 +9,18 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.errors import OVERLOAD_DETAIL
+from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, OverloadError, UnavailableError
 from coengage.core.tasks import start_task
 from coengage.jit.intrinsics import get_address
 from coengage.retrieval.engine import PackedResponses
-from coengage.roles.server.http.connection import ConnectionGroup
-from coengage.roles.server.http.problems import HttpError, convert_error, encode_error_response
+from coengage.roles.server.failover import ReadForwarder
+from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, NO_MIN_VERSION, RECORD_SIZE, Batch
+from coengage.roles.server.http.responses import convert_error, encode_error_response
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.retriever import Retriever, ServingSnapshot
 
-_OVERLOAD_RESPONSE = encode_error_response(HttpError(503, OVERLOAD_DETAIL))
+_OVERLOAD_ERROR = OverloadError(OVERLOAD_DETAIL)
 
 
 class _ShedRequests(NamedTuple):
@@ -26,6 +28,7 @@ class _ShedRequests(NamedTuple):
     vectors: NDArray[np.int64]
     is_written: Future[bool]
     preceding_batch_count: int
+    response: bytes  # `vectors` point into it.
 
 
 def _repeat_response(response: bytes, count: int) -> NDArray[np.int64]:
@@ -37,7 +40,8 @@ def _decode_min_version(value: int) -> int | None:
 
 
 class Responder:
-    def __init__(self, retriever: Retriever, clients: ConnectionGroup) -> None:
+    def __init__(self, retriever: Retriever, clients: ConnectionGroup, forwarder: ReadForwarder) -> None:
+        self._forwarder = forwarder
         self._retriever = retriever
         self._clients = clients
         self._metrics = clients.metrics
@@ -48,24 +52,44 @@ class Responder:
     async def answer_batch(self, batch: Batch) -> None:
         self._started_batch_count += 1
         try:
-            await self._answer_by_version(batch)
+            if self._retriever.is_lagging():
+                min_versions = batch.records["min_version"]
+                groups = {value: batch.select_rows(min_versions == value) for value in set(min_versions.tolist())}
+                await asyncio.gather(*map(self._forward_group, groups.values(), groups))
+            else:
+                await self._answer_by_version(batch)
         finally:
             self._finished_batch_count += 1
             self._finish_shedding()
 
     def shed_batch(self, batch: Batch) -> None:
         """Refuse `batch` from another thread. A call of `answer_batch` must follow, which sends what that could not."""
-        vectors = _repeat_response(_OVERLOAD_RESPONSE, len(batch.records))
+        response = encode_error_response(_OVERLOAD_ERROR)
+        vectors = _repeat_response(response, len(batch.records))
         is_written = self._clients.sockets.write_in_background(batch.records, vectors)
-        self._shed_requests.append(_ShedRequests(batch.records, vectors, is_written, self._started_batch_count))
+        self._shed_requests.append(
+            _ShedRequests(batch.records, vectors, is_written, self._started_batch_count, response)
+        )
         self._metrics.increment(Counter.SHED_REQUESTS, len(batch.records))
 
     def _finish_shedding(self) -> None:
         """Send the refusals that had to wait for an earlier response on their connection, or that need Python."""
         while self._shed_requests and self._shed_requests[0].preceding_batch_count <= self._finished_batch_count:
-            records, vectors, is_written, _ = self._shed_requests.popleft()
-            is_written.result()
-            self._send_responses(records, vectors, 503)
+            shed = self._shed_requests.popleft()
+            shed.is_written.result()
+            self._send_responses(shed.records, shed.vectors, 503)
+
+    async def _forward_group(self, batch: Batch, min_version: int) -> None:
+        try:
+            result = await self._forwarder.forward_batch(batch, _decode_min_version(min_version))
+        except UnavailableError:
+            await self._answer_by_version(batch)
+            return
+        vectors = np.array([(get_address(response), len(response)) for response in result.responses])
+        self._send_responses(batch.records, vectors, 200)
+        self._metrics.increment(Counter.FORWARDED_READS, len(vectors))
+        self._metrics.increment(Counter.DEGRADED_RESPONSES, result.degraded_count)
+        self._metrics.increment(Counter.STALE_RESPONSES, len(vectors) * result.is_stale)
 
     async def _answer_by_version(self, batch: Batch) -> None:
         """Answer together all requests that need no confirmation of the version, and the others by `min_version`."""
@@ -109,17 +133,24 @@ class Responder:
             self._metrics.increment(Counter.BATCHES)
             self._metrics.increment(Counter.STALE_RESPONSES, len(batch.records) * snapshot.is_stale())
 
-    def _refuse_requests(self, records: NDArray[np.void], error: HttpError) -> None:
+    def _refuse_requests(self, records: NDArray[np.void], error: CoengageError) -> None:
         response = encode_error_response(error)
         self._send_responses(records, _repeat_response(response, len(records)), error.status)
 
     def _send_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> None:
         """Send one response per record. `vectors` has the address and size of each."""
-        records_address = get_address(records)
+        records_address, shed_count = get_address(records), 0
         if not self._clients.sockets.write_responses(records_address, vectors) and vectors[:, 1].any():
             reply_addresses = records[["connection_id", "sequence"]].tolist()
             for (connection_id, sequence), (address, size) in zip(reply_addresses, vectors.tolist(), strict=True):
                 if size and (connection := self._clients.connections.get(connection_id)):
-                    connection.send_response(sequence, ctypes.string_at(address, size))
-        self._metrics.increment(status, len(records))
+                    # A kernel has sent no part of a response that follows a backlog.
+                    if status == 200 and self._clients.read_memory.is_low() and connection.has_backlog():
+                        connection.send_response(sequence, encode_error_response(_OVERLOAD_ERROR))
+                        shed_count += 1
+                    else:
+                        connection.send_response(sequence, ctypes.string_at(address, size))
+            self._metrics.increment(503, shed_count)
+            self._metrics.increment(Counter.SHED_REQUESTS, shed_count)
+        self._metrics.increment(status, len(records) - shed_count)
         self._metrics.record_latencies(records_address + ARRIVAL_TIME_OFFSET, len(records), RECORD_SIZE)

@@ -1,1 +1,1 @@
-"""The public port: connections, parsing, access control, errors and the proxy to the application."""
+"""The public port: connections, parsing, routing, access control and responses."""

@@ -1,81 +1,49 @@
 """A client's connection: response order, flow control, timeouts and closing."""
 
 import asyncio
-import itertools
 import select
-from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 from contextlib import aclosing
-from types import AsyncGeneratorType
-from typing import Protocol, cast
+from typing import NamedTuple, Protocol, cast
 
+from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableError
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
-from coengage.roles.server.http.direct_sockets import DirectSockets, RequestTemplate, get_template
+from coengage.roles.server.http.connection_group import ConnectionGroup, MemoryBudget
+from coengage.roles.server.http.direct_sockets import RequestTemplate, get_template
 from coengage.roles.server.http.parser import HttpRequest, RequestParser
-from coengage.roles.server.http.problems import HttpError, convert_error, encode_error_response
 from coengage.roles.server.http.request_pattern import create_pattern
 from coengage.roles.server.http.request_queue import ReplyAddress
+from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
 from coengage.roles.server.http.socket_kernels import DESCRIPTOR_LIMIT
-from coengage.roles.server.metrics import Counter, SharedMetrics
+from coengage.roles.server.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
-MAX_BUFFERED_BODY_BYTES = 512 << 20  # Over all connections of a process.
-IDLE_TIMEOUT = 75.0
 MIN_BODY_BYTES_PER_SECOND = 16 << 10
-_HANDOVERS_PER_ITERATION = 16  # More than are accepted per iteration.
+_WRITE_BUFFER_BYTES = 16 << 10  # Beyond this, unsent bytes count toward the memory budget.
 
-# A generator is started only when all earlier responses have been written.
-Response = bytes | AsyncGenerator[bytes, None]
+
+class _Stream(NamedTuple):
+    request: HttpRequest
+    chunks: AsyncGenerator[bytes, None]
+
+
+class Admission(NamedTuple):
+    body_limit: int
+    is_read: bool  # Selects the memory budget of the body.
 
 
 class RequestHandler(Protocol):
-    def admit_request(self, request: HttpRequest) -> int:
-        """Return the size limit of the body that follows the head, or raise HttpError."""
+    """An error of a method, or of a response before its first chunk, is answered with a problem document."""
+
+    def admit_request(self, request: HttpRequest) -> Admission:
+        """Check the head. After an error, the connection closes without reading the body."""
 
     def handle_request(self, request: HttpRequest, connection: "HttpConnection", sequence: int) -> None:
-        """Arrange one call of `connection.send_response` with `sequence`."""
+        """Arrange one call of `connection.send_response` or `stream_response` with `sequence`."""
 
-
-class ConnectionGroup:
-    """The client connections of one process, and the limits that they share."""
-
-    def __init__(self, metrics: SharedMetrics, max_connections: int, timeout: float) -> None:
-        self.metrics = metrics
-        self.max_connections = max_connections
-        self.timeout = timeout
-        self.connections: dict[int, HttpConnection] = {}
-        self.connection_ids = itertools.count(1)
-        self.sockets = DirectSockets()
-        self.buffered_body_bytes = 0
-        self._handovers: deque[Callable[[], None]] = deque()
-
-    def defer_handover(self, leave_direct_mode: Callable[[], None]) -> None:
-        """Call `leave_direct_mode` soon. Closing thousands of connections at once would stall all requests."""
-        if not self._handovers:
-            asyncio.get_running_loop().call_soon(self._run_handovers)
-        self._handovers.append(leave_direct_mode)
-
-    def _run_handovers(self) -> None:
-        for _ in range(min(len(self._handovers), _HANDOVERS_PER_ITERATION)):
-            self._handovers.popleft()()
-        if self._handovers:
-            asyncio.get_running_loop().call_soon(self._run_handovers)
-
-    async def enforce_timeouts(self) -> None:
-        """Time is counted in checks, so that a pause of this process is not attributed to its clients."""
-        interval = self.timeout / 10
-        while True:
-            await asyncio.sleep(interval)
-            for connection in list(self.connections.values()):
-                connection.check_timeouts(interval)
-
-    async def drain_connections(self) -> None:
-        """Close each connection once it has no request in progress."""
-        while self.connections:
-            for connection in list(self.connections.values()):
-                connection.close_between_requests()
-            await asyncio.sleep(0.01)
+    def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:
+        """`request` is None if its head was not parsed."""
 
 
 class HttpConnection(asyncio.Protocol):
@@ -91,9 +59,14 @@ class HttpConnection(asyncio.Protocol):
         self._is_streaming = False
         self._parser: RequestParser | None = RequestParser(self)  # None once no further request is accepted.
         self._request_count = self._response_count = 0
-        self._early_responses: dict[int, Response] = {}
-        self._body_limit = self._body_size = 0  # Of the request that is being received.
-        self._body_sizes: dict[int, int] = {}  # Of the unanswered requests, by sequence number.
+        self._early_responses: dict[int, bytes | _Stream] = {}
+        self._request: HttpRequest | None = None  # The one whose body is being received.
+        self._body_limit = self._body_size = 0
+        self._body_memory = group.read_memory
+        # Of the unanswered requests, by sequence number.
+        self._body_sizes: dict[int, tuple[MemoryBudget, int]] = {}
+        self._edits: dict[int, ResponseEdit] = {}
+        self._unsent_size = 0  # Of the responses that were written since the client's window filled.
         self._is_continue_due = self._is_input_unread = self._is_reading_paused = False
         self._write_resumed: asyncio.Future[None] | None = None  # Set while the client's window is full.
         self._receiving_seconds = self._blocked_seconds = self._idle_seconds = 0.0
@@ -101,20 +74,23 @@ class HttpConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         group = self._group
-        group.connections[self._id] = self
+        self._transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
         sock = transport.get_extra_info("socket")
         is_plain = sock is not None and transport.get_extra_info("sslcontext") is None
         self._descriptor: int = sock.fileno() if is_plain else DESCRIPTOR_LIMIT
         group.metrics.increment(Counter.CONNECTIONS)
-        if len(group.connections) > group.max_connections:
-            self._refuse(HttpError(503, f"serving.max_connections={group.max_connections} is reached"))
+        if not group.add_connection(self._id, self, self._transport):
+            limit = f"the limit of {group.max_connections} connections"
+            self._refuse(UnavailableError(f"{limit} is reached: see serving.max_connections and `ulimit -n`"))
 
     def connection_lost(self, error: Exception | None) -> None:
         self._leave_direct_mode()
-        self._group.connections.pop(self._id, None)
+        self._group.remove_connection(self._id)
         self._parser = None
-        self._early_responses.clear()
-        self._group.buffered_body_bytes -= self._body_size + sum(self._body_sizes.values())
+        for sequence in list(self._early_responses):
+            self._pop_early_response(sequence)
+        for memory, size in [(self._body_memory, self._body_size), *self._body_sizes.values()]:
+            memory.used -= size
         self.resume_writing()
 
     def data_received(self, data: bytes) -> None:
@@ -124,7 +100,7 @@ class HttpConnection(asyncio.Protocol):
         try:
             self._parser.feed_data(data)
         except Exception as error:
-            self._refuse(convert_error(error))
+            self._refuse(error)
         if self._request_count - self._response_count >= MAX_PIPELINED_REQUESTS:
             self._update_reading()
         if self._template:
@@ -142,10 +118,14 @@ class HttpConnection(asyncio.Protocol):
         if self._write_resumed:
             self._write_resumed.set_result(None)
         self._write_resumed, self._blocked_seconds = None, 0.0
+        self._group.read_memory.used -= self._unsent_size
+        self._unsent_size = 0
         self._update_reading()
 
     def receive_head(self, request: HttpRequest) -> None:
-        self._body_limit = self._handler.admit_request(request)
+        self._request = request
+        self._body_limit, is_read = self._handler.admit_request(request)
+        self._body_memory = self._group.read_memory if is_read else self._group.write_memory
         self._check_body_size(int(request.headers.get(b"content-length", b"").strip().lstrip(b"0") or 0))
         if request.headers.get(b"expect", b"").lower() == b"100-continue":
             self._is_continue_due = True
@@ -154,41 +134,47 @@ class HttpConnection(asyncio.Protocol):
 
     def receive_body_chunk(self, request: HttpRequest, chunk: bytes) -> None:
         self._check_body_size(self._body_size + len(chunk))
-        if self._group.buffered_body_bytes + len(chunk) > MAX_BUFFERED_BODY_BYTES:
-            raise HttpError(503, f"request bodies in progress exceed the limit of {MAX_BUFFERED_BODY_BYTES} bytes")
+        self._body_memory.check_space(len(chunk))
         request.body += chunk
         self._body_size += len(chunk)
-        self._group.buffered_body_bytes += len(chunk)
+        self._body_memory.used += len(chunk)
 
     def receive_request(self, request: HttpRequest) -> None:
-        if self._parser is None:
-            return
-        if not request.keep_alive:
-            self._parser = None
+        sequence = self._request_count
         if self._body_size:
-            self._body_sizes[self._request_count] = self._body_size
-        self._body_size, self._is_continue_due, self._receiving_seconds = 0, False, 0.0
+            self._body_sizes[sequence] = self._body_memory, self._body_size
+        self._request, self._body_size, self._is_continue_due, self._receiving_seconds = None, 0, False, 0.0
         self._request_count += 1
-        self._handler.handle_request(request, self, self._request_count - 1)
+        if not request.keep_alive or self._group.is_draining:
+            self._parser, self._is_input_unread = None, request.keep_alive
+        self._edit_response(request, sequence)
+        try:
+            self._handler.handle_request(request, self, sequence)
+        except Exception as error:
+            self.send_response(sequence, self._encode_refusal(request, error))
+        if self._parser is None:
+            raise EOFError  # Ends the parsing of the current input.
 
-    def send_response(self, sequence: int, response: Response) -> None:
+    def stream_response(self, sequence: int, request: HttpRequest, chunks: AsyncGenerator[bytes, None]) -> None:
+        """`chunks` starts only when all earlier responses are written. Its first chunk must have the whole head."""
+        self.send_response(sequence, _Stream(request, chunks))
+
+    def send_response(self, sequence: int, response: bytes | _Stream) -> None:
         """Write the response to the request with number `sequence`, after those to all earlier requests."""
         if self._transport.is_closing():
             return
         self._leave_direct_mode()
         if sequence != self._response_count:
             self._early_responses[sequence] = response
+            self._count_unsent_bytes(len(response) if isinstance(response, bytes) else 0)
             return
-        next_response: Response | None = response
+        next_response: bytes | _Stream | None = response
         while isinstance(next_response, bytes) and not self._transport.is_closing():
-            self._transport.write(next_response)
-            if self._body_sizes:
-                self._group.buffered_body_bytes -= self._body_sizes.pop(self._response_count, 0)
-            self._response_count += 1
-            next_response = self._early_responses.pop(self._response_count, None)
-        if isinstance(next_response, AsyncGeneratorType):
+            self._write_response(next_response)
+            next_response = self._pop_early_response(self._response_count) if self._early_responses else None
+        if isinstance(next_response, _Stream):
             self._is_streaming = True
-            start_task(self._stream_response(next_response))
+            start_task(self._write_stream(*next_response))
         elif self._response_count == self._request_count:
             self._handle_completion()
         if self._is_reading_paused:
@@ -204,6 +190,14 @@ class HttpConnection(asyncio.Protocol):
         is_due = self._template is None and self._parsed_count.bit_count() == 1 and not has_item_lists
         if is_due and 0 <= self._descriptor < DESCRIPTOR_LIMIT and (pattern := create_pattern(http_request)):
             self._template = get_template(pattern, request._replace(user_id=b""), min_version)
+
+    def forget_template(self) -> None:
+        self._leave_direct_mode()
+        self._template = None
+
+    def has_backlog(self) -> bool:
+        """Return whether a response would have to wait in memory for earlier ones."""
+        return bool(self._write_resumed or self._early_responses)
 
     def has_client_closed(self) -> bool:
         """Ask the kernel, because the event loop reports the end of the input only after the last request."""
@@ -221,7 +215,7 @@ class HttpConnection(asyncio.Protocol):
                 self._handle_completion()
 
     def check_timeouts(self, elapsed: float) -> None:
-        timeout = self._group.timeout
+        timeout = self._group.config.client_timeout
         if self._is_direct:
             self._copy_direct_counts()
         if self._write_resumed:
@@ -237,17 +231,19 @@ class HttpConnection(asyncio.Protocol):
                     self._refuse(
                         HttpError(408, f"the request was not sent within serving.client_timeout={timeout:g} s")
                     )
-            elif self._idle_seconds > (IDLE_TIMEOUT if self._parser else timeout):
+            elif self._idle_seconds > (self._group.config.idle_timeout if self._parser else timeout):
                 self._leave_direct_mode()
                 self._transport.abort()
 
     def _enter_direct_mode(self, template: RequestTemplate) -> None:
         transport = self._transport
-        is_writing = self._early_responses or self._is_streaming or transport.get_write_buffer_size()
+        is_writing = self._early_responses or self._edits or self._is_streaming or transport.get_write_buffer_size()
         if self._parser and self._parser.is_idle and not is_writing and not transport.is_closing():
             counts = self._request_count, self._response_count
             self._group.sockets.add_socket(self._descriptor, self._id, counts, template, self._handle_mismatch)
             self._is_direct = True
+            for sequence in list(self._body_sizes):  # A kernel will send these responses.
+                self._release_body(sequence)
             self._update_reading()
 
     def _leave_direct_mode(self) -> None:
@@ -266,24 +262,55 @@ class HttpConnection(asyncio.Protocol):
         if not data:
             self._group.defer_handover(self._leave_direct_mode)
             return
-        self._leave_direct_mode()
-        self._template = None
+        self.forget_template()
         self.data_received(data)
 
-    async def _stream_response(self, chunks: AsyncGenerator[bytes, None]) -> None:
+    def _write_response(self, response: bytes) -> None:
+        if self._edits and (edit := self._edits.pop(self._response_count, None)):
+            response = edit.apply_to(response)
+        self._transport.write(response)
+        if self._write_resumed:
+            self._unsent_size += len(response)
+            self._count_unsent_bytes(len(response))
+        if self._body_sizes:
+            self._release_body(self._response_count)
+        self._response_count += 1
+
+    def _release_body(self, sequence: int) -> None:
+        memory, size = self._body_sizes.pop(sequence, (self._body_memory, 0))
+        memory.used -= size
+
+    def _count_unsent_bytes(self, size: int) -> None:
+        memory = self._group.read_memory
+        memory.used += size
+        if size and memory.used > memory.limit:
+            self._transport.abort()
+
+    def _pop_early_response(self, sequence: int) -> bytes | _Stream | None:
+        response = self._early_responses.pop(sequence, None)
+        self._group.read_memory.used -= len(response) if isinstance(response, bytes) else 0
+        return response
+
+    async def _write_stream(self, request: HttpRequest, chunks: AsyncGenerator[bytes, None]) -> None:
+        has_started, last_chunk = False, b""
         try:
             async with aclosing(chunks):
                 async for chunk in chunks:
-                    if self._write_resumed:
-                        await self._write_resumed
                     if self._transport.is_closing():
                         return
-                    self._transport.write(chunk)
-        except Exception:
-            self._transport.abort()  # The response is incomplete.
-            raise
+                    edit, has_started = self._edits.pop(self._response_count, None), True
+                    self._transport.write(edit.apply_to(chunk) if edit else chunk)
+                    if self._write_resumed:
+                        await self._write_resumed
+                    if edit and edit.omits_body:
+                        break
+        except Exception as error:
+            if has_started:
+                self._transport.abort()  # The response is incomplete.
+                raise
+            last_chunk = self._encode_refusal(request, error)
         self._is_streaming = False
-        self.send_response(self._response_count, b"")
+        self.send_response(self._response_count, last_chunk)
 
     def _handle_completion(self) -> None:
         """Do what had to wait until every received request was answered."""
@@ -298,18 +325,27 @@ class HttpConnection(asyncio.Protocol):
             self._is_continue_due = False
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
-    def _refuse(self, error: HttpError) -> None:
+    def _refuse(self, error: Exception) -> None:
         """Answer with `error`, and discard all further input."""
         if self._parser is None:
             return
         self._parser, self._is_input_unread, self._idle_seconds = None, True, 0.0
         self._request_count += 1
-        self._group.metrics.increment(error.status)
-        self.send_response(self._request_count - 1, encode_error_response(error, close=True))
+        self._edit_response(self._request, self._request_count - 1)
+        self.send_response(self._request_count - 1, self._encode_refusal(self._request, error))
+
+    def _encode_refusal(self, request: HttpRequest | None, error: Exception) -> bytes:
+        self._handler.record_refusal(request, refusal := convert_error(error))
+        return encode_error_response(refusal)
+
+    def _edit_response(self, request: HttpRequest | None, sequence: int) -> None:
+        is_last, is_head = self._parser is None, request is not None and request.method == "HEAD"
+        if is_last or is_head:
+            self._edits[sequence] = ResponseEdit(b"connection: close\r\n" if is_last else b"", omits_body=is_head)
 
     def _check_body_size(self, size: int) -> None:
         if size > self._body_limit:
-            raise HttpError(413, f"the request body exceeds the limit of {self._body_limit} bytes")
+            raise BatchTooLargeError(f"the request body exceeds the limit of {self._body_limit} bytes")
 
     def _update_reading(self) -> None:
         outstanding_count = self._request_count - self._response_count

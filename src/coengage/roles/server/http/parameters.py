@@ -1,6 +1,10 @@
-"""Parameters of the retrieval routes. Validation and the OpenAPI document both use these types."""
+"""Parameters of the retrieval routes. Validation and the OpenAPI document both use these types.
 
-from typing import Annotated, Literal, TypeAlias, TypeVar
+A field of RecommendationOptions, passed on in `create_request`, is an option of GET, POST, batch and explain requests.
+"""
+
+from types import NoneType
+from typing import Annotated, ClassVar, Literal, TypeAlias, TypeVar
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -22,6 +26,7 @@ from coengage.retrieval.requests import (
 
 Parameters = TypeVar("Parameters", bound=msgspec.Struct)
 
+_NULL = msgspec.Raw(b"null")
 _SOURCE_PATTERN = f"({'|'.join(SOURCE_BITS)})"
 _ALL_SOURCE_NAMES = ",".join(SOURCE_BITS)
 
@@ -82,6 +87,13 @@ class RecommendationQuery(RecommendationOptions, kw_only=True):
 
 
 class RecommendationBody(RecommendationOptions, kw_only=True):
+    extra_json_schema: ClassVar[dict[str, object]] = {
+        "anyOf": [
+            {"required": ["user_id"], "properties": {"user_id": {"anyOf": [{"type": "string"}, {"type": "integer"}]}}},
+            {"required": ["seed_items"], "properties": {"seed_items": {"type": "array", "items": {}, "minItems": 1}}},
+        ]
+    }
+
     user_id: NodeId | None = None
     seed_items: Annotated[
         tuple[NodeId, ...], Meta(max_length=MAX_SEED_ITEMS, description="Items to use as additional seeds.")
@@ -103,16 +115,23 @@ def parse_query(query: bytes, parameter_type: type[Parameters]) -> Parameters:
         values = dict(pairs)
         if len(values) < len(pairs):
             raise InvalidInputError(f"invalid query: a parameter is repeated in {[name for name, _ in pairs]}")
-        for name in values.keys() & {"count", "min_version"}:
-            if not values[name].isdigit():  # msgspec would also accept "1e2" and "null".
-                raise InvalidInputError(f"invalid query: {name} must be a non-negative integer, got {values[name]!r}")
-        return msgspec.convert(values, parameter_type, strict=False)
+        parameters = msgspec.convert(values, parameter_type, strict=False)
+        for name, text in values.items():
+            if (
+                type(getattr(parameters, name, "")) in (int, NoneType) and not text.isdigit()
+            ):  # Such as "1e2" or "null".
+                raise InvalidInputError(f"invalid query: {name} must be a non-negative integer, got {text!r}")
+        return parameters
     except (UnicodeDecodeError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"invalid query: {error}") from error
 
 
 def parse_body(body: bytes | bytearray, parameter_type: type[Parameters]) -> Parameters:
+    """A field that is null gets its default, because many JSON libraries write unset fields that way."""
     try:
+        if b"null" in body:
+            fields = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+            body = msgspec.json.encode({name: value for name, value in fields.items() if value != _NULL})
         return msgspec.json.decode(body, type=parameter_type)
-    except (UnicodeDecodeError, msgspec.DecodeError) as error:
+    except (UnicodeDecodeError, msgspec.DecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid request body: {error}") from error

@@ -1,14 +1,17 @@
 """Turns a connection's bytes into requests, within limits on the size of their heads."""
 
+import zlib
 from dataclasses import dataclass, field
 from typing import Protocol
 
 import httptools
 
-from coengage.roles.server.http.problems import HttpError
+from coengage.core.errors import BatchTooLargeError, InvalidInputError, UnsupportedMediaTypeError
+from coengage.roles.server.http.responses import HttpError
 
 MAX_URL_BYTES = 8 << 10
 MAX_HEADER_BYTES = 32 << 10
+_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 
 
 @dataclass(slots=True)
@@ -19,7 +22,31 @@ class HttpRequest:
     headers: dict[bytes, bytes]  # By lowercase name.
     header_lines: list[tuple[bytes, bytes]]  # As received.
     keep_alive: bool
-    body: bytearray = field(default_factory=bytearray)
+    body: bytearray = field(default_factory=bytearray)  # As received.
+    received_at: float = 0.0  # The `read_clock` time at which the client was last known to wait for the response.
+
+    def is_compressed(self) -> bool:
+        encoding = self.headers.get(b"content-encoding", b"").strip().lower()
+        if encoding not in (b"", b"identity", b"gzip", b"x-gzip"):
+            raise UnsupportedMediaTypeError(
+                f"expected Content-Encoding gzip or none, got {encoding.decode('latin-1')!r}"
+            )
+        return encoding.endswith(b"gzip")
+
+    def decode_body(self, size_limit: int) -> bytes:
+        """Return the body without its Content-Encoding."""
+        if not self.is_compressed():
+            return bytes(self.body)
+        decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+        try:
+            body = decompressor.decompress(self.body, size_limit + 1)
+        except zlib.error as error:
+            raise InvalidInputError(f"the request body is not valid gzip: {error}") from error
+        if len(body) > size_limit:
+            raise BatchTooLargeError(f"the decompressed request body exceeds the limit of {size_limit} bytes")
+        if not decompressor.eof or decompressor.unused_data:
+            raise InvalidInputError("the request body must be one complete gzip member")
+        return body
 
 
 class RequestReceiver(Protocol):
@@ -95,6 +122,8 @@ class RequestParser:
         keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
         path = (url.path or b"/").decode("latin-1")
         method, headers = parser.get_method().decode(), {name.lower(): value for name, value in self._header_lines}
+        if parser.get_http_version() == "1.0":
+            headers.pop(b"expect", None)  # As RFC 9110, 10.1.1 requires.
         self._request = HttpRequest(method, path, url.query or b"", headers, self._header_lines, keep_alive)
         self._receiver.receive_head(self._request)
 

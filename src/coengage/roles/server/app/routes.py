@@ -1,0 +1,67 @@
+"""Every route of the public port. To add one, write its handler, list it here, and describe it in docs/api.md."""
+
+from coengage.core.results import RecommendationBatch, Recommendations
+from coengage.events.decoding import JSON_MEDIA_TYPE
+from coengage.events.schema import MAX_BODY_BYTES
+from coengage.roles.server.app import event_routes as events
+from coengage.roles.server.app import monitoring_routes as monitoring
+from coengage.roles.server.app import retrieval_routes as retrieval
+from coengage.roles.server.app import version_routes as versions
+from coengage.roles.server.http.route import ADMIN, ANY_KEY, PUBLIC, READ, WRITE, Route
+
+_RECOMMENDATIONS = {JSON_MEDIA_TYPE: Recommendations}
+_ID_LIST_BYTES = 8 << 20  # MAX_DIRECTIVE_IDS of the longest IDs, with every non-ASCII character escaped.
+
+ROUTES = (
+    Route(
+        "GET", "/v1/recommendations", READ, retrieval.get_recommendations, "batcher", response_types=_RECOMMENDATIONS
+    ),
+    Route(
+        "POST", "/v1/recommendations", READ, retrieval.query_recommendations, "batcher", response_types=_RECOMMENDATIONS
+    ),
+    Route(
+        "POST",
+        "/v1/recommendations/batch",
+        READ,
+        retrieval.recommend_batch,
+        "read",
+        response_limit=retrieval.MAX_BATCH_RESPONSE_BYTES,
+        response_types={JSON_MEDIA_TYPE: RecommendationBatch},
+    ),
+    Route("GET", "/v1/similar-items", READ, retrieval.get_similar_items, "read", concurrency=64),
+    Route("GET", "/v1/similar-users", READ, retrieval.get_similar_users, "read", concurrency=64),
+    Route("GET", "/v1/explain", READ, retrieval.explain_recommendations, "read", concurrency=4),
+    Route("POST", "/v1/explain", READ, retrieval.explain_query, "read", concurrency=4),
+    Route(
+        "POST",
+        "/v1/events",
+        WRITE,
+        events.send_events,
+        body_limit=MAX_BODY_BYTES,
+        error_statuses=(413, 415),
+        get_body_types=events.describe_event_bodies,
+    ),
+    Route("POST", "/v1/items/hide", WRITE, events.hide_items, body_limit=_ID_LIST_BYTES),
+    Route("POST", "/v1/items/unhide", WRITE, events.unhide_items, body_limit=_ID_LIST_BYTES),
+    Route("POST", "/v1/users/delete", ADMIN, events.delete_users, body_limit=_ID_LIST_BYTES),
+    Route("POST", "/v1/builds", ADMIN, versions.start_build, status=202),
+    Route("POST", "/v1/rollback", ADMIN, versions.roll_back_version, error_statuses=(409,)),
+    Route("GET", "/v1/export", ADMIN, versions.get_manifest, error_statuses=(409,)),
+    Route(
+        "GET",
+        "/v1/export/files/{name}",
+        ADMIN,
+        versions.get_exported_file,
+        error_statuses=(404, 409, 410),
+        response_types={versions.FILE_MEDIA_TYPE: bytes},
+    ),
+    Route("GET", "/v1/status", ANY_KEY, monitoring.get_status),
+    Route("POST", "/v1/nodes/remove", ADMIN, monitoring.remove_down_node),
+    Route("GET", "/metrics", ANY_KEY, monitoring.get_metrics, response_types={"text/plain": str}),
+    Route("GET", "/healthz", PUBLIC, monitoring.check_liveness),
+    Route("GET", "/readyz", PUBLIC, monitoring.check_readiness),
+    # HAProxy's `option httpchk /readyz` sends OPTIONS.
+    Route("OPTIONS", "/readyz", PUBLIC, monitoring.check_readiness, is_documented=False),
+    Route("GET", "/openapi.json", PUBLIC, monitoring.get_openapi_document, is_documented=False),
+    Route("GET", "/", PUBLIC, monitoring.get_status_page, is_documented=False),
+)

@@ -1,0 +1,75 @@
+"""Both ends of the requests that a request process passes to the main process.
+
+Bodies cross the control channel one chunk per call, so that a large one delays no other call.
+"""
+
+import itertools
+from collections import defaultdict, deque
+from collections.abc import AsyncGenerator
+from dataclasses import replace
+
+from coengage.core.errors import UnavailableError
+from coengage.roles.server.control_channel import ControlChannel, Handlers
+from coengage.roles.server.http.parser import HttpRequest
+from coengage.roles.server.http.responses import CHUNK_SIZE, convert_error, encode_error_response
+from coengage.roles.server.http.route import RouteTable
+
+
+class MainProcessClient:
+    def __init__(self, channel: ControlChannel) -> None:
+        self._channel = channel
+        self._request_ids = itertools.count()
+
+    async def send_request(self, request: HttpRequest) -> AsyncGenerator[bytes, None]:
+        """Yield the chunks of the response."""
+        request_id, body, has_more = next(self._request_ids), request.body, True
+        last_start = len(body) - len(body) % CHUNK_SIZE
+        try:
+            for start in range(0, last_start, CHUNK_SIZE):
+                await self._channel.call("append_body", request_id, body[start : start + CHUNK_SIZE])
+            call = self._channel.call("handle_request", request_id, replace(request, body=body[last_start:]))
+            while reply := await call:
+                chunk, has_more = reply
+                yield chunk
+                if not has_more:
+                    return
+                call = self._channel.call("read_response", request_id)
+            raise UnavailableError("the server's main process did not answer")
+        finally:
+            if has_more:
+                self._channel.call("discard_request", request_id)
+
+
+class MainProcessService:
+    """Answers the calls of one MainProcessClient."""
+
+    def __init__(self, routes: RouteTable, context: object) -> None:
+        self._routes, self._context = routes, context
+        self._bodies: dict[int, bytearray] = defaultdict(bytearray)
+        self._responses: dict[int, deque[bytes]] = {}
+        methods = self.append_body, self.handle_request, self.read_response, self.discard_request
+        self.handlers: Handlers = {method.__name__: method for method in methods}
+
+    async def append_body(self, request_id: int, chunk: bytearray) -> None:
+        self._bodies[request_id] += chunk
+
+    async def handle_request(self, request_id: int, request: HttpRequest) -> tuple[bytes, bool]:
+        try:
+            await self.append_body(request_id, request.body)
+            request.body = self._bodies.pop(request_id)
+            chunks = await self._routes.get_route(request).run_handler(self._context, request)
+        except Exception as error:
+            chunks = [encode_error_response(convert_error(error))]
+        self._responses[request_id] = deque(chunks)
+        return await self.read_response(request_id)
+
+    async def read_response(self, request_id: int) -> tuple[bytes, bool]:
+        """Return the next chunk, and whether more follow."""
+        chunks = self._responses[request_id]
+        if len(chunks) == 1:
+            del self._responses[request_id]
+        return chunks.popleft(), bool(chunks)
+
+    async def discard_request(self, request_id: int) -> None:
+        self._bodies.pop(request_id, None)
+        self._responses.pop(request_id, None)
