@@ -37,3 +37,14 @@ The fault checker restored a deleted user once in 360 faults. We took a batch's 
 assuming that the bounds are a few milliseconds apart. Right after a partition, the clock's round trip takes seconds, so
 the arrival fell after the fence. It now uses the lower bound. The checker's campaign of partitions gave 13 violations
 before that change and none after it.
+
+## Events no longer need the check
+
+The first option in the table won after all: the check could not recognize a retry from another process, or a repeated
+import ([user-deletion.md](user-deletion.md)). A stalled batch is now committed, and its deleted users' events are dropped
+by their timestamps. A server dates an event without a timestamp by the request's arrival, not by its decoding. This removed
+one condition from every commit of events, the arrival time from the relay's protocol, and the 503 for all other users of a
+stalled group. The cost: a stalled event whose client's clock was ahead of the deletion now counts.
+
+Hides and deletions keep the check, now in `log/write/conflict_check.py`. Its markers held the unkeyed hashes of deleted IDs,
+which are invertible for IDs of up to 8 bytes, until the next hide or deletion. They now derive from the keyed hashes.

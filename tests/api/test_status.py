@@ -5,6 +5,7 @@ import pytest
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.membership import Members, NodeInfo
+from coengage.log.status import ErasureStatus, LogStatus
 from coengage.publication.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
 from coengage.roles.server.app.health import ClusterState, list_problems
 from coengage.roles.server.app.monitoring_routes import ReadinessCheck
@@ -52,6 +53,11 @@ def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy
         (
             {"holdings": {"server-1": {1: Holding(1, "ready"), 2: Holding(1, error="no memory")}}},
             {"server-1 cannot load version 2: no memory": ()},
+        ),
+        ({"log": LogStatus(1, 1, 1, {}, erasure=ErasureStatus(0, 2, due_at=1e11))}, {}),
+        (
+            {"log": LogStatus(1, 1, 1, {}, erasure=ErasureStatus(0, 2, due_at=1e9))},
+            {"the erasure of deleted users is overdue: 2 are pending": ()},
         ),
         ({"is_stale": True}, {"graph is stale": ()}),
         ({"is_stale": True, "stale_policy": "refuse"}, {"graph is stale": ("reads",)}),

@@ -31,6 +31,9 @@ def print_status(status: dict[str, Any]) -> None:
     click.echo(f"Build: {build['state']}{progress}")
     if failure := build["last_error"]:
         click.echo(f"The last build failed in stage {failure['stage']}: {format_cell(failure['cause'])}")
+    if (erasure := (status["log"] or {}).get("erasure")) and erasure["due_at"]:
+        due_time = datetime.datetime.fromtimestamp(erasure["due_at"], datetime.UTC)
+        click.echo(f"Pending deletions: {erasure['pending_deletion_count']:,}, the oldest due {due_time:%F %R} UTC")
     click.echo()
     for operation in ("reads", "writes", "builds"):
         cause = status[operation]["cause"]

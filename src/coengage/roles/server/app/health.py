@@ -1,5 +1,6 @@
 """The nodes' states and the cluster's problems, as pure functions of what etcd holds."""
 
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -100,6 +101,8 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
         yield Problem(text, ("writes",))
     if state.log and state.log.segment_count >= MAX_SEGMENT_COUNT:
         yield Problem(f"the log is full: segment_count={state.log.segment_count}", ("writes",))
+    if state.log and (erasure := state.log.erasure) and erasure.due_at and erasure.due_at < time.time():
+        yield Problem(f"the erasure of deleted users is overdue: {erasure.pending_deletion_count} are pending")
 
 
 def _check_serving(state: ClusterState) -> Iterator[Problem]:

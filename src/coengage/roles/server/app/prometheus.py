@@ -67,6 +67,8 @@ def collect_log_metrics(log: LogStatus) -> Iterator[Metric]:
     yield create_gauge("log_bytes", "The size of one copy of the event log.", log.byte_count)
     yield create_gauge("log_segments", "Segments in the event log.", log.segment_count)
     yield create_gauge("log_missing_copies", "Segment copies that are missing or unreachable.", missing_count)
+    if log.erasure:
+        yield create_gauge("pending_deletions", "Deleted users that are on disk.", log.erasure.pending_deletion_count)
 
 
 def collect_cluster_metrics(status: Status) -> Iterator[Metric]:

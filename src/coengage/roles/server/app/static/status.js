@@ -53,6 +53,7 @@ function renderSummary(status) {
   for (const field of ["version", "event_count", "user_count", "item_count", "shard_count"]) {
     setText(field, status[field]?.toLocaleString("en") ?? "–");
   }
+  setText("pending_deletions", status.log?.erasure?.pending_deletion_count.toLocaleString("en") ?? "–");
   setText("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
   setText("server", `on ${status.server}`);
   for (const operation of ["reads", "writes", "builds"]) {
