@@ -1,94 +1,141 @@
 import asyncio
 import json
-from pathlib import Path
+import queue
+import random
+from concurrent.futures import Future, ThreadPoolExecutor
 
-import pyarrow as pa
 import pytest
 
-from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.log import backup
-from coengage.log.backup import _combine_small_tables, back_up_log, restore_log
+from coengage.core.errors import CoengageError, CorruptFileError
+from coengage.log.backup import creation
+from coengage.log.backup.location import BackupLocation
+from coengage.log.backup.manifest import read_backup
 from coengage.log.catalog import read_catalog
+from tests.support.backups import back_up, check_backup, flip_bit, read_backup_events
 from tests.support.cluster import run_cli
-from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 
 
-def ignore_progress(*_):
-    pass
-
-
-async def run_command(name, location, storage):
-    config_path = storage.get_data_directory(0).parent / "config" / "storage-0.toml"
-    return await asyncio.to_thread(run_cli, name, location, "--config", config_path, "--json")
-
-
-async def test_restore_of_version_1_segments(log):
-    """Commit a5152b3 wrote this backup: merged, live, backfill and directive segments, and a deleted user's event."""
-    await restore_log(log.config, str(Path(__file__).with_name("backup_v1")), ignore_progress, force=False)
-    rows = await log.read_all_rows()
-    expected_events = [("imported", "d", "click"), ("live", "c", "purchase"), ("merged", "é", "click")]
-    assert sorted(row[:4] for row in rows) == [(*event, 1_700_000_000_000) for event in expected_events]
-    assert await log.read_hides() == {"c": True}
-
-
-async def test_restore_from_s3_into_a_new_cluster(log, shared_storage, storage_cluster, get_s3_url):
-    await log.append_events(1000)
-    await log.writer.append_hides(["hidden", "visible"])
+async def replace_segments(log):
     await log.compact_log()
-    await log.writer.append_hides(["visible"], is_hidden=False)
-    await log.delete_user("user-1")
-    offset = await log.append_events(3, user_id="user-1")
-    expected_events = [row[:4] for row in log.get_expected_rows()]
-    url = get_s3_url("backups/log")
-    result = await run_command("backup", url, shared_storage)
-    assert json.loads(result.stdout or result.stderr)["offset"] >= offset
-    assert "another cluster" in (await run_command("backup", url, storage_cluster)).stderr
-    result = await run_command("restore", url, storage_cluster)
-    assert json.loads(result.stdout or result.stderr)["accepted"] == len(expected_events)
-    async with open_log(storage_cluster.config) as new_log:
-        assert [row[:4] for row in await new_log.read_all_rows()] == expected_events
-        assert await new_log.read_hides() == {"hidden": True}
+    await wait_until_async(log.has_only_committed_files, "removal of the replaced segments")
 
 
 async def test_backup_is_incremental_and_survives_compaction(log, tmp_path, monkeypatch):
     async def compact_after_reading(etcd):
         catalog = await read_catalog(etcd)
-        await log.compact_log()
-        await wait_until_async(log.has_only_committed_files, "removal of the replaced segments")
+        await replace_segments(log)
         return catalog
 
     await log.append_events(1000)
     await log.compact_log()
     await log.append_events(10)
-    await back_up_log(log.config, str(tmp_path), ignore_progress)
+    merged_path, unmerged_path = (tmp_path / file.name for file in (await back_up(log, tmp_path)).files)
     (tmp_path / "notes.txt").write_text("unrelated")
-    (first_path,) = tmp_path.glob("merged-*")
-    inode = first_path.stat().st_ino
+    inode = merged_path.stat().st_ino
     await log.append_events(10)
-    monkeypatch.setattr(backup, "read_catalog", compact_after_reading)
-    await back_up_log(log.config, str(tmp_path), ignore_progress)
-    assert first_path.stat().st_ino == inode and (tmp_path / "notes.txt").exists()
-    assert not list(tmp_path.glob("log-*"))
-    await log.etcd.delete("/log/segments/", prefix=True)
-    await restore_log(log.config, str(tmp_path), ignore_progress, force=True)
-    assert [row[:4] for row in await log.read_all_rows()] == [row[:4] for row in log.get_expected_rows()]
+    monkeypatch.setattr(creation, "read_catalog", compact_after_reading)
+    await back_up(log, tmp_path)
+    assert merged_path.stat().st_ino == inode and (tmp_path / "notes.txt").exists() and not unmerged_path.exists()
+    assert read_backup_events(tmp_path) == log.get_expected_rows()
 
 
-async def test_restore_refuses_a_missing_or_corrupt_backup_and_a_used_log(log, tmp_path):
-    with pytest.raises(InvalidInputError, match="holds no backup"):
-        await restore_log(log.config, str(tmp_path), ignore_progress, force=False)
+async def test_backup_holds_no_deleted_user(log, tmp_path):
+    await log.append_events(1000)
+    await log.append_events(5, user_id="private-user")
+    await log.compact_log()
+    await log.append_events(5, user_id="private-user")
+    await back_up(log, tmp_path)
+    (tmp_path / "tmp12345678.partial").write_text("private-user")  # As a killed backup leaves it.
+    await log.append_events(5, user_id="private-user")
+    await log.delete_user("private-user")
+    await log.append_events(1, user_id="private-user", timestamp=1)  # A late retry.
+    manifest = await back_up(log, tmp_path)
+    assert read_backup_events(tmp_path) == log.get_expected_rows()
+    assert not any(file.segment.first_user_id_offset for file in manifest.files)
+    assert not [path for path in tmp_path.iterdir() if b"private-user" in path.read_bytes()]
+    assert (await back_up(log, tmp_path)).files == manifest.files
+
+
+@pytest.mark.parametrize("damage_file", [flip_bit, lambda path: path.write_bytes(b""), lambda path: path.unlink()])
+async def test_next_backup_repairs_each_file(log, tmp_path, damage_file):
+    await log.append_events(1000)
+    await log.append_events(1, user_id="other-user")
+    await log.delete_user("user-1")
+    for index in range(3):
+        name = (await back_up(log, tmp_path)).files[index].name
+        damage_file(tmp_path / name)
+        assert check_backup(tmp_path).damaged_names == [name]
+    for pattern in "*.json", "*.coengage-manifest":
+        await back_up(log, tmp_path)
+        assert check_backup(tmp_path).damaged_names == []
+        damage_file(*tmp_path.glob(pattern))
+        assert read_backup_events(tmp_path) == log.get_expected_rows()
+
+
+async def test_no_flipped_bit_changes_a_manifest(log, tmp_path):
+    await log.append_events(3)
+    manifest = await back_up(log, tmp_path)
+    (tmp_path / "coengage-backup.json").unlink()
+    (path,) = tmp_path.glob("*.coengage-manifest")
+    content = path.read_bytes()
+    for bit in range(8 * len(content)):
+        path.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))
+        try:
+            assert read_backup(BackupLocation(str(tmp_path))).manifest == manifest
+        except CorruptFileError as error:
+            assert "no intact manifest" in str(error)
+
+
+async def test_verify_names_the_damage(log, tmp_path):
+    assert "holds no backup" in run_cli("backup", tmp_path, "--verify").stderr
     await log.append_events(10)
-    await back_up_log(log.config, str(tmp_path), ignore_progress)
-    with pytest.raises(InvalidInputError, match="not empty"):
-        await restore_log(log.config, str(tmp_path), ignore_progress, force=False)
-    (path,) = tmp_path.glob("log-*")
-    path.write_bytes(path.read_bytes().replace(b"user", b"USER"))
-    with pytest.raises(CorruptFileError, match="checksum"):
-        await restore_log(log.config, str(tmp_path), ignore_progress, force=True)
+    (file,) = (await back_up(log, tmp_path)).files
+    assert run_cli("backup", tmp_path, "--verify").returncode == 0
+    flip_bit(tmp_path / file.name)
+    result = run_cli("backup", tmp_path, "--verify", "--json")
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["damaged_files"], report["lost_records"]) == (1, [file.name], {"event": 10})
 
 
-@pytest.mark.parametrize(("row_counts", "expected"), [([0], []), ([2] * 600, [1200]), ([1, 60_000, 0, 3], [60_001, 3])])
-def test_small_segments_share_a_commit(row_counts, expected):
-    tables = (pa.table({"user_id": pa.nulls(row_count)}) for row_count in row_counts)
-    assert list(map(len, _combine_small_tables(tables))) == expected
+async def test_overlapping_and_killed_backups_leave_a_restorable_backup(log, tmp_path, monkeypatch):
+    """Three backups at a time advance by single file operations, in random order, while the log changes."""
+    arrivals, generator = queue.Queue(), random.Random(0)
+
+    class SteppedLocation(BackupLocation):
+        def __getattribute__(self, name):
+            if name.endswith(("_file", "_files")):
+                arrivals.put(permission := Future())
+                permission.result(60)
+            return super().__getattribute__(name)
+
+    def run_backup():
+        try:
+            arrivals.put(asyncio.run(back_up(log, tmp_path)))
+        except Exception as error:
+            arrivals.put(error)
+
+    await log.append_events(100)
+    offsets, causes, paused_steps = [(await back_up(log, tmp_path)).offset], [], []
+    monkeypatch.setattr(creation, "BackupLocation", SteppedLocation)
+    monkeypatch.setattr(creation, "_CONCURRENT_COPIES", 1)  # Makes the schedule reproducible.
+    with ThreadPoolExecutor(3) as executor:
+        while (is_running := len(offsets + causes) < 30) or paused_steps:
+            if generator.random() < 0.03:
+                await log.append_events(10)
+                await (replace_segments(log) if generator.random() < 0.5 else log.delete_user(f"user-{len(offsets)}"))
+            if is_running and len(paused_steps) < 3 and generator.random() < 0.07 ** bool(paused_steps):
+                executor.submit(run_backup)
+            else:
+                step = paused_steps.pop(0 if generator.random() < 0.1 else -1)
+                step.set_exception(CoengageError("killed")) if generator.random() < 0.02 else step.set_result(None)
+            outcome = await asyncio.to_thread(arrivals.get, timeout=60)
+            if isinstance(outcome, Future):
+                paused_steps.append(outcome)
+            elif isinstance(outcome, Exception):
+                causes.append(str(outcome).partition(" to ")[0])
+            else:
+                offsets.append(outcome.offset)
+            verification = check_backup(tmp_path)
+            assert verification.damaged_names == [] and verification.manifest.offset >= max(offsets)
+    assert set(causes) == {"killed", "another backup"} and len(offsets) > 1

@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from coengage.core.clock import SteadyClock
-from coengage.log.backup import BackupLocation, back_up_log
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.maintenance import schedule as maintenance
 from coengage.log.reader import SegmentReader
@@ -14,6 +13,7 @@ from coengage.log.tail.tailer import LogTailer
 from coengage.transport.files.client import FileClient
 from tests.log.test_maintenance import corrupt_file, start_maintenance
 from tests.log.test_tailer import Consumer
+from tests.support.backups import back_up, read_backup_events
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
 from tests.support.waiting import wait_until, wait_until_async
@@ -74,8 +74,8 @@ async def test_damaged_copies_are_never_used_and_are_repaired(storage, log, monk
         consumer = Consumer(tailer.subscribe(ALL_SLOTS, 0))
         async with run_in_background(consumer.subscription.run(consumer.apply_chunk)):
             assert await consumer.wait_for_rows() == log.get_expected_rows()
-    for segment in (await back_up_log(log.config, str(tmp_path), lambda *_: None)).segments:
-        assert sum(map(len, BackupLocation(str(tmp_path)).read_rows(segment))) == segment.row_count
+    await back_up(log, tmp_path)
+    assert read_backup_events(tmp_path) == log.get_expected_rows()
     async with start_maintenance(log):
         await wait_until_async(lambda: are_copies_intact(log), "the repair", 20)
     damage_node(storage, 2, lambda path: path.unlink(missing_ok=True))

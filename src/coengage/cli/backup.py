@@ -1,14 +1,18 @@
 """The `backup` command."""
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
 
 from coengage.cli.options import config_option, json_option
-from coengage.cli.output import create_progress, print_json
+from coengage.cli.output import create_progress, format_cell, print_json
 from coengage.config import Config, load_config
-from coengage.log.backup import back_up_log
+from coengage.core.errors import CorruptFileError
+from coengage.log.backup.creation import back_up_log
+from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
 
 data_directory_option = click.option(
     "--data-directory",
@@ -27,24 +31,52 @@ def load_cluster_config(data_directory: Path | None, config_path: Path | None) -
     return load_config(data_directory / "config" / "controller-0.toml" if data_directory else config_path)
 
 
+@contextlib.contextmanager
+def show_progress(description: str) -> Iterator[ReportProgress]:
+    with create_progress() as progress:
+        task = progress.add_task(description)
+        yield lambda completed, total: progress.update(task, completed=completed, total=total)
+
+
+def print_verification(destination: str, as_json: bool) -> None:
+    """Print the result, and raise CorruptFileError if any file is damaged."""
+    with show_progress("Verifying the backup") as report_progress:
+        manifest, damaged_names, lost_counts = verify_backup(destination, report_progress)
+    if as_json:
+        size = {"offset": manifest.offset, "byte_count": manifest.byte_count}
+        print_json(size | {"damaged_files": damaged_names, "lost_records": lost_counts})
+    elif damaged_names:
+        click.echo("\n".join(f"Damaged or missing: {format_cell(name)}" for name in damaged_names))
+    else:
+        click.echo(f"The backup is intact, and holds the log up to offset {manifest.offset}.")
+    if damaged_names:
+        raise CorruptFileError(
+            f"the backup is damaged, and a restore would lose {describe_losses(lost_counts)}: "
+            "back up again to repair it"
+        )
+
+
 @click.command()
 @click.argument("destination")
 @data_directory_option
 @config_option
+@click.option("--verify", is_flag=True, help="Only check the backup at DESTINATION. This needs no cluster.")
 @json_option
-def command(destination: str, data_directory: Path | None, config_path: Path | None, as_json: bool) -> None:
+def command(
+    destination: str, data_directory: Path | None, config_path: Path | None, verify: bool, as_json: bool
+) -> None:
     """Copy a running cluster's event log to DESTINATION, a directory or an s3:// URL.
 
-    A later backup to the same DESTINATION replaces the earlier one, and copies only what changed.
+    A later backup to the same DESTINATION replaces the earlier one. It reads every file there, and copies only what is
+    new or damaged.
     """
+    if verify:
+        print_verification(destination, as_json)
+        return
     config = load_cluster_config(data_directory, config_path)
-    with create_progress() as progress:
-        task = progress.add_task("Copying the log")
-        manifest = asyncio.run(
-            back_up_log(config, destination, lambda size, total: progress.update(task, completed=size, total=total))
-        )
-    byte_count = sum(segment.size for segment in manifest.segments)
+    with show_progress("Copying the log") as report_progress:
+        manifest = asyncio.run(back_up_log(config, destination, report_progress))
     if as_json:
-        print_json({"offset": manifest.offset, "byte_count": byte_count})
+        print_json({"offset": manifest.offset, "byte_count": manifest.byte_count})
     else:
-        click.echo(f"The backup holds the log up to offset {manifest.offset}, in {byte_count:,} bytes.")
+        click.echo(f"The backup holds the log up to offset {manifest.offset}, in {manifest.byte_count:,} bytes.")

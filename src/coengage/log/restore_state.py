@@ -13,13 +13,15 @@ NO_RESTORE_CONDITION = Compare(RESTORE_KEY, "version", "==", 0)
 
 class RestoreState(msgspec.Struct, frozen=True):
     backup_id: str
-    file_count: int
-    finished_file_count: int = 0
+    part_count: int
+    finished_count: int = 0  # Of the parts.
+    event_count: int = 0
+    lost_counts: dict[str, int] = {}  # Records in damaged blocks, by record type.
     format_version: Literal[1] = 1
 
     def describe_progress(self) -> str:
         return (
-            f"a restore is incomplete ({self.finished_file_count} of {self.file_count} files): "
+            f"a restore is incomplete ({self.finished_count} of {self.part_count} parts): "
             "wait for `coengage restore`, or repeat it if it has stopped"
         )
 

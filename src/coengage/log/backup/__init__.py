@@ -1,0 +1,1 @@
+"""Incremental backups of the log in a directory or on S3, and their restoration. See journal/backups.md."""

@@ -1,0 +1,183 @@
+"""Copying the log to a backup, without the IDs and events of deleted users."""
+
+import asyncio
+import secrets
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from coengage.config import Config
+from coengage.core.errors import CoengageError, InvalidInputError
+from coengage.core.rows import Buffer
+from coengage.core.slots import SLOT_COUNT
+from coengage.core.tasks import map_concurrently
+from coengage.etcd.client import Compare, EtcdClient, Put, Range
+from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_events
+from coengage.log.backup.location import BackupLocation
+from coengage.log.backup.manifest import (
+    SEGMENT_SUFFIX,
+    BackupFile,
+    BackupManifest,
+    find_backup,
+    finish_generation,
+    get_generation,
+    start_generation,
+    write_manifest,
+)
+from coengage.log.backup.verification import ReportProgress, read_segment
+from coengage.log.catalog import Catalog, read_catalog
+from coengage.log.hash_key import get_hash_key
+from coengage.log.reader import SegmentReader, Window
+from coengage.log.records import KEY_COLUMNS, RecordType
+from coengage.log.restore_state import check_no_restore
+from coengage.log.segment import MERGED_DIRECTORY, Segment, encode_merged_segment
+from coengage.log.tombstones import Tombstones
+from coengage.transport.files.client import FileClient, MissingFileError
+
+_LOG_ID_KEY = "/log/id"  # A random value that the first backup assigns.
+_CONCURRENT_COPIES = 4
+
+
+async def back_up_log(config: Config, destination: str, report_progress: ReportProgress) -> BackupManifest:
+    """Copy what `destination` lacks or has damaged. Its previous backup stays usable until the new one is complete."""
+    location = BackupLocation(destination)
+    async with EtcdClient(config) as etcd, FileClient(config) as files:
+        cluster_id = await _get_log_id(etcd)
+        _read_own_manifest(location, cluster_id)
+        generation = start_generation(location)
+        store = _SegmentStore(location, generation, _read_own_manifest(location, cluster_id))
+        copier = _LogCopier(config, etcd, files, store, report_progress)
+        catalog = await read_catalog(etcd)
+        await check_no_restore(etcd, catalog.revision)
+        hash_key, backup_files = await copier.copy_log(catalog)
+    write_manifest(location, BackupManifest(cluster_id, generation, catalog.revision, hash_key, backup_files))
+    newest = _read_own_manifest(location, cluster_id)
+    if not finish_generation(location, newest) or newest.offset < catalog.revision:
+        raise CoengageError(
+            "another backup to this destination overlapped this one, so replaced files remain: "
+            "let it finish, or back up again"
+        )
+    return newest
+
+
+async def _get_log_id(etcd: EtcdClient) -> str:
+    is_unassigned, read = Compare(_LOG_ID_KEY, "version", "==", 0), Range(_LOG_ID_KEY)
+    assignment = Put(_LOG_ID_KEY, secrets.token_hex(16).encode())
+    result = await etcd.txn([is_unassigned], [assignment, read], [read], idempotent=True)
+    return result.ranges[0].items[0].value.decode()
+
+
+def _read_own_manifest(location: BackupLocation, cluster_id: str) -> BackupManifest:
+    """Return the newest manifest, or an empty one."""
+    backup = find_backup(location)
+    if backup and backup.manifest.cluster_id != cluster_id:
+        raise InvalidInputError("the destination holds the backup of another cluster: choose a new destination")
+    return backup.manifest if backup else BackupManifest(cluster_id, "", 0, b"", [])
+
+
+class _SegmentStore:
+    """The files that a generation may use, by checksum: those of `previous`, of interrupted runs, and its own."""
+
+    def __init__(self, location: BackupLocation, generation: str, previous: BackupManifest) -> None:
+        self.previous = previous
+        self._location, self._generation = location, generation
+        self._names = {file.segment.checksum: file.name for file in previous.files}
+        for name in sorted(location.list_files()):
+            if name.endswith(SEGMENT_SUFFIX) and get_generation(name) > previous.generation:
+                self._names[name.removesuffix(SEGMENT_SUFFIX).rpartition("-")[2]] = name
+
+    def read_intact(self, segment: Segment) -> SegmentContent | None:
+        name = self._names.get(segment.checksum)
+        content = read_segment(self._location, BackupFile(name, segment)) if name else None
+        return content if content and content.is_intact else None
+
+    def get_name(self, segment: Segment) -> str:
+        return self._names[segment.checksum]
+
+    def save_segment(self, segment: Segment, content: Buffer) -> None:
+        if not self.read_intact(segment):
+            name = f"{self._generation}-{segment.checksum}{SEGMENT_SUFFIX}"
+            self._location.write_file(name, content)
+            self._names[segment.checksum] = name
+
+
+class _EventFilter:
+    def __init__(self, hash_key: bytes, deletions: pa.Table, previous: BackupManifest) -> None:
+        times = (
+            file.segment.acknowledged_at for file in previous.files if file.segment.record_type == RecordType.DELETION
+        )
+        unapplied = Window(previous.offset, max(times, default=0) + 1)  # Offsets can repeat after `coengage recover`.
+        self._tombstones = Tombstones(hash_key, deletions)
+        self._slots = set(pc.unique(deletions["slot"]).to_pylist())
+        self._new_slots = set(pc.unique(unapplied.select_rows(deletions)["slot"]).to_pylist())
+
+    def remove_deleted(self, source: SegmentContent, is_previous_copy: bool) -> tuple[Segment, Buffer]:
+        """Return `source` without deleted users' events. It is encoded again only if it has any."""
+        segment, deleted_slots = source.segment, self._new_slots if is_previous_copy else self._slots
+        steps = (slots for slots in list_steps(segment.block_width) if not deleted_slots.isdisjoint(slots))
+        if all(len(self._tombstones.remove_deleted(rows)) == len(rows) for rows in map(source.decode_rows, steps)):
+            return segment, source.content
+        offsets = segment.first_offset, segment.last_offset
+        segment, blocks = rewrite_events([source], self._tombstones.remove_deleted, MERGED_DIRECTORY, offsets)
+        return segment, b"".join(blocks)
+
+
+class _LogCopier:
+    def __init__(
+        self, config: Config, etcd: EtcdClient, files: FileClient, store: _SegmentStore, report_progress: ReportProgress
+    ) -> None:
+        self._storage_nodes = config.cluster.storage_nodes
+        self._etcd, self._files, self._store, self._report_progress = etcd, files, store, report_progress
+        self._previous_segments = {file.source_name: file.segment for file in store.previous.files}
+        self._copies: dict[str, BackupFile] = {}  # Of event segments, by source name.
+
+    async def copy_log(self, catalog: Catalog) -> tuple[bytes, list[BackupFile]]:
+        """Copy the segments of `catalog`, or those that replace them meanwhile. Return the hash key and the files."""
+        while True:
+            try:
+                hash_key = await get_hash_key(self._etcd) if catalog.deletion_segments else b""
+                records = {kind: await self._read_records(catalog, kind, hash_key) for kind in KEY_COLUMNS}
+                event_filter = _EventFilter(hash_key, records[RecordType.DELETION], self._store.previous)
+                event_files = await self._copy_event_segments(catalog.event_segments, event_filter)
+                return hash_key, [
+                    self._save_records(kind, rows) for kind, rows in records.items() if rows
+                ] + event_files
+            except MissingFileError:
+                segments = (await read_catalog(self._etcd)).segments
+                segments = [segment for segment in segments if segment.first_offset <= catalog.revision]
+                if segments == catalog.segments:
+                    raise
+                catalog = catalog._replace(segments=segments)
+
+    async def _read_records(self, catalog: Catalog, record_type: RecordType, hash_key: bytes) -> pa.Table:
+        segments = [segment for segment in catalog.segments if segment.holds_records(record_type)]
+        reader = SegmentReader(self._files, self._storage_nodes, range(SLOT_COUNT))
+        return reduce_records(record_type, await reader.read_rows(segments, record_type, hash_key))
+
+    def _save_records(self, record_type: RecordType, rows: pa.Table) -> BackupFile:
+        segment, blocks = encode_merged_segment(MERGED_DIRECTORY, record_type, rows)
+        self._store.save_segment(segment, b"".join(blocks))
+        return BackupFile(self._store.get_name(segment), segment)
+
+    async def _copy_event_segments(self, segments: list[Segment], event_filter: _EventFilter) -> list[BackupFile]:
+        finished_size, total_size = 0, sum(segment.size for segment in segments)
+
+        async def copy_segment(segment: Segment) -> None:
+            nonlocal finished_size
+            if segment.name not in self._copies:
+                self._copies[segment.name] = await self._copy_events(segment, event_filter)
+            self._report_progress(finished_size := finished_size + segment.size, total_size)
+
+        await map_concurrently(copy_segment, segments[::-1], _CONCURRENT_COPIES)  # Merges replace the newest soonest.
+        return [self._copies[segment.name] for segment in segments]
+
+    async def _copy_events(self, source: Segment, event_filter: _EventFilter) -> BackupFile:
+        previous = self._previous_segments.get(source.name)
+        stored = await asyncio.to_thread(self._store.read_intact, previous or source)
+        content = stored or SegmentContent.verify_blocks(
+            source, await self._files.get(source.get_file(self._storage_nodes))
+        )
+        segment, data = await asyncio.to_thread(event_filter.remove_deleted, content, bool(stored and previous))
+        if not stored or segment != stored.segment:
+            await asyncio.to_thread(self._store.save_segment, segment, data)
+        return BackupFile(self._store.get_name(segment), segment, source.name)

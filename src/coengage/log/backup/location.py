@@ -1,0 +1,51 @@
+"""A backup's directory, on a file system or on S3. Methods block."""
+
+import contextlib
+import errno
+import re
+from pathlib import Path
+
+import pyarrow as pa
+from pyarrow import fs
+
+from coengage.core.errors import InvalidInputError
+from coengage.core.files import write_atomically
+from coengage.core.rows import Buffer
+
+
+class BackupLocation:
+    def __init__(self, location: str) -> None:
+        if location.startswith("s3://"):
+            try:
+                self._filesystem, self.directory = fs.FileSystem.from_uri(location)
+            except pa.ArrowInvalid as error:
+                raise InvalidInputError(f"invalid S3 URL: {error}") from error
+        elif re.match(r"\w+://", location):
+            raise InvalidInputError(f"expected a directory or an s3:// URL, got {location!r}")
+        else:
+            self._filesystem, self.directory = fs.LocalFileSystem(), str(Path(location).absolute())
+
+    def list_files(self) -> list[str]:
+        entries = self._filesystem.get_file_info(fs.FileSelector(self.directory, allow_not_found=True))
+        return [entry.base_name for entry in entries if entry.is_file]
+
+    def write_file(self, name: str, content: Buffer) -> None:
+        if isinstance(self._filesystem, fs.LocalFileSystem):
+            write_atomically(Path(self.directory, name), [content])
+        else:
+            with self._filesystem.open_output_stream(f"{self.directory}/{name}") as stream:
+                stream.write(content)
+
+    def read_file(self, name: str) -> bytes:
+        """Return the content. A file that is missing or has a bad sector is empty, so it fails its checksum."""
+        try:
+            with self._filesystem.open_input_file(f"{self.directory}/{name}") as stream:
+                return stream.read()
+        except OSError as error:
+            if isinstance(error, FileNotFoundError) or error.errno == errno.EIO:
+                return b""
+            raise
+
+    def delete_file(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._filesystem.delete_file(f"{self.directory}/{name}")

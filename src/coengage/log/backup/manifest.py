@@ -1,0 +1,156 @@
+"""A backup's manifest, and the generations that let backups overlap without a lock.
+
+Each run takes a generation above all that it sees, and writes a marker before it reads a manifest. Its files' names
+start with that generation, so no run overwrites another's. The intact manifest of the highest generation is the backup.
+A run deletes files only if it sees no higher generation after that manifest was written. Any later run then starts
+from that manifest, and reuses only its files and those of higher generations.
+"""
+
+import re
+import secrets
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
+from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
+from coengage.log.backup.location import BackupLocation
+from coengage.log.legacy_directives import ACTION_NAMES
+from coengage.log.records import RecordType
+from coengage.log.segment import Segment
+
+SEGMENT_SUFFIX = ".coengage-segment"
+_MANIFEST_SUFFIX, _MARKER_SUFFIX = ".coengage-manifest", ".coengage-started"
+_MANIFEST_COPY_NAME = "coengage-backup.json"  # The only manifest of format version 1.
+_GENERATION_PATTERN = re.compile(r"\d{10}-[0-9a-f]{8}(?=.*\.coengage-\w+$)")
+_TEMPORARY_PATTERN = re.compile(rf"tmp\w{{8}}{re.escape(TEMPORARY_SUFFIX)}")
+_FORMAT_VERSION = 2
+
+
+class BackupFile(msgspec.Struct, frozen=True):
+    name: str
+    segment: Segment
+    source_name: str = ""  # The log segment that the events were copied from.
+
+
+class BackupManifest(msgspec.Struct, frozen=True):
+    cluster_id: str
+    generation: str  # Empty in format version 1, whose files can hold deleted users.
+    offset: int  # The backup holds every commit up to this offset.
+    hash_key: bytes  # Empty if no file holds hashes.
+    files: list[BackupFile]  # Those of one record type are in offset order.
+    format_version: int = _FORMAT_VERSION
+
+    @property
+    def backup_id(self) -> str:
+        return f"{self.cluster_id}/{self.generation}/{self.offset}"
+
+    @property
+    def byte_count(self) -> int:
+        return sum(file.segment.size for file in self.files)
+
+
+class Backup(NamedTuple):
+    manifest: BackupManifest
+    damaged_manifest_names: list[str]
+
+
+class _Header(msgspec.Struct):
+    format_version: int
+
+
+class _Envelope(msgspec.Struct):
+    format_version: int
+    checksum: str
+    manifest: msgspec.Raw
+
+
+class _Version1Manifest(msgspec.Struct):
+    format_version: Literal[1]
+    log_id: str
+    offset: int
+    segments: list[Segment]
+
+
+def get_generation(file_name: str) -> str:
+    match = _GENERATION_PATTERN.match(file_name)
+    return match[0] if match else ""
+
+
+def start_generation(location: BackupLocation) -> str:
+    number = int(_find_newest_generation(location.list_files()).partition("-")[0] or 0) + 1
+    generation = f"{number:010d}-{secrets.token_hex(4)}"
+    location.write_file(generation + _MARKER_SUFFIX, b"")
+    return generation
+
+
+def find_backup(location: BackupLocation) -> Backup | None:
+    """Return the newest complete backup, or None if `location` has no manifest."""
+    manifests, causes = [], {}
+    for name in filter(_is_manifest, sorted(location.list_files())):
+        try:
+            manifests.append(_decode_manifest(location.read_file(name)))
+        except (msgspec.DecodeError, UnicodeDecodeError, CorruptFileError) as error:
+            causes[name] = f"{name}: {error}"
+    if causes and not manifests:
+        raise CorruptFileError(f"{location.directory} has no intact manifest ({'; '.join(causes.values())})")
+    return Backup(max(manifests, key=lambda manifest: manifest.generation), list(causes)) if manifests else None
+
+
+def read_backup(location: BackupLocation) -> Backup:
+    if backup := find_backup(location):
+        return backup
+    raise InvalidInputError(f"{location.directory} holds no backup: {_MANIFEST_COPY_NAME} is missing")
+
+
+def write_manifest(location: BackupLocation, manifest: BackupManifest) -> None:
+    location.write_file(manifest.generation + _MANIFEST_SUFFIX, _encode_manifest(manifest))
+
+
+def finish_generation(location: BackupLocation, manifest: BackupManifest) -> bool:
+    """Duplicate the written `manifest`, and delete the files that it doesn't name. Return False if a run is newer."""
+    # A listing can miss a generation that another run replaces meanwhile, so both of two listings count.
+    names = location.list_files()
+    if _find_newest_generation(names + location.list_files()) != manifest.generation:
+        return False
+    location.write_file(_MANIFEST_COPY_NAME, _encode_manifest(manifest))
+    kept_names = {manifest.generation + _MANIFEST_SUFFIX, *(file.name for file in manifest.files)}
+    for name in sorted(set(names) - kept_names, key=_is_manifest, reverse=True):
+        if get_generation(name) or name.endswith(SEGMENT_SUFFIX) or _TEMPORARY_PATTERN.fullmatch(name):
+            location.delete_file(name)
+    return True
+
+
+def _find_newest_generation(file_names: list[str]) -> str:
+    return max(map(get_generation, file_names), default="")
+
+
+def _is_manifest(file_name: str) -> bool:
+    return file_name == _MANIFEST_COPY_NAME or file_name.endswith(_MANIFEST_SUFFIX)
+
+
+def _encode_manifest(manifest: BackupManifest) -> bytes:
+    body = msgspec.json.encode(manifest)
+    return msgspec.json.encode(_Envelope(_FORMAT_VERSION, compute_checksum([body]), msgspec.Raw(body)))
+
+
+def _decode_manifest(content: bytes) -> BackupManifest:
+    if msgspec.json.decode(content, type=_Header).format_version == 1:
+        return _convert_version_1(msgspec.json.decode(content, type=_Version1Manifest))
+    envelope = msgspec.json.decode(content, type=_Envelope)
+    if compute_checksum([bytes(envelope.manifest)]) != envelope.checksum:
+        raise CorruptFileError("it fails its checksum")
+    if (format_version := msgspec.json.decode(envelope.manifest, type=_Header).format_version) != _FORMAT_VERSION:
+        raise CoengageError(f"the backup has {format_version=}, which needs a later release of coengage")
+    return msgspec.json.decode(envelope.manifest, type=BackupManifest)
+
+
+def _convert_version_1(manifest: _Version1Manifest) -> BackupManifest:
+    """That format has no checksum, so the fields that decide on a deletion's effect are checked for consistency."""
+    action_names = {name for names in ACTION_NAMES.values() for name in names}
+    for segment in manifest.segments:
+        has_unknown_action = segment.record_type == RecordType.DIRECTIVE and set(segment.event_types) - action_names
+        if has_unknown_action or (not segment.is_merged and segment.first_offset != segment.last_offset):
+            raise CorruptFileError(f"the descriptor of segment {segment.name!r} is inconsistent")
+    files = [BackupFile(segment.name.replace("/", "-") + SEGMENT_SUFFIX, segment) for segment in manifest.segments]
+    return BackupManifest(manifest.log_id, "", manifest.offset, b"", files, format_version=1)

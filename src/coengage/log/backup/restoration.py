@@ -1,0 +1,217 @@
+"""Restoring a backup into an empty log, as merged segments with new offsets and the original times.
+
+Each commit advances the RestoreState in etcd, and requires that it is unchanged. So a repeated or a concurrent restore
+commits each part once.
+"""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import pyarrow as pa
+
+from coengage.config import Config
+from coengage.core.clock import read_clock
+from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
+from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_events
+from coengage.log.backup.location import BackupLocation
+from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
+from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
+from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX
+from coengage.log.epoch import Epoch, start_epoch
+from coengage.log.hash_key import get_hash_key
+from coengage.log.legacy_directives import convert_directives
+from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
+from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
+from coengage.log.maintenance.erasure_monitor import encode_erased_offset
+from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, replace_column
+from coengage.log.restore_state import RESTORE_KEY, RestoreState
+from coengage.log.segment import MERGED_DIRECTORY, encode_merged_segment
+from coengage.log.tombstones import Tombstones
+from coengage.log.write.quorum import QuorumUploader
+from coengage.transport.files.client import FileClient
+
+_RESTORED_KEY = "/log/restored"  # The final RestoreState.
+_RETRY_INTERVAL = 0.25
+_OUTAGE_TIMEOUT = 60.0
+
+
+class RestoreResult(NamedTuple):
+    event_count: int
+    offset: int
+    lost_counts: dict[str, int]  # By record type.
+
+
+class BackupReader:
+    """Reads the newest backup at `source`. With `skip_damaged`, it leaves out the damaged blocks. Methods block."""
+
+    def __init__(self, source: str, *, skip_damaged: bool = False) -> None:
+        self._location, self._skip_damaged = BackupLocation(source), skip_damaged
+        self.manifest, self.damaged_manifest_names = read_backup(self._location)
+
+    def read_files(self, files: Sequence[BackupFile]) -> list[SegmentContent]:
+        contents = [read_segment(self._location, file) for file in files]
+        for file, content in zip(files, contents, strict=True):
+            if content.is_intact:
+                continue
+            if read_backup(self._location).manifest.backup_id != self.manifest.backup_id:
+                raise CoengageError("a newer backup has replaced this one: repeat the restore with --force")
+            if not self._skip_damaged:
+                raise CorruptFileError(
+                    f"backup file {file.name} is missing or fails its checksum, which loses "
+                    f"{describe_losses(add_losses({}, content))}. `coengage backup --verify` lists all damaged files. "
+                    "Replace them and repeat the restore, or pass --skip-damaged"
+                )
+        return contents
+
+
+async def restore_log(
+    config: Config, reader: BackupReader, report_progress: ReportProgress, *, force: bool = False
+) -> RestoreResult:
+    """Start or resume the restore. With `force`, it replaces an incomplete restore of another backup."""
+    async with (
+        EtcdClient(config) as etcd,
+        FileClient(config) as files,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        uploader = QuorumUploader(files)
+        stack.push_async_callback(uploader.close)
+        parts = _plan_parts(reader.manifest)
+        await _begin_restore(etcd, reader.manifest, len(parts), force)
+        restorer = _Restorer(config, etcd, uploader, reader)
+        await restorer.read_records()
+        return await restorer.restore_parts(parts, report_progress)
+
+
+class _Part(NamedTuple):
+    """The records of one commit."""
+
+    record_type: RecordType
+    files: list[BackupFile]
+
+
+def _plan_parts(manifest: BackupManifest) -> list[_Part]:
+    """The events come last, so that they have higher offsets than the deletions that they have survived."""
+    parts = [_Part(record_type, []) for record_type in KEY_COLUMNS]
+    part_size = MAX_MERGED_BYTES
+    for file in manifest.files:
+        if file.segment.record_type == RecordType.EVENT:
+            if part_size + file.segment.decoded_size >= MAX_MERGED_BYTES:
+                parts.append(_Part(RecordType.EVENT, []))
+                part_size = 0
+            parts[-1].files.append(file)
+            part_size += file.segment.decoded_size
+    return parts
+
+
+async def _read_state(etcd: EtcdClient) -> tuple[RestoreState, KeyValue] | None:
+    """Return the state of the incomplete or the completed restore, and its key."""
+    for result in (await etcd.txn([], [Range(RESTORE_KEY), Range(_RESTORED_KEY)])).ranges:
+        for item in result.items:
+            return msgspec.json.decode(item.value, type=RestoreState), item
+    return None
+
+
+async def _begin_restore(etcd: EtcdClient, manifest: BackupManifest, part_count: int, force: bool) -> None:
+    """Return once etcd has a state for `manifest`."""
+    initial_state = Put(RESTORE_KEY, msgspec.json.encode(RestoreState(manifest.backup_id, part_count)))
+    while not (stored := await _read_state(etcd)) or stored[0].backup_id != manifest.backup_id:
+        if await etcd.get(COMMIT_COUNTER_KEY):
+            raise InvalidInputError("the cluster's log is not empty: restore into a new cluster before it gets writes")
+        if stored and not force:
+            raise InvalidInputError("the restore of another backup is incomplete: repeat that one, or pass --force")
+        if manifest.hash_key and await get_hash_key(etcd, manifest.hash_key) != manifest.hash_key:
+            raise InvalidInputError("the cluster already has another key for deleted users: restore into a new cluster")
+        is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", stored[1].mod_revision if stored else 0)
+        is_empty = Compare(COMMIT_COUNTER_KEY, "version", "==", 0)
+        await etcd.txn([is_unchanged, is_empty], [Delete(SEGMENTS_PREFIX, prefix=True), initial_state], idempotent=True)
+
+
+class _Restorer:
+    def __init__(self, config: Config, etcd: EtcdClient, uploader: QuorumUploader, reader: BackupReader) -> None:
+        self._storage_nodes = config.cluster.storage_nodes
+        self._etcd, self._uploader, self._reader = etcd, uploader, reader
+        self._epoch: Epoch | None = None
+
+    async def read_records(self) -> None:
+        """Read all records other than events."""
+        files = [file for file in self._reader.manifest.files if file.segment.record_type != RecordType.EVENT]
+        self._record_contents = self._reader.read_files(files)
+        has_deletions = any(file.segment.holds_records(RecordType.DELETION) for file in files)
+        hash_key = await get_hash_key(self._etcd) if has_deletions else b""
+        self._records = {kind: _decode_records(self._record_contents, kind, hash_key) for kind in KEY_COLUMNS}
+        self._tombstones = Tombstones(hash_key, self._records[RecordType.DELETION])
+
+    async def restore_parts(self, parts: list[_Part], report_progress: ReportProgress) -> RestoreResult:
+        outage_start = None
+        while True:
+            try:
+                stored = await _read_state(self._etcd)
+                if stored is None or stored[0].backup_id != self._reader.manifest.backup_id:
+                    raise CoengageError("the restore of another backup has replaced this one")
+                state, item = stored
+                if item.key == _RESTORED_KEY:
+                    return RestoreResult(state.event_count, item.mod_revision, state.lost_counts)
+                report_progress(state.finished_count, len(parts))
+                is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", item.mod_revision)
+                if state.finished_count < len(parts):
+                    await self._commit_part(parts[state.finished_count], state, is_unchanged)
+                else:
+                    await self._finish_restore(state, is_unchanged)
+                outage_start = None
+            except UnavailableError as error:
+                outage_start = outage_start or read_clock()
+                if read_clock() - outage_start > _OUTAGE_TIMEOUT:
+                    raise UnavailableError(f"{error}. Repeat the restore to resume it") from error
+                await asyncio.sleep(_RETRY_INTERVAL)
+
+    async def _commit_part(self, part: _Part, state: RestoreState, is_unchanged: Compare) -> None:
+        def set_offset(rows: pa.Table) -> pa.Table:
+            return replace_column(rows, "offset", pa.repeat(offset, len(rows)))
+
+        def convert_events(rows: pa.Table) -> pa.Table:
+            events = set_offset(self._tombstones.remove_deleted(rows))
+            return replace_column(events, "backfill", pa.repeat(True, len(events)))
+
+        contents = await asyncio.to_thread(self._reader.read_files, part.files)
+        state = _add_losses(msgspec.structs.replace(state, finished_count=state.finished_count + 1), contents)
+        # The epoch starts after the previous part's commit, so its revision is above all earlier offsets.
+        epoch = self._epoch = await start_epoch(self._etcd, self._epoch)
+        name, offset = epoch.get_next_name(MERGED_DIRECTORY), epoch.revision
+        if part.record_type == RecordType.EVENT:
+            segment, blocks = await asyncio.to_thread(rewrite_events, contents, convert_events, name, (offset, offset))
+            state = msgspec.structs.replace(state, event_count=state.event_count + segment.row_count)
+        elif rows := self._records[part.record_type]:
+            segment, blocks = encode_merged_segment(name, part.record_type, set_offset(rows))
+        else:
+            await self._etcd.txn([is_unchanged], [Put(RESTORE_KEY, msgspec.json.encode(state))], idempotent=True)
+            return
+        operations = [Put(RESTORE_KEY, msgspec.json.encode(state))]
+        if part.record_type == RecordType.DELETION:  # No ID or event of these users reaches this cluster's disks.
+            operations += [encode_erasure_state(ErasureState(purged_offset=offset)), encode_erased_offset(offset)]
+        await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
+        await epoch.commit_segment(self._etcd, segment, operations, [is_unchanged])
+
+    async def _finish_restore(self, state: RestoreState, is_unchanged: Compare) -> None:
+        final_state = Put(_RESTORED_KEY, msgspec.json.encode(_add_losses(state, self._record_contents)))
+        operations: list[Operation] = [Delete(RESTORE_KEY), final_state, Put(COMMIT_COUNTER_KEY, b"")]
+        if state.event_count:
+            operations.append(Put(NEWEST_KEY, b""))  # The controller starts its first build once this key exists.
+        await self._etcd.txn([is_unchanged], operations, idempotent=True)
+
+
+def _add_losses(state: RestoreState, contents: list[SegmentContent]) -> RestoreState:
+    return msgspec.structs.replace(state, lost_counts=functools.reduce(add_losses, contents, state.lost_counts))
+
+
+def _decode_records(contents: list[SegmentContent], record_type: RecordType, hash_key: bytes) -> pa.Table:
+    tables = [ROW_SCHEMAS[record_type].empty_table()]
+    for content in contents:
+        if content.intact_blocks and content.segment.holds_records(record_type):
+            rows, is_legacy = content.decode_rows(), content.segment.record_type == RecordType.DIRECTIVE
+            tables.append(convert_directives(rows, record_type, hash_key) if is_legacy else rows)
+    return reduce_records(record_type, pa.concat_tables(tables))
