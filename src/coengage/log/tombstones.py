@@ -102,9 +102,11 @@ def _join_sorted(
     values: NDArray[np.uint32], sorted_values: NDArray[np.uint32]
 ) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
     """Return the indexes in `values` and in `sorted_values` of every pair of equal elements."""
+    order = values.argsort()  # Ascending searches hit the cache, and take a third of the time.
+    values = values[order]
     starts = sorted_values.searchsorted(values)
     indexes = np.flatnonzero(sorted_values.take(starts, mode="clip") == values)
     match_counts = sorted_values.searchsorted(values[indexes], "right") - starts[indexes]
     pair_offsets = compute_offsets(match_counts)
     sorted_indexes = (starts[indexes] - pair_offsets[:-1]).repeat(match_counts) + np.arange(pair_offsets[-1])
-    return indexes.repeat(match_counts), sorted_indexes
+    return order[indexes].repeat(match_counts), sorted_indexes
