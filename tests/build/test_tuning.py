@@ -10,7 +10,7 @@ from coengage.config.ranking import RankingConfig
 from coengage.evaluation.synthetic import Population
 from coengage.graph.lists import concatenate_lists, scale_rows
 from coengage.graph.pagerank import NodeType, compute_transition_factors
-from coengage.graph.single_block import build_typed_graph
+from coengage.graph.single_block import build_typed_graph, summarize_log
 from coengage.graph.weights import compute_item_statistics
 from tests.support.graph_reference import aggregate_table, convert_to_rows, create_events, create_topic_events
 
@@ -51,11 +51,12 @@ def test_trial_lists_match_those_of_a_separately_built_graph(uses_pagerank):
     histories, join = sample.histories, prepare_join(sample)._replace(uses_pagerank=np.array([uses_pagerank]))
     values = {"user_exponent": 1.5, "popularity_exponent": 0.6, "proximity_exponent": 1, "backward_weight": 0.2}
     rankings = [RankingConfig(edge_exponent=exponent, half_life="6h", **values) for exponent in (0.75, 2)]
-    statistics = compute_item_statistics(histories, histories.timestamps.max(), rankings[0])
+    log = summarize_log(histories, max(histories.timestamps.max(), sample.held_out_times.max()))
+    statistics = compute_item_statistics(histories, log.newest_time, rankings[0])
     blocks = [block.compute_lists() for block in plan_item_lists(sample, join, statistics, rankings)]
     tolerance = 0.1 if uses_pagerank else 0.03  # Adjacent weight codes of a PageRank operand differ by 9%.
     for ranking, parts in zip(rankings, zip(*blocks, strict=True), strict=True):
-        graph = build_typed_graph(histories, ranking, *get_budgets(sample))
+        graph = build_typed_graph(histories, ranking, *get_budgets(sample), log)
         items = graph.nodes[NodeType.ITEM]
         first_hops = scale_rows(items.edges[NodeType.ITEM], compute_transition_factors(items)[NodeType.ITEM])
         expected_rows = convert_to_rows(graph.compute_neighbors(items, NodeType.ITEM) if uses_pagerank else first_hops)

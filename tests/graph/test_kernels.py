@@ -109,3 +109,16 @@ def test_operand_weights_have_a_bounded_relative_error(index, min_weight, error)
 
 def test_offsets_exceed_32_bits():
     assert compute_offsets(np.array([2**31, 10, 2**31], np.uint32)).tolist() == [0, 2**31, 2**31 + 10, 2**32 + 10]
+
+
+@given(generate_rows(st.integers(0, 3), POWERS_OF_TWO), generate_rows(INDEXES, POWERS_OF_TWO, min_size=4))
+def test_sampled_product_extrapolates_only_repeated_columns(left, right):
+    offsets, rows, weights = create_lists(left)
+    references = References(offsets, rows, weights, repeat_weights=8 * weights, prior_weights=weights / 4)
+    operand = create_operand(pack_operand(create_lists(right)), NO_INDEX)._replace(block_size=7)
+    for references_row, row in zip(left, convert_to_rows(multiply_capped(references, operand, 100)), strict=True):
+        expected = Counter()
+        for right_row, weight in references_row:
+            for column, value in right[right_row]:
+                expected[column] += weight * (8 * value if column in expected else value + 1 / (4 * value))
+        assert dict(row) == pytest.approx(expected, rel=0.005)

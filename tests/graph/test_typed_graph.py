@@ -1,3 +1,4 @@
+import math
 from collections import Counter, defaultdict
 from itertools import pairwise, permutations
 
@@ -8,7 +9,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.config.ranking import RankingConfig
-from coengage.core.rows import compute_offsets
 from coengage.graph import weights
 from coengage.graph.budgets import (
     LARGE_LISTS,
@@ -21,8 +21,7 @@ from coengage.graph.budgets import (
 from coengage.graph.packing import MIN_ENTRY_BYTES
 from coengage.graph.pagerank import NodeType
 from coengage.graph.products import References, multiply_capped
-from coengage.graph.sampling import ItemFeatures, count_windows, sample_users
-from coengage.graph.single_block import build_typed_graph, create_operand
+from coengage.graph.single_block import build_typed_graph, create_operand, sample_graph, summarize_log
 from tests.support.graph_reference import (
     aggregate_table,
     compute_exact_pagerank,
@@ -37,14 +36,19 @@ RANKING = RankingConfig()
 USER, ITEM = NodeType
 
 
-@given(st.lists(st.tuples(st.integers(0, 8), st.integers(0, 8), st.integers(0, 3)), min_size=1, max_size=60))
+EVENT_TYPES = st.sampled_from(["click", "purchase"])
+
+
+@given(
+    st.lists(st.tuples(st.integers(0, 8), st.integers(0, 8), EVENT_TYPES, st.integers(0, 3)), min_size=1, max_size=60)
+)
 def test_unsampled_joins_agree_with_nested_loops(rows):
-    users, items, timestamps = zip(*rows, strict=True)
-    histories = aggregate_table(create_events(users, items, timestamps=timestamps)).histories
-    graph = build_typed_graph(histories, RANKING, SMALL_SAMPLING, SMALL_LISTS)
+    histories = aggregate_table(create_events(*zip(*rows, strict=True)), {"click": 1, "purchase": 50}).histories
+    ranking, log = RankingConfig(half_life="1ms"), summarize_log(histories, newest_time=3)
+    graph = build_typed_graph(histories, ranking, SMALL_SAMPLING, SMALL_LISTS, log)
     user_degrees, item_degrees = np.diff(histories.offsets), np.bincount(histories.items)
-    statistics = weights.compute_item_statistics(histories, max(timestamps), RANKING)
-    target_factors = weights.compute_target_factors(statistics, len(histories.items), RANKING)
+    decay, strengths = 2.0 ** (histories.timestamps - 3), histories.strengths / (histories.strengths + 1 / 16)
+    target_factors = item_degrees**-0.3 * np.sqrt(np.bincount(histories.items, decay) / item_degrees)
     positions = np.cumsum(weights.compute_time_steps(histories.timestamps), dtype=int)
     proximity = weights.compute_proximity(RANKING)
 
@@ -55,7 +59,7 @@ def test_unsampled_joins_agree_with_nested_loops(rows):
             engagers[item].append(user)
         for first, second in permutations(range(start, end), 2):
             source, target = histories.items[[first, second]]
-            [weight] = weights.compute_item_join_weights(user_degrees[[user]], RANKING)
+            weight = user_degrees[user] ** -0.5 * strengths[first] * strengths[second] * math.sqrt(decay[second])
             distance = len(proximity) // 2 + positions[second] - positions[first]
             expected[ITEM][source][target] += weight * proximity[distance] * target_factors[target]
     for row in expected[ITEM].values():
@@ -67,10 +71,10 @@ def test_unsampled_joins_agree_with_nested_loops(rows):
             degrees = np.array([user_degrees[source], item_degrees[item], user_degrees[target]])
             expected[USER][source][target] += weights.compute_user_join_factors(degrees).prod()
 
-    # An I-I weight is the ratio of two quantized sums, so it has twice their error.
+    # An I-I weight is the ratio of two quantized sums, so it has twice their error, times `edge_exponent`.
     for node_type in NodeType:
         for source, row in enumerate(convert_to_rows(graph.nodes[node_type].edges[node_type])):
-            assert dict(row) == pytest.approx(expected[node_type][source], rel=0.1 if node_type == ITEM else 0.05)
+            assert dict(row) == pytest.approx(expected[node_type][source], rel=0.14 if node_type == ITEM else 0.05)
 
 
 @pytest.mark.parametrize("node_type", NodeType)
@@ -84,11 +88,7 @@ def test_pagerank_captures_98_percent_of_the_exact_top_50(node_type):
 
 
 def sample_histories(histories, budget):
-    degrees = np.bincount(histories.items).astype(np.uint32)
-    first_windows = compute_offsets(count_windows(degrees, budget))[:-1]
-    indexes = np.arange(len(degrees), dtype=np.uint32)
-    features = ItemFeatures(indexes, degrees, np.ones(len(degrees), np.float32), first_windows)
-    return sample_users(histories, 0, features, budget, edge_cap=32, seed=0)
+    return sample_graph(histories, summarize_log(histories, 0), RANKING, budget, edge_cap=32)[1]
 
 
 @pytest.mark.parametrize(("degree", "expected_lengths"), [(10, [10]), (11, [6, 5]), (31, [10, 10, 10])])
@@ -116,10 +116,9 @@ def create_viral_events(user_count):
 def test_a_viral_item_and_a_bot_are_sampled_before_the_shuffle():
     histories = aggregate_table(create_viral_events(150_000)).histories
     sample = sample_histories(histories, LARGE_SAMPLING)
-    assert np.bincount(sample.engagements.items).max() == pytest.approx(np.sqrt(150_000 * 1024), rel=0.05)
+    assert np.bincount(sample.engagements.items).max() == pytest.approx(np.sqrt(150_000 * 4096), rel=0.05)
     assert np.diff(histories.offsets).argmax() not in sample.engagements.users
     assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * MIN_ENTRY_BYTES + 1
-    assert np.diff(sample.window_references.offsets).max() == LARGE_SAMPLING.window_count
 
 
 def test_a_viral_item_keeps_useful_lists_and_creates_no_user_hubs():
@@ -136,7 +135,7 @@ def test_a_viral_item_keeps_useful_lists_and_creates_no_user_hubs():
     assert item_ids[viral_list.indexes[0]] == b"related"
     assert len(viral_list.indexes) == LARGE_LISTS.max_item_neighbors
     user_lists = graph.compute_neighbors(graph.nodes[USER], USER)
-    assert np.diff(user_lists.offsets).min() >= 10
+    assert np.diff(user_lists.offsets)[weights.find_trusted_users(aggregate.histories)].min() >= 10
     assert np.bincount(user_lists.indexes).max() <= 0.02 * 150_000
 
 

@@ -1,4 +1,3 @@
-import itertools
 from collections import Counter
 
 import numpy as np
@@ -13,7 +12,7 @@ from coengage.model.quantizer import (
     Quantizer,
     assign_item_codes,
     assign_user_codes,
-    enforce_capacity,
+    balance_clusters,
     find_nearest_codes,
     train_quantizer,
 )
@@ -40,17 +39,17 @@ def test_search_within_the_beam_width_matches_exhaustive_search(seed):
 
 
 @given(seeds)
-def test_enforce_capacity_matches_reference(seed):
+def test_balancing_matches_reference(seed):
     generator = np.random.default_rng(seed)
-    candidates = np.array([generator.permutation([0, 1, 2, 3, NO_CODE])[:3] for _ in range(20)], np.uint32)
-    hashes = generator.integers(2**64, size=20, dtype=np.uint64)
-    sizes, expected = Counter({NO_CODE: 2}), []
-    for codes, user_hash in zip(candidates.tolist(), hashes.tolist(), strict=True):
-        fallback_codes = ((user_hash + step) % 10 for step in range(10))
-        home_code = next(code for code in itertools.chain(codes, fallback_codes) if sizes[code] < 2)
+    candidates = np.array([generator.permutation(5)[:3] for _ in range(20)], np.uint32)
+    hashes, related_counts = generator.integers(2**64, size=20, dtype=np.uint64), generator.integers(4, size=20)
+    candidates[related_counts == 0] = NO_CODE
+    sizes, expected = Counter(), []
+    for codes, related_count, user_hash in zip(candidates.tolist(), related_counts, hashes.tolist(), strict=True):
+        home_code = min(codes[:related_count], key=lambda code: max(sizes[code], 1), default=user_hash % 10)
         sizes[home_code] += 1
         expected.append([home_code, *(code for code in codes if code != home_code)][:3])
-    enforce_capacity(candidates, hashes, 10, 2)
+    balance_clusters(candidates, related_counts, hashes, 10, 2)
     assert candidates.tolist() == expected
 
 
@@ -62,11 +61,14 @@ def test_second_level_reduces_the_quantization_error():
     assert np.square(residuals - quantizer.second_level[first, second]).mean() < 0.8 * np.square(residuals).mean()
 
 
-def test_identical_users_do_not_exceed_the_capacity():
-    embeddings, hashes = generate_users(6400)
-    quantizer = train_quantizer(embeddings, len(embeddings), 0)
-    codes = assign_user_codes(quantizer, np.ones_like(embeddings), hashes)
-    assert np.bincount(codes[:, 0]).max() == CAPACITY_FACTOR * np.ceil(6400 / quantizer.cluster_count)
+@pytest.mark.parametrize(("related_count", "expected_sizes"), [(6, [400] * 4), (2, [800] * 2)])
+def test_identical_users_overflow_only_into_related_clusters(related_count, expected_sizes):
+    centroids = np.eye(16, dtype=np.float32)
+    centroids[:related_count] = 0.1 * centroids[:related_count] + 0.9 * centroids[0]
+    quantizer = Quantizer(np.zeros((1, 16), np.float32), centroids[None])
+    codes = assign_user_codes(quantizer, np.tile(centroids[0], (1600, 1)), generate_users(1600)[1])
+    assert CAPACITY_FACTOR * 1600 / quantizer.cluster_count == 400
+    assert np.bincount(codes[:, 0]).tolist() == expected_sizes
 
 
 @pytest.mark.parametrize("user_count", [0, 1, 1000])
@@ -84,10 +86,11 @@ def test_zero_embeddings_give_users_a_cluster_and_items_none(user_count):
 def test_user_codes_are_distinct_and_padded(user_count):
     embeddings, hashes = generate_users(user_count)
     quantizer = train_quantizer(embeddings, user_count, 0)
-    code_count = min(quantizer.cluster_count, PROBE_COUNT - (quantizer.branch_count == 1))
-    for codes in assign_user_codes(quantizer, embeddings, hashes).tolist():
+    code_count = min(quantizer.cluster_count, PROBE_COUNT - 1)
+    for *codes, second_interest in assign_user_codes(quantizer, embeddings, hashes).tolist():
         assert len(set(codes[:code_count]) - {NO_CODE}) == code_count
         assert set(codes[code_count:]) <= {NO_CODE}
+        assert second_interest == NO_CODE or {second_interest, NO_CODE}.isdisjoint(codes)
 
 
 def test_last_code_is_the_second_interest_although_other_clusters_are_nearer():

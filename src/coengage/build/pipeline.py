@@ -51,8 +51,11 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import EventSource
 from coengage.graph.aggregation import CHECKSUM_MODULUS
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
+from coengage.graph.influence import get_established_degree
 from coengage.graph.pagerank import NodeType
 from coengage.graph.products import NO_INDEX
+from coengage.graph.trends import get_weight_unit
+from coengage.graph.weights import LogSummary
 from coengage.index.encoders import REPLICATED_ID_BYTES
 from coengage.index.formats import MAX_ITEM_COUNT
 from coengage.model.quantizer import get_level_sizes
@@ -84,7 +87,8 @@ def _assign_indexes(
     partition_count = get_partition_count(source.row_count, config.build)
     inputs = AggregateInputs(source, partition_count, config.events.weights, config.ranking)
     aggregates = executor.run_stage("aggregate", aggregate_partition, inputs, partition_count)
-    sampling = get_sampling_budget(sum(result.pair_count for result in aggregates), budget_scale)
+    pair_count = sum(result.pair_count for result in aggregates)
+    sampling = get_sampling_budget(pair_count, budget_scale)
     indexes = executor.run_stage(
         "index", index_items, IndexInputs(aggregates, config.ranking, sampling, cut_time_ms), partition_count
     )
@@ -98,7 +102,10 @@ def _assign_indexes(
             raise InvalidInputError(f"{name}={count} must be at most {limit}: set build.history_window")
     lists = get_list_budget(user_count + item_count, budget_scale)
     newest_time = max(result.newest_time for result in aggregates)
-    plan = Plan(config.build, config.ranking, sampling, lists, newest_time, (user_boundaries, item_boundaries))
+    single_item_user_count = sum(result.single_item_user_count for result in aggregates)
+    established_degree = get_established_degree(pair_count, user_count, single_item_user_count)
+    log = LogSummary(newest_time, pair_count, established_degree, get_weight_unit(config.events.weights))
+    plan = Plan(config.build, config.ranking, sampling, lists, log, (user_boundaries, item_boundaries))
     return SampleInputs(plan, aggregates, indexes)
 
 

@@ -10,6 +10,7 @@ from coengage.config.build import BuildConfig
 from coengage.config.ranking import RankingConfig
 from coengage.core.slots import SLOT_BITS
 from coengage.graph.budgets import ListBudget, SamplingBudget
+from coengage.graph.weights import LogSummary
 
 # Peak memory of a task, measured: see journal/build-partitions.md.
 _BYTES_PER_EVENT = 320
@@ -44,8 +45,12 @@ class Plan:
     ranking: RankingConfig
     sampling: SamplingBudget
     lists: ListBudget
-    newest_time: int
+    log: LogSummary
     boundaries: tuple[NDArray[np.int64], ...]  # By NodeType: each partition's first index, then the node count.
+
+    @property
+    def newest_time(self) -> int:
+        return self.log.newest_time
 
     @property
     def partition_count(self) -> int:

@@ -25,6 +25,8 @@ def print_status(status: dict[str, Any]) -> None:
         age = datetime.timedelta(seconds=round(status["graph_age_seconds"]))
         size = f"{status['user_count']:,} users, {status['item_count']:,} items"
         click.echo(f"Graph: {size}, age {age}{', STALE' * status['stale']}")
+        for event_type, event_count in status["ignored_event_counts"].items():
+            click.echo(f"       without {event_count:,} events of the removed type {format_cell(event_type)}")
         click.echo(f"Pool:  {'DEGRADED' if status['pool_degraded'] else 'current'}")
     build = status["build"]
     progress = f", stage {build['stage']}, {build['progress']:.0%}" if build["state"] == "building" else ""

@@ -12,9 +12,10 @@ class SamplingBudget(NamedTuple):
 
     history_length: int  # A user's newest items that enter the graph.
     segment_length: int  # Consecutive items of a history that are paired with each other.
-    engager_count: int  # An item's expected engagers in the I-I join.
+    engager_count: int  # Up to this many engagers, an item is not sampled. Samples then grow as a square root.
     window_length: int  # An item's expected engagers that one user reads in the U-U join.
-    window_count: int  # Windows that one user reads, one for each of the user's rarest items.
+    window_count: int  # Windows that one user reads.
+    user_term_count: int  # Expected engagers in those windows.
 
 
 class ListBudget(NamedTuple):
@@ -38,10 +39,15 @@ class ListBudget(NamedTuple):
 Budget = TypeVar("Budget", SamplingBudget, ListBudget)
 
 SMALL_SAMPLING = SamplingBudget(
-    history_length=4096, segment_length=1024, engager_count=2048, window_length=96, window_count=48
+    history_length=4096,
+    segment_length=1024,
+    engager_count=2048,
+    window_length=128,
+    window_count=256,
+    user_term_count=3072,
 )
 LARGE_SAMPLING = SamplingBudget(
-    history_length=1024, segment_length=64, engager_count=1024, window_length=24, window_count=12
+    history_length=1024, segment_length=64, engager_count=1024, window_length=96, window_count=128, user_term_count=1280
 )
 SMALL_LISTS = ListBudget(
     min_item_edges=300,
@@ -86,7 +92,7 @@ def _scale_limits(budget: Budget, scale: float, *names: str) -> Budget:
 
 def get_sampling_budget(pair_count: int, scale: float = 1.0) -> SamplingBudget:
     budget = _interpolate(SMALL_SAMPLING, LARGE_SAMPLING, pair_count, 3_000_000, 20_000_000)
-    return _scale_limits(budget, scale, "segment_length", "engager_count", "window_count")
+    return _scale_limits(budget, scale, "segment_length", "engager_count", "window_count", "user_term_count")
 
 
 def get_list_budget(node_count: int, scale: float = 1.0) -> ListBudget:

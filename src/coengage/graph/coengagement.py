@@ -10,18 +10,14 @@ from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths
 from coengage.graph.packing import pack_operand
 from coengage.graph.products import Operand, References, multiply_capped
-from coengage.graph.sampling import Engagements, count_windows, hash_engagements
+from coengage.graph.sampling import Engagements
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import sort_lexically
-from coengage.graph.weights import (
-    compute_item_join_weights,
-    compute_proximity,
-    compute_user_join_factors,
-    sharpen_edges,
-)
+from coengage.graph.weights import compute_proximity, compute_user_join_factors, sharpen_edges
+from coengage.graph.windows import assign_windows, count_windows
 
 # The few users that a larger item could link to would enter the PageRank lists of all of its engagers.
-_MAX_DEGREE_WITH_USER_EDGES = 2048
+MAX_DEGREE_WITH_USER_EDGES = 2048
 
 
 class ItemSample(NamedTuple):
@@ -31,35 +27,28 @@ class ItemSample(NamedTuple):
 
 
 def group_engagements(
-    engagements: Engagements,
-    first_item: int,
-    degrees: NDArray[np.uint32],
-    ranking: RankingConfig,
-    budget: SamplingBudget,
-    edge_cap: int,
-    seed: int,
+    engagements: Engagements, first_item: int, degrees: NDArray[np.uint32], budget: SamplingBudget, edge_cap: int
 ) -> ItemSample:
     """Group the `engagements` of consecutive items. Each item's engagements must be ordered by user."""
-    priorities, window_hashes = hash_engagements(engagements.users, engagements.items, seed)
     rows = engagements.items.astype(np.int64) - first_item
     window_counts = count_windows(degrees, budget)
     first_windows = compute_offsets(window_counts)
-    windows = first_windows[rows] + window_hashes % window_counts[rows]
+    windows = first_windows[rows] + assign_windows(engagements.window_hashes, window_counts[rows])
     # Equal weights keep their order, so a random order within windows keeps low indexes from becoming hubs.
-    order = sort_lexically(windows << 12 | window_hashes >> 20)
-    rows, users, user_degrees = rows[order], engagements.users[order], engagements.user_degrees[order]
-    # No edge leads to a user whose history is over the cap: a crawler would be everybody's neighbor.
-    targets = np.flatnonzero(user_degrees <= budget.history_length)
-    window_offsets = compute_offsets(np.bincount(windows[order[targets]], minlength=first_windows[-1]))
-    engagers = NeighborLists(window_offsets, users[targets], compute_user_join_factors(user_degrees[targets]))
+    order = sort_lexically(windows << 12 | engagements.window_hashes & 0xFFF)
 
-    joined = np.flatnonzero((priorities[order] * degrees[rows] < budget.engager_count) & (user_degrees > 1))
-    weights = compute_item_join_weights(user_degrees[joined], ranking)
-    offsets = compute_offsets(np.bincount(rows[joined], minlength=len(degrees)))
-    edge_caps = np.where(degrees > _MAX_DEGREE_WITH_USER_EDGES, 0, edge_cap)
+    targets = order[(engagements.user_degrees > 0)[order]]
+    window_offsets = compute_offsets(np.bincount(windows[targets], minlength=first_windows[-1]))
+    factors = compute_user_join_factors(engagements.user_degrees[targets])
+    engagers = NeighborLists(window_offsets, engagements.users[targets], factors)
+
+    joined = order[(engagements.probabilities > 0)[order]]
+    offsets, weights = compute_offsets(np.bincount(rows[joined], minlength=len(degrees))), engagements.weights[joined]
+    repeat_weights = weights / engagements.probabilities[joined]
+    edge_caps = np.where(degrees > MAX_DEGREE_WITH_USER_EDGES, 0, edge_cap)
     return ItemSample(
         pack_operand(engagers),
-        References(offsets, engagements.segments[order[joined]], weights, engagements.time_positions[order[joined]]),
+        References(offsets, engagements.segments[joined], weights, engagements.time_positions[joined], repeat_weights),
         select_top(engagers._replace(offsets=window_offsets[first_windows]), edge_caps),
     )
 

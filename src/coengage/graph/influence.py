@@ -10,6 +10,9 @@ _MIN_DAILY_ITEM_LIMIT = 1500
 _MIN_DAILY_REPETITION_LIMIT = 8
 _MIN_DAILY_EVENT_LIMIT = 100  # Repetitions count only above this rate.
 _BOT_EXCESS = 3.0  # The multiple of a limit at which influence reaches 0.
+_ESTABLISHED_DEGREE_SHARE = 1 / 3  # Of the mean degree of the users with several items.
+_MAX_ESTABLISHED_DEGREE = 16
+_ENGAGERS_PER_REQUIRED_ITEM = 16
 
 
 def _compute_excess(rates: NDArray[np.float64], min_limit: float) -> NDArray[np.float64]:
@@ -34,3 +37,21 @@ def compute_influence(
     repetition = _compute_excess(daily_events / degrees, _MIN_DAILY_REPETITION_LIMIT)
     excess = np.maximum(crawling, np.minimum(repetition, daily_events / _MIN_DAILY_EVENT_LIMIT))
     return np.square(np.interp(excess, [1, _BOT_EXCESS], [1, 0]))
+
+
+def get_established_degree(pair_count: int, user_count: int, single_item_user_count: int) -> int:
+    """Return the degree from which a user's co-engagements have their full weight for every item."""
+    mean_degree = (pair_count - single_item_user_count) / max(user_count - single_item_user_count, 1)
+    return min(max(round(_ESTABLISHED_DEGREE_SHARE * mean_degree), 1), _MAX_ESTABLISHED_DEGREE)
+
+
+def compute_earned_influence(
+    user_degrees: NDArray[np.uint32], item_degrees: NDArray[np.uint32], established_degree: int
+) -> NDArray[np.float32]:
+    """Return each user's factor in (0, 1] in an item's I-I edges. A more popular item requires a longer history.
+
+    Without this factor, `user_exponent` would give the newest accounts the most weight.
+    """
+    required_degrees = np.minimum(item_degrees.astype(np.float32) / _ENGAGERS_PER_REQUIRED_ITEM, established_degree)
+    shares = np.minimum(user_degrees.astype(np.float32) / required_degrees, 1)
+    return shares * shares * shares

@@ -36,6 +36,15 @@ class References(NamedTuple):
     rows: Integers
     weights: NDArray[np.float32]
     time_positions: NDArray[np.uint16] = np.empty(0, np.uint16)  # The source's position in each timed row.
+    # For sampled references. A column's first term gets `weights`, and each later one `repeat_weights`, which
+    # extrapolate the sample. Extrapolating a single term would let columns that were drawn by chance win.
+    repeat_weights: NDArray[np.float32] = np.empty(0, np.float32)
+    # With `repeat_weights`: a column's first term also adds this, divided by the weight of the operand's entry.
+    prior_weights: NDArray[np.float32] = np.empty(0, np.float32)
+
+    def slice_sources(self, start: int, end: int) -> "References":
+        offsets = self.offsets[start : end + 1]
+        return References._make([offsets - offsets[0], *(column[offsets[0] : offsets[-1]] for column in self[1:])])
 
 
 class _Block(NamedTuple):
@@ -46,6 +55,8 @@ class _Block(NamedTuple):
     ends: NDArray[np.int64]
     weights: NDArray[np.float32]
     time_positions: NDArray[np.uint16]
+    repeat_weights: NDArray[np.float32]
+    prior_weights: NDArray[np.float32]
 
 
 class _Table(NamedTuple):
@@ -57,8 +68,10 @@ class _Table(NamedTuple):
 
 
 @compile_inline
-def _add_weight(table: _Table, mask: np.uint64, count: int, key: np.uint32, weight: np.float32) -> int:
-    """Add `weight` to the sum of `key`, and return the new count of used slots."""
+def _add_weight(
+    table: _Table, mask: np.uint64, count: int, key: np.uint32, weight: np.float32, first_weight: np.float32
+) -> int:
+    """Add `weight` to the sum of `key`, or start that sum at `first_weight`, and return the new count of used slots."""
     slot = np.uint64(key) & mask
     found_key = table.keys[slot]
     # One rarely taken branch, instead of an unpredictable one between a new and a known key.
@@ -66,7 +79,8 @@ def _add_weight(table: _Table, mask: np.uint64, count: int, key: np.uint32, weig
         slot = (slot + np.uint64(1)) & mask
         found_key = table.keys[slot]
     table.keys[slot] = key
-    table.sums[slot] += weight
+    is_new = np.float32(found_key == NO_INDEX)
+    table.sums[slot] += is_new * first_weight + (np.float32(1) - is_new) * weight
     table.used_slots[np.uint64(count)] = slot
     return count + (found_key == NO_INDEX)
 
@@ -81,6 +95,8 @@ def _add_rows(
         for line in range(6):
             prefetch(next_start + 64 * line)
         start, end, row_weight = block.starts[reference], block.ends[reference], block.weights[reference]
+        repeat_weight = block.repeat_weights[reference] if len(block.repeat_weights) else row_weight
+        prior_weight = block.prior_weights[reference] if len(block.prior_weights) else np.float32(0)
         index_bits = load_u8(start) & 63
         index_mask, code_shift = (1 << index_bits) - 1, index_bits + time_bits
         size, code_mask, code_row = get_entry_format(index_bits, time_bits)
@@ -88,11 +104,14 @@ def _add_rows(
         start += 1
         while start < end:
             entry = load_u32(start) | load_u8(start + size - 1) << 32  # The code's mask drops a repeated byte.
-            weight = row_weight * CODE_WEIGHTS[np.uint64(code_row), np.uint64(entry >> code_shift & code_mask)]
+            weight = CODE_WEIGHTS[np.uint64(code_row), np.uint64(entry >> code_shift & code_mask)]
             if time_bits:
                 distance += entry >> index_bits & 1
                 weight *= proximity[np.uint64(min(max(distance, 0), len(proximity) - 1))]
-            count = _add_weight(table, mask, count, np.uint32(entry & index_mask), weight)
+            first_weight = row_weight * weight
+            if prior_weight:
+                first_weight += prior_weight / weight
+            count = _add_weight(table, mask, count, np.uint32(entry & index_mask), repeat_weight * weight, first_weight)
             start += size
     return count
 
@@ -114,7 +133,8 @@ def _multiply_sources(
         mask, excluded_key = masks[source], excluded[source]
         count = candidate_count = output.offsets[0]  # Zero. A literal would compile the callees twice.
         for entry in range(addend.offsets[source], addend.offsets[source + 1]):
-            count = _add_weight(table, mask, count, addend.indexes[entry], addend.weights[entry])
+            weight = addend.weights[entry]
+            count = _add_weight(table, mask, count, addend.indexes[entry], weight, weight)
         for position in range(_add_rows(table, mask, count, block, source, proximity)):
             slot = table.used_slots[position]
             key, bits = table.keys[slot], sum_bits[slot]
@@ -128,12 +148,10 @@ def _multiply_sources(
 
 def _fetch_block(references: References, operand: Operand, sources: slice) -> tuple[_Block, object]:
     """Return a block, and the object that keeps its rows alive."""
-    offsets = references.offsets[sources.start : sources.stop + 1]
-    entries = slice(offsets[0], offsets[-1])
-    distinct_rows, positions = find_distinct(references.rows[entries].astype(np.int64, copy=False))
+    offsets, rows, *columns = references.slice_sources(sources.start, sources.stop)
+    distinct_rows, positions = find_distinct(rows.astype(np.int64, copy=False))
     starts, lengths, owner = operand.fetch_rows(distinct_rows).select(positions)
-    columns = starts, starts + lengths, references.weights[entries], references.time_positions[entries]
-    return _Block(offsets - offsets[0], *columns), owner
+    return _Block._make([offsets, starts, starts + lengths, *columns]), owner
 
 
 def _multiply_block(

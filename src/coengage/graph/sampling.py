@@ -1,6 +1,7 @@
 """Samples U-I edges on the users' side, before the shuffle by item and before both joins.
 
 I-I pairs only the items within a segment of a user's history, and U-U only the engagers within a window of an item.
+Every random choice is a hash of the user's and the item's ID. See journal/sampling-accuracy.md.
 """
 
 from typing import NamedTuple
@@ -8,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists, Rows
+from coengage.config.ranking import RankingConfig
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.aggregation import Histories, hash_columns
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import get_entry_positions, get_entry_rows, repeat_rows
@@ -17,14 +19,18 @@ from coengage.graph.products import References
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import Integers, mark_run_starts
 from coengage.graph.weights import (
+    ItemStatistics,
+    LogSummary,
+    compute_decay,
+    compute_item_join_factors,
+    compute_popularity_terms,
+    compute_target_factors,
     compute_time_steps,
     compute_user_item_weights,
-    compute_user_join_factors,
-    find_trusted_users,
 )
+from coengage.graph.windows import count_windows, get_pool_sizes, select_windows
 
-# At least one in this many engagers is in a window, which bounds the readers of each window.
-_MAX_SAMPLING_INTERVAL = 64
+_MAX_SAMPLE_GROWTH = 32  # An item's largest I-I sample, relative to `engager_count`.
 
 
 class ItemFeatures(NamedTuple):
@@ -34,6 +40,9 @@ class ItemFeatures(NamedTuple):
     degrees: NDArray[np.uint32]
     target_factors: NDArray[np.float32]
     first_windows: Integers  # Row numbers in the U-U operand.
+    # An engagement enters the I-I join with the larger of `min_probabilities` and its popularity term times the scale.
+    min_probabilities: NDArray[np.float32]
+    probability_scales: NDArray[np.float32]
 
 
 class Engagements(NamedTuple):
@@ -41,9 +50,12 @@ class Engagements(NamedTuple):
 
     items: NDArray[np.uint32]
     users: NDArray[np.uint32]
-    user_degrees: NDArray[np.uint32]
+    user_degrees: NDArray[np.uint32]  # 0 if the user is in no window of the item.
+    window_hashes: NDArray[np.uint32]
     segments: Integers  # Row numbers in the I-I operand.
     time_positions: NDArray[np.uint16]
+    weights: NDArray[np.float32]  # The source's factor in I-I terms.
+    probabilities: NDArray[np.float32]  # Of entering the I-I join, or 0 if the engagement did not.
 
 
 class UserSample(NamedTuple):
@@ -53,82 +65,118 @@ class UserSample(NamedTuple):
     item_edges: NeighborLists
 
 
-def hash_engagements(
-    users: NDArray[np.uint32], items: NDArray[np.uint32], seed: int
-) -> tuple[NDArray[np.float64], NDArray[np.uint32]]:
-    """Return each engagement's sampling priority in [0, 1) and the hash that selects its window."""
-    hashes = hash_columns(seed, users, items)
-    return (hashes >> 32).astype(np.uint32) / 2**32, hashes.astype(np.uint32)
-
-
-def _get_pool_sizes(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
-    """Return the expected engagers in all of an item's windows. A fixed count would turn them into hubs."""
-    geometric_means = np.sqrt(degrees * float(budget.engager_count)).astype(np.uint32)
-    return np.minimum(degrees, np.maximum(degrees // _MAX_SAMPLING_INTERVAL, geometric_means))
-
-
-def count_windows(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
-    return (_get_pool_sizes(degrees, budget) - 1) // budget.window_length + 1
+def create_item_features(
+    statistics: ItemStatistics, pair_count: int, ranking: RankingConfig, budget: SamplingBudget
+) -> tuple[ItemFeatures, int]:
+    """Return the features of consecutive items, and the number of their windows."""
+    degrees, paired_degrees = statistics.degrees, np.maximum(statistics.paired_degrees, 1)
+    sample_sizes = budget.engager_count * np.sqrt(paired_degrees / budget.engager_count).clip(1, _MAX_SAMPLE_GROWTH)
+    window_counts = count_windows(degrees, budget)
+    features = ItemFeatures(
+        np.arange(len(degrees), dtype=np.uint32),
+        degrees,
+        compute_target_factors(statistics, pair_count, ranking),
+        np.cumsum(window_counts, dtype=np.int64) - window_counts,
+        np.minimum(sample_sizes / paired_degrees, 1, dtype=np.float32),
+        np.divide(
+            sample_sizes * (sample_sizes < paired_degrees), statistics.paired_popularity + 1e-30, dtype=np.float32
+        ),
+    )
+    return features, int(window_counts.sum())
 
 
 def truncate_histories(histories: Histories, max_length: int) -> Histories:
     return histories.select_entries(get_entry_positions(histories.offsets) < max_length)
 
 
+def select_graph_entries(histories: Histories, budget: SamplingBudget) -> Histories:
+    """Return the entries that make edges: each user's newest ones, and none of a bot."""
+    is_recent = get_entry_positions(histories.offsets) < budget.history_length
+    return histories.select_entries(is_recent & (histories.strengths > 0))
+
+
 def split_segments(
     offsets: NDArray[np.int64], times: NDArray[np.int64], max_length: int
-) -> tuple[NDArray[np.int64], NDArray[np.uint8]]:
-    """Split each history into the fewest equal parts of at most `max_length`. Return their offsets and time steps."""
-    lengths = repeat_rows(np.diff(offsets), offsets)
-    parts = get_entry_positions(offsets) * ((lengths - 1) // max_length + 1) // lengths
-    starts, time_steps = np.flatnonzero(mark_run_starts(get_entry_rows(offsets), parts)), compute_time_steps(times)
+) -> tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.uint16]]:
+    """Split each history into the fewest equal parts of at most `max_length`.
+
+    Return the parts' offsets, and each entry's time step and its sum of time steps within the part.
+    """
+    lengths = np.diff(offsets)
+    part_counts = -(-lengths // max_length)
+    part_offsets = compute_offsets(part_counts)
+    users = get_entry_rows(part_offsets)
+    starts = offsets[users] - (-get_entry_positions(part_offsets) * lengths[users] // part_counts[users])
+    segment_offsets, time_steps = np.append(starts, offsets[-1]), compute_time_steps(times)
     time_steps[starts] = 0
-    return np.append(starts, offsets[-1]), time_steps
+    distances = np.cumsum(time_steps, dtype=np.uint16)
+    return segment_offsets, time_steps, distances - repeat_rows(distances[starts], segment_offsets)
 
 
-def _select_windows(
-    offsets: NDArray[np.int64],
-    user_degrees: NDArray[np.uint32],
-    items: ItemFeatures,
-    window_hashes: NDArray[np.uint32],
-    budget: SamplingBudget,
-) -> References:
-    """Return one window of each of a user's rarest items that have another engager."""
-    entries = np.flatnonzero(items.degrees > 1)
-    factors = compute_user_join_factors(items.degrees[entries])
-    candidates = NeighborLists(np.searchsorted(entries, offsets), entries.astype(np.uint32), factors)
-    offsets, selected, factors = select_top(candidates, budget.window_count)
-    # Users read another window than the one that holds them. Otherwise each window would be a closed clique.
-    window_counts = count_windows(items.degrees[selected], budget)
-    windows = items.first_windows[selected] + window_hashes[selected] // window_counts % window_counts
-    return References(offsets, windows, factors * repeat_rows(compute_user_join_factors(user_degrees), offsets))
+def draw_random_bits(histories: Histories, seed: int) -> NDArray[np.uint32]:
+    """Return four rows of independent pseudorandom numbers, with a column for each entry."""
+    first = hash_columns(seed, histories.hashes)
+    second = hash_columns(seed, first)
+    return np.array([first, first >> 32, second, second >> 32]).astype(np.uint32)
+
+
+def sample_item_join(
+    items: ItemFeatures, popularity_terms: NDArray[np.float32], random_bits: NDArray[np.uint32]
+) -> NDArray[np.float32]:
+    """Return each entry's probability of entering the I-I join, or 0 if it is left out."""
+    probabilities = (popularity_terms * items.probability_scales).clip(items.min_probabilities, 1)
+    return probabilities * (random_bits < probabilities * 2**32)
 
 
 def sample_users(
-    histories: Histories, first_user: int, features: ItemFeatures, budget: SamplingBudget, edge_cap: int, seed: int
+    histories: Histories,
+    first_user: int,
+    features: ItemFeatures,
+    log: LogSummary,
+    ranking: RankingConfig,
+    budget: SamplingBudget,
+    edge_cap: int,
+    seed: int,
 ) -> UserSample:
     """Sample the `histories` of consecutive users, whose items are rows of `features`."""
     user_degrees = np.diff(histories.offsets).astype(np.uint32)
-    offsets, feature_rows, weights, times, *_ = truncate_histories(histories, budget.history_length)
+    histories = select_graph_entries(histories, budget)
+    offsets, times = histories.offsets, histories.timestamps
+    feature_rows = histories.items.astype(np.int64)
     items = ItemFeatures._make(np.take(column, feature_rows) for column in features)
-    users = (get_entry_rows(offsets) + first_user).astype(np.uint32)
+    entry_degrees = repeat_rows(user_degrees, offsets)
+    sample_bits, window_hashes, priority_bits, reader_hashes = draw_random_bits(histories, seed)
 
-    segment_offsets, time_steps = split_segments(offsets, times, budget.segment_length)
-    distances = np.cumsum(time_steps, dtype=np.int64)
-    time_positions = (distances - repeat_rows(distances[segment_offsets[:-1]], segment_offsets)).astype(np.uint16)
-    segments = pack_operand(NeighborLists(segment_offsets, items.indexes, items.target_factors), time_steps)
+    decay = compute_decay(times, log.newest_time, ranking)
+    source_factors, target_factors = compute_item_join_factors(
+        histories, entry_degrees, items.degrees, decay, log, ranking
+    )
+    segment_offsets, time_steps, time_positions = split_segments(offsets, times, budget.segment_length)
+    segments = NeighborLists(segment_offsets, items.indexes, target_factors * items.target_factors)
 
-    priorities, window_hashes = hash_engagements(users, items.indexes, seed)
-    is_trusted = repeat_rows(find_trusted_users(histories), offsets)
-    sampled = np.flatnonzero(is_trusted & (priorities * items.degrees < _get_pool_sizes(items.degrees, budget)))
-    columns = items.indexes, users, repeat_rows(user_degrees, offsets), get_entry_rows(segment_offsets), time_positions
+    probabilities = sample_item_join(items, compute_popularity_terms(histories, decay), sample_bits)
+    probabilities *= entry_degrees > 1
+    is_in_window = sample_bits * (items.degrees / 2**32) < get_pool_sizes(items.degrees, budget)
+    engagements = Engagements(
+        items.indexes,
+        repeat_rows(np.arange(first_user, first_user + len(user_degrees), dtype=np.uint32), offsets),
+        entry_degrees * is_in_window,
+        window_hashes,
+        get_entry_rows(segment_offsets),
+        time_positions,
+        source_factors,
+        probabilities,
+    )
+    sampled = np.flatnonzero(is_in_window | (probabilities > 0))
 
     ranks = np.cumsum(mark_run_starts(times), dtype=np.int64)
-    ranks -= repeat_rows(ranks[offsets[:-1]], offsets)
-    edges = NeighborLists(offsets, items.indexes, compute_user_item_weights(weights, ranks, items.target_factors))
+    ranks -= ranks[repeat_rows(offsets[:-1], offsets)]
+    edge_weights = compute_user_item_weights(histories.weights, ranks, items.target_factors, log)
     return UserSample(
-        segments,
-        Engagements._make(column[sampled] for column in columns),
-        _select_windows(offsets, user_degrees, items, window_hashes, budget),
-        select_top(edges, edge_cap),
+        pack_operand(segments, time_steps),
+        Engagements._make(column[sampled] for column in engagements),
+        select_windows(
+            offsets, user_degrees, items.degrees, items.first_windows, priority_bits, reader_hashes, log, budget
+        ),
+        select_top(NeighborLists(offsets, items.indexes, edge_weights), edge_cap),
     )

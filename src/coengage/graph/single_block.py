@@ -9,17 +9,18 @@ from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.row_gather import locate_rows
-from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget
 from coengage.graph.coengagement import ItemSample, compute_item_edges, compute_user_edges, group_engagements
+from coengage.graph.influence import get_established_degree
 from coengage.graph.lists import take_rows
 from coengage.graph.packing import concatenate_rows
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import NO_INDEX, Operand
-from coengage.graph.sampling import ItemFeatures, UserSample, count_windows, sample_users
+from coengage.graph.sampling import UserSample, create_item_features, sample_users
 from coengage.graph.sorting import Integers
-from coengage.graph.weights import compute_item_statistics, compute_target_factors, find_newest_time
+from coengage.graph.weights import LogSummary, compute_item_statistics, find_newest_time
 
 
 def create_operand(rows: Rows, column_count: int) -> Operand:
@@ -52,23 +53,32 @@ class TypedGraph:
         return compute_pagerank(sources, target_type, transitions, user_count, restart_probability, self.budget)
 
 
+def summarize_log(histories: Histories, newest_time: int) -> LogSummary:
+    degrees, pair_count = np.diff(histories.offsets), len(histories.items)
+    established_degree = get_established_degree(pair_count, len(degrees), int(np.sum(degrees == 1)))
+    return LogSummary(newest_time, pair_count, established_degree, weight_unit=1.0)
+
+
 def sample_graph(
-    histories: Histories, ranking: RankingConfig, sampling: SamplingBudget, edge_cap: int, seed: int = 0
+    histories: Histories, log: LogSummary, ranking: RankingConfig, sampling: SamplingBudget, edge_cap: int
 ) -> tuple[NDArray[np.uint32], UserSample, ItemSample]:
     """Return the item degrees and the operands of both joins."""
-    statistics = compute_item_statistics(histories, find_newest_time(histories.timestamps, ranking), ranking)
-    degrees, target_factors = statistics.degrees, compute_target_factors(statistics, len(histories.items), ranking)
-    first_windows = compute_offsets(count_windows(degrees, sampling))[:-1]
-    features = ItemFeatures(np.arange(len(degrees), dtype=np.uint32), degrees, target_factors, first_windows)
-    users = sample_users(histories, 0, features, sampling, edge_cap, seed)
-    return degrees, users, group_engagements(users.engagements, 0, degrees, ranking, sampling, edge_cap, seed)
+    statistics = compute_item_statistics(histories, log.newest_time, ranking)
+    features, _ = create_item_features(statistics, log.pair_count, ranking, sampling)
+    users = sample_users(histories, 0, features, log, ranking, sampling, edge_cap, seed=0)
+    return features.degrees, users, group_engagements(users.engagements, 0, features.degrees, sampling, edge_cap)
 
 
 def build_typed_graph(
-    histories: Histories, ranking: RankingConfig, sampling: SamplingBudget, budget: ListBudget, seed: int = 0
+    histories: Histories,
+    ranking: RankingConfig,
+    sampling: SamplingBudget,
+    budget: ListBudget,
+    log: LogSummary | None = None,
 ) -> TypedGraph:
     """Build all edges. Every user and every item index below the largest must occur in `histories`."""
-    item_degrees, user_sample, item_sample = sample_graph(histories, ranking, sampling, budget.cross_type_edges, seed)
+    log = log or summarize_log(histories, find_newest_time(histories.timestamps, ranking))
+    item_degrees, user_sample, item_sample = sample_graph(histories, log, ranking, sampling, budget.cross_type_edges)
     user_degrees = np.diff(histories.offsets).astype(np.uint32)
     users, items = (np.arange(len(degrees), dtype=np.uint32) for degrees in (user_degrees, item_degrees))
     segments, windows = (

@@ -1,5 +1,6 @@
 """The formulas of all edge weights. A node's degree counts its distinct U-I edges before sampling."""
 
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -8,11 +9,15 @@ from numpy.typing import NDArray
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists
 from coengage.graph.aggregation import Histories
+from coengage.graph.influence import compute_earned_influence
 from coengage.graph.lists import repeat_weights, sum_rows
 from coengage.graph.packing import SCORE_SHIFT
-from coengage.graph.sorting import mark_run_starts
+from coengage.graph.sorting import Integers, mark_run_starts
+from coengage.graph.trends import HEAVIEST_TYPE_UNITS
 
 DECAY_FLOOR = 1e-3
+# I-I terms are proportional to strengths below this, and saturate above it. See journal/edge-weights.md.
+_SATURATION_STRENGTH = 1 / 16
 # A time is an outlier if the half-life before it has less than this share of a typical half-life's engagements.
 _MIN_TRAFFIC_SHARE = 0.1
 _MAX_OUTLIER_SHARE = 0.05
@@ -20,20 +25,35 @@ _MAX_OUTLIER_SHARE = 0.05
 MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
 _MAX_DISTANCE = 256
+_MIN_FACTOR = 1e-18  # Keeps the products of factors from underflowing.
+
+
+class LogSummary(NamedTuple):
+    """What the formulas need to know about the whole log."""
+
+    newest_time: int  # From which decay counts.
+    pair_count: int
+    established_degree: int
+    weight_unit: float
 
 
 class ItemStatistics(NamedTuple):
-    """Sums over an item's engagers. All fields after `strengths` are decayed to one reference time."""
+    """Sums over an item's engagers. All fields after `strengths` are decayed to one reference time.
+
+    The `paired_` fields cover only the engagers who have another item.
+    """
 
     degrees: NDArray[np.uint32]
+    paired_degrees: NDArray[np.uint32]
     strengths: NDArray[np.float32]
     decayed_degrees: NDArray[np.float32]
     decayed_strengths: NDArray[np.float32]
     popularity: NDArray[np.float32]
+    paired_popularity: NDArray[np.float32]
 
 
-def _raise_degrees(degrees: NDArray[np.uint32], exponent: float) -> NDArray[np.float32]:
-    return degrees.astype(np.float32) ** np.float32(-exponent)
+def _raise_degrees(degrees: Integers, exponent: float) -> NDArray[np.float32]:
+    return np.maximum(degrees, 1).astype(np.float32) ** np.float32(-exponent)
 
 
 def find_newest_time(times: NDArray[np.int64], ranking: RankingConfig) -> int:
@@ -59,29 +79,50 @@ def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
 
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
-    degrees = np.diff(histories.offsets).astype(np.uint32)
-    return repeat_weights(_raise_degrees(degrees, 0.5), histories.offsets) * histories.strengths * decay
+    user_factors = repeat_weights(_raise_degrees(np.diff(histories.offsets), 0.5), histories.offsets)
+    return user_factors * np.log1p(HEAVIEST_TYPE_UNITS * histories.strengths) * decay
+
+
+def sum_item_statistics(items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32]) -> ItemStatistics:
+    """Combine the `terms` of each item. `decay` converts each term to the reference time."""
+    indexes, columns = items.astype(np.int64), chain(terms[:3], (column * decay for column in terms[3:]))
+    return ItemStatistics._make(np.bincount(indexes, column).astype(column.dtype) for column in columns)
 
 
 def compute_item_statistics(histories: Histories, newest_time: int, ranking: RankingConfig) -> ItemStatistics:
-    decay = compute_decay(histories.timestamps, newest_time, ranking)
-    terms = histories.strengths, decay, histories.strengths * decay, compute_popularity_terms(histories, decay)
-    items = histories.items.astype(np.int64)
-    sums = (np.bincount(items, term).astype(np.float32) for term in terms)
-    return ItemStatistics(np.bincount(items).astype(np.uint32), *sums)
+    is_paired = repeat_weights(np.diff(histories.offsets) > 1, histories.offsets)
+    ones, strengths = np.ones_like(is_paired), histories.strengths
+    popularity = compute_popularity_terms(histories, ones)
+    counts = ones.astype(np.uint32), is_paired.astype(np.uint32)
+    terms = ItemStatistics(*counts, strengths, ones, strengths, popularity, popularity * is_paired)
+    return sum_item_statistics(histories.items, terms, compute_decay(histories.timestamps, newest_time, ranking))
 
 
 def compute_target_factors(statistics: ItemStatistics, pair_count: int, ranking: RankingConfig) -> NDArray[np.float32]:
-    """Return the factor in (0, 1] of every edge into an item: popularity correction, time decay and hub damping."""
+    """Return the factor in (0, 1] of every edge into an item: popularity correction, recency and hub damping."""
     degrees = statistics.degrees
-    recency = np.maximum(statistics.decayed_degrees / degrees, DECAY_FLOOR)
+    recency = np.sqrt(np.maximum(statistics.decayed_degrees / degrees, DECAY_FLOOR))
     damping = np.minimum(max(MIN_HUB_DEGREE, HUB_SHARE * pair_count) / degrees, 1)
     return (_raise_degrees(degrees, ranking.popularity_exponent) * recency * damping).astype(np.float32)
 
 
-def compute_item_join_weights(user_degrees: NDArray[np.uint32], ranking: RankingConfig) -> NDArray[np.float32]:
-    """Return the factor of the I-I terms that a source item gets from one of its engagers."""
-    return _raise_degrees(user_degrees, ranking.user_exponent)
+def compute_item_join_factors(
+    histories: Histories,
+    user_degrees: NDArray[np.uint32],
+    item_degrees: NDArray[np.uint32],
+    decay: NDArray[np.float32],
+    log: LogSummary,
+    ranking: RankingConfig,
+) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+    """Return each history entry's factor in the I-I terms whose source it is, and in those whose target it is.
+
+    All arrays are by entry. With the item's target factor, a term decays by the geometric mean of the target entry's
+    decay and the mean decay of the target item's engagers, which has less variance than the entry's decay alone.
+    """
+    strengths = histories.strengths * (1 + _SATURATION_STRENGTH) / (histories.strengths + _SATURATION_STRENGTH)
+    source_factors = _raise_degrees(user_degrees, ranking.user_exponent) * strengths
+    source_factors *= compute_earned_influence(user_degrees, item_degrees, log.established_degree)
+    return np.maximum(source_factors, _MIN_FACTOR), strengths * np.maximum(np.sqrt(decay), DECAY_FLOOR)
 
 
 def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists:
@@ -111,7 +152,8 @@ def compute_user_join_factors(degrees: NDArray[np.uint32]) -> NDArray[np.float32
 
 
 def compute_user_item_weights(
-    weights: NDArray[np.float32], recency_ranks: NDArray[np.int64], target_factors: NDArray[np.float32]
+    weights: NDArray[np.float32], recency_ranks: NDArray[np.int64], target_factors: NDArray[np.float32], log: LogSummary
 ) -> NDArray[np.float32]:
     """Return U-I edge weights from summed event `weights`. The newest item has rank 0."""
-    return np.log1p(weights) * (recency_ranks + 1).astype(np.float32) ** np.float32(-0.25) * target_factors
+    levels = np.log1p(weights / np.float64(log.weight_unit), dtype=np.float32).clip(_MIN_FACTOR)
+    return levels * (recency_ranks + 1).astype(np.float32) ** np.float32(-0.25) * target_factors

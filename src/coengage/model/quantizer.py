@@ -15,13 +15,15 @@ NO_CODE = 0xFFFFFFFF
 PROBE_COUNT = 4
 MIN_CLUSTER_SIZE, MAX_CLUSTER_SIZE = 64, 256  # Of the mean, which grows with the square root of the user count.
 MAX_CLUSTERS = 250_000
-CAPACITY_FACTOR = 4  # A cluster's capacity, relative to the mean cluster size.
+CAPACITY_FACTOR = 4  # Above this multiple of the mean size, a cluster passes users to related clusters.
 SAMPLES_PER_CENTROID = 128
 _MAX_BRANCHES = 250
 _BATCH_SIZE = 1024
 _MAX_SAMPLE_SIZE = 1_000_000
 _BEAM_WIDTH = 3  # First-level clusters whose second level is searched.
 _CANDIDATE_COUNT = 8  # Nearest clusters that a user may join.
+_MIN_RELATED_SCORE = 0.5  # Relative to the nearest cluster's score. A user never joins a less similar cluster.
+_MIN_INTEREST_COSINE = 0.25  # Two standard deviations of the cosine of unrelated vectors with 64 dimensions.
 
 
 class Quantizer(NamedTuple):
@@ -86,8 +88,8 @@ def _merge_nearest(
 
 def _search_codebooks(
     vectors: NDArray[np.float32], searches: Iterable[tuple[NDArray[np.int64], NDArray[np.float32]]], count: int
-) -> NDArray[np.uint32]:
-    """Return each vector's nearest centroids. A search is the rows of `vectors` and the codebook that they visit."""
+) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
+    """Return each vector's nearest centroids and their scores. A search is a codebook and the rows that visit it."""
     scores = np.full((len(vectors), count), -np.inf, np.float32)
     codes = np.full(scores.shape, NO_CODE, np.uint32)
     for index, (rows, codebook) in enumerate(searches):
@@ -96,7 +98,7 @@ def _search_codebooks(
             batch = rows[start : start + _BATCH_SIZE]
             products = vectors.take(batch, axis=0) @ codebook.T
             _merge_nearest(products, half_norms, batch, index * len(codebook), scores, codes)
-    return codes
+    return codes, scores
 
 
 def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArray[np.int64]]:
@@ -114,7 +116,7 @@ def get_level_sizes(user_count: int) -> tuple[int, int]:
 
 
 def find_parents(first_level: NDArray[np.float32], vectors: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
-    return _search_codebooks(vectors, [(np.arange(len(vectors)), first_level)], min(count, len(first_level)))
+    return _search_codebooks(vectors, [(np.arange(len(vectors)), first_level)], min(count, len(first_level)))[0]
 
 
 def train_second_level(
@@ -134,47 +136,71 @@ def train_quantizer(sample: NDArray[np.float32], user_count: int, seed: int) -> 
     return Quantizer(first_level, train_second_level(residuals, parents, parent_count, branch_count, seed))
 
 
-def find_nearest_codes(quantizer: Quantizer, embeddings: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
-    """Return `count` codes per embedding by beam search, nearest first and padded with NO_CODE."""
+def _search_clusters(
+    quantizer: Quantizer, embeddings: NDArray[np.float32], count: int
+) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
     parents = find_parents(quantizer.first_level, embeddings, _BEAM_WIDTH)
     searches = (
         (positions // parents.shape[1], quantizer.first_level[parent] + quantizer.second_level[parent])
         for parent, positions in enumerate(_group_positions(parents, len(quantizer.first_level)))
     )
-    codes = _search_codebooks(embeddings, searches, count)
+    codes, scores = _search_codebooks(embeddings, searches, count)
     codes[~embeddings.any(axis=1)] = NO_CODE
-    return codes
+    return codes, scores
+
+
+def find_nearest_codes(quantizer: Quantizer, embeddings: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
+    """Return `count` codes per embedding by beam search, nearest first and padded with NO_CODE."""
+    return _search_clusters(quantizer, embeddings, count)[0]
 
 
 @compile_kernel()
-def enforce_capacity(
-    candidates: NDArray[np.uint32], hashes: NDArray[np.uint64], cluster_count: int, capacity: int
+def balance_clusters(
+    candidates: NDArray[np.uint32],
+    related_counts: NDArray[np.int64],
+    hashes: NDArray[np.uint64],
+    cluster_count: int,
+    capacity: int,
 ) -> None:
-    """Move each row's first candidate that has free capacity to column 0. If none has, the hash picks a cluster."""
+    """Move each row's home cluster to column 0. It is one of the row's first `related_counts` candidates.
+
+    The home is the first of them below `capacity`, or else the smallest. Without any, the hash picks a cluster.
+    """
     sizes = np.zeros(cluster_count, np.int64)
-    last_column = candidates.shape[1] - 1
     for row in range(len(candidates)):
-        codes = candidates[row]
-        column = 0
-        while column <= last_column and (codes[column] == NO_CODE or sizes[codes[column]] >= capacity):
-            column += 1
-        code = np.int64(codes[column] if column <= last_column else hashes[row] % np.uint64(cluster_count))
-        while sizes[code] >= capacity:
-            code = (code + 1) % cluster_count
+        codes, home_column = candidates[row], 0
+        if related_counts[row] == 0:
+            codes[0] = hashes[row] % np.uint64(cluster_count)
+        for column in range(1, related_counts[row]):
+            if sizes[codes[home_column]] < capacity:
+                break
+            if sizes[codes[column]] < sizes[codes[home_column]]:
+                home_column = column
+        code = codes[home_column]
         sizes[code] += 1
-        for shifted_column in range(min(column, last_column), 0, -1):
-            codes[shifted_column] = codes[shifted_column - 1]
+        for column in range(home_column, 0, -1):
+            codes[column] = codes[column - 1]
         codes[0] = code
+
+
+def _get_directions(quantizer: Quantizer, codes: NDArray[np.uint32]) -> NDArray[np.float32]:
+    """Return the normalized centroids of `codes`, and an arbitrary one for NO_CODE."""
+    first, second = np.divmod(codes % quantizer.cluster_count, quantizer.branch_count)
+    return normalize_rows(quantizer.first_level[first] + quantizer.second_level[first, second])[0]
 
 
 def _find_second_interests(
     quantizer: Quantizer, embeddings: NDArray[np.float32], home_codes: NDArray[np.uint32]
 ) -> NDArray[np.uint32]:
-    """Return the code nearest to the component of each embedding that is orthogonal to its home centroid."""
-    first, second = np.divmod(home_codes, quantizer.branch_count)
-    centroids, _ = normalize_rows(quantizer.first_level[first] + quantizer.second_level[first, second])
+    """Return the code nearest to the component of each embedding that is orthogonal to its home centroid.
+
+    Return NO_CODE instead of a cluster that is unrelated to the embedding.
+    """
+    centroids = _get_directions(quantizer, home_codes)
     components, _ = normalize_rows(embeddings - centroids * np.vecdot(embeddings, centroids)[:, None])
-    return find_nearest_codes(quantizer, components, 1).ravel()
+    codes = find_nearest_codes(quantizer, components, 1).ravel()
+    codes[np.vecdot(embeddings, _get_directions(quantizer, codes)) < _MIN_INTEREST_COSINE] = NO_CODE
+    return codes
 
 
 def assign_user_codes(
@@ -184,9 +210,10 @@ def assign_user_codes(
 
     A user's codes are distinct, and padded with NO_CODE. Capacity applies within one call.
     """
-    candidates = find_nearest_codes(quantizer, embeddings, _CANDIDATE_COUNT)
+    candidates, scores = _search_clusters(quantizer, embeddings, _CANDIDATE_COUNT)
+    is_related = (scores >= np.minimum(scores[:, :1], _MIN_RELATED_SCORE * scores[:, :1])) & (candidates != NO_CODE)
     capacity = CAPACITY_FACTOR * math.ceil(len(embeddings) / quantizer.cluster_count)
-    enforce_capacity(candidates, hashes, quantizer.cluster_count, capacity)
+    balance_clusters(candidates, is_related.sum(axis=1), hashes, quantizer.cluster_count, capacity)
     home_codes, nearest_codes = candidates[:, 0], candidates[:, 1:PROBE_COUNT]
     second_codes = _find_second_interests(quantizer, embeddings, home_codes)
     second_codes[(second_codes == home_codes) | (nearest_codes[:, -1] == NO_CODE)] = NO_CODE

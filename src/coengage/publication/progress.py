@@ -4,6 +4,8 @@ from dataclasses import dataclass
 
 from coengage.core.errors import CoengageError
 
+INPUT_STAGE = "input"  # Of a failure that only new events or another configuration can cure.
+
 
 class BuildError(CoengageError):
     def __init__(self, stage: str, cause: str) -> None:

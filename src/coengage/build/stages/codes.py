@@ -42,7 +42,7 @@ from coengage.index.encoders import (
     encode_user_ids,
 )
 from coengage.model.encoder import encode_nodes
-from coengage.model.quantizer import assign_item_codes, assign_user_codes
+from coengage.model.quantizer import NO_CODE, assign_item_codes, assign_user_codes
 
 
 class Embeddings(NamedTuple):
@@ -83,7 +83,8 @@ def compute_cluster_terms(
     """Return the contributions of the users' newest items to their clusters' top items, ordered by cluster."""
     weights = compute_popularity_terms(histories, compute_decay(histories.timestamps, newest_time, ranking))
     terms = ClusterTerms(repeat_rows(codes, histories.offsets), histories.items, weights)
-    entries = np.flatnonzero((get_entry_positions(histories.offsets) < budget.segment_length) & (weights > 0))
+    is_recent = get_entry_positions(histories.offsets) < budget.segment_length
+    entries = np.flatnonzero(is_recent & (weights > 0) & (terms.clusters != NO_CODE))
     return select_columns(terms, entries[sort_lexically(terms.clusters[entries])])
 
 
@@ -146,7 +147,9 @@ def encode_slots(store: Store, inputs: EncodeInputs, task: int) -> EncodeResult:
             if node_type == NodeType.USER:
                 codes.append(assign_user_codes(quantizer, vectors, hash_rows(nodes.ids, 0)))
                 home_codes = codes[-1][:, 0]
-                result.cluster_terms.append(_write_cluster_terms(store, inputs, home_codes, partition))
+                # A user without an embedding has an arbitrary cluster, whose top items that user must not affect.
+                term_codes = np.where(vectors.any(axis=1), home_codes, NO_CODE)
+                result.cluster_terms.append(_write_cluster_terms(store, inputs, term_codes, partition))
             else:
                 codes.append(home_codes := assign_item_codes(quantizer, vectors))
             embeddings = Embeddings(vectors.astype(np.float16), home_codes)

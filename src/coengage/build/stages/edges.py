@@ -96,7 +96,16 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
     history_file = inputs.aggregates[partition].histories
     [histories] = read_messages(store, [history_file], 0, Histories)
     first_user = plan.get_first_index(NodeType.USER, partition)
-    sample = sample_users(histories, first_user, features, plan.sampling, plan.lists.cross_type_edges, plan.config.seed)
+    sample = sample_users(
+        histories,
+        first_user,
+        features,
+        plan.log,
+        plan.ranking,
+        plan.sampling,
+        plan.lists.cross_type_edges,
+        plan.config.seed,
+    )
     engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
     engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
     messages = split_columns(engagements, np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM]))
@@ -176,10 +185,8 @@ def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoin
         _read_engagements(store, samples, partition),
         plan.get_first_index(NodeType.ITEM, partition),
         degrees,
-        plan.ranking,
         plan.sampling,
         plan.lists.cross_type_edges,
-        plan.config.seed,
     )
     files, row_counts = [sample.segments for sample in samples], [sample.segment_count for sample in samples]
     segments = _open_operand(store, plan, files, row_counts, NodeType.ITEM)

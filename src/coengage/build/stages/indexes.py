@@ -28,7 +28,7 @@ from coengage.events.schema import LOGGED_EVENT_SCHEMA, EventSource
 from coengage.graph.aggregation import aggregate_events, encode_ids
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import repeat_rows
-from coengage.graph.sampling import ItemFeatures, count_windows
+from coengage.graph.sampling import create_item_features
 from coengage.graph.trends import (
     TREND_HALF_LIVES_MS,
     TrendCounts,
@@ -41,8 +41,8 @@ from coengage.graph.weights import (
     ItemStatistics,
     compute_decay,
     compute_item_statistics,
-    compute_target_factors,
     find_newest_time,
+    sum_item_statistics,
 )
 from coengage.index.formats import POPULAR_LENGTH
 
@@ -90,6 +90,7 @@ class AggregateResult(NamedTuple):
     histories: FileReference  # Its items are positions in the concatenated reports.
     reports: FileReference
     user_count: int
+    single_item_user_count: int
     pair_count: int
     ignored_event_counts: dict[str, int]
     event_count: int
@@ -129,6 +130,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
         write_messages(store, "histories", partition, [histories]),
         write_messages(store, "item-reports", partition, reports),
         len(users.hashes),
+        int(np.sum(np.diff(histories.offsets) == 1)),
         len(histories.items),
         ignored_event_counts,
         event_count,
@@ -181,15 +183,10 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
 
     report_times = np.array([result.newest_time for result in inputs.aggregates])
     decay = repeat_rows(compute_decay(report_times, report_times.max(), inputs.ranking), report_offsets)
-    terms = concatenate_columns([report.statistics for report in reports])
-    degrees = np.bincount(indexes, terms.degrees).astype(np.uint32)
-    decayed_terms = terms.strengths, *(term * decay for term in terms[2:])
-    statistics = ItemStatistics(degrees, *(np.bincount(indexes, term).astype(np.float32) for term in decayed_terms))
-
-    pair_count = sum(result.pair_count for result in inputs.aggregates)
-    target_factors = compute_target_factors(statistics, pair_count, inputs.ranking)
-    first_windows = compute_offsets(count_windows(degrees, inputs.sampling))
-    replies = ItemFeatures(indexes, degrees[indexes], target_factors[indexes], first_windows.astype(np.uint32)[indexes])
+    statistics = sum_item_statistics(indexes, concatenate_columns([report.statistics for report in reports]), decay)
+    degrees, pair_count = statistics.degrees, sum(result.pair_count for result in inputs.aggregates)
+    features, window_count = create_item_features(statistics, pair_count, inputs.ranking, inputs.sampling)
+    replies = select_columns(features, indexes.astype(np.int64))
     popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(reports))
     return IndexResult(
         write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
@@ -198,5 +195,5 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),
         write_columns(store, "trends", partition, _select_trending_items(inputs, reports, indexes, degrees)),
         len(degrees),
-        int(first_windows[-1]),
+        window_count,
     )

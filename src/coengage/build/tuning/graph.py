@@ -9,18 +9,37 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.build.plan import split_evenly
+from coengage.build.tables import select_columns
 from coengage.build.tuning.sample import ValidationSample
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths, get_list_budget, get_sampling_budget
-from coengage.graph.coengagement import compute_item_edges
-from coengage.graph.lists import repeat_rows, scale_rows, slice_rows, sum_rows, truncate_rows
+from coengage.graph.coengagement import MAX_DEGREE_WITH_USER_EDGES, compute_item_edges
+from coengage.graph.lists import get_entry_rows, repeat_rows, scale_rows, truncate_rows
 from coengage.graph.packing import pack_operand
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_transition_factors
 from coengage.graph.products import NO_INDEX, Operand, References
-from coengage.graph.sampling import split_segments, truncate_histories
-from coengage.graph.single_block import TypedGraph, build_typed_graph, create_operand, sample_graph
-from coengage.graph.weights import ItemStatistics, compute_target_factors, sharpen_edges
+from coengage.graph.sampling import (
+    create_item_features,
+    draw_random_bits,
+    sample_item_join,
+    select_graph_entries,
+    split_segments,
+)
+from coengage.graph.single_block import TypedGraph, build_typed_graph, create_operand, summarize_log
+from coengage.graph.sorting import sort_lexically
+from coengage.graph.weights import (
+    ItemStatistics,
+    LogSummary,
+    compute_decay,
+    compute_item_join_factors,
+    compute_item_statistics,
+    compute_popularity_terms,
+    compute_target_factors,
+    find_newest_time,
+    sharpen_edges,
+)
 
 _MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
 _BLOCK_COUNT = 4
@@ -30,11 +49,11 @@ class SharedJoin(NamedTuple):
     """The operands of the I-I join, without the weights that a ranking determines."""
 
     uses_pagerank: NDArray[np.bool_]  # One element.
-    references: References  # Of the validation users' items only, for a `user_exponent` of 1.
+    histories: Histories  # The entries that make edges.
+    references: References  # Of the validation users' items only, for source factors of 1.
+    reference_entries: NDArray[np.int64]  # In `histories`.
     segment_offsets: NDArray[np.int64]
-    segment_items: NDArray[np.uint32]
     time_steps: NDArray[np.uint8]
-    user_edges: NeighborLists  # At most one per item, since only their presence affects the first hop.
 
 
 class ListBlock(NamedTuple):
@@ -56,20 +75,31 @@ def _mark_seeds(sample: ValidationSample) -> NDArray[np.bool_]:
 
 def prepare_join(sample: ValidationSample) -> SharedJoin:
     sampling, budget = get_budgets(sample)
-    degrees, _, item_sample = sample_graph(sample.histories, RankingConfig(user_exponent=1), sampling, edge_cap=1)
-    history_offsets, items, _, times, *_ = truncate_histories(sample.histories, sampling.history_length)
-    segment_offsets, time_steps = split_segments(history_offsets, times, sampling.segment_length)
-    offsets, *columns = references = item_sample.segment_references
-    term_counts = sum_rows(np.diff(segment_offsets)[references.rows] - 1, offsets)
+    statistics = compute_item_statistics(sample.histories, 0, RankingConfig())
+    features, _ = create_item_features(statistics, len(sample.histories.items), RankingConfig(), sampling)
+    histories, degrees = select_graph_entries(sample.histories, sampling), statistics.degrees
+    terms = compute_popularity_terms(histories, np.ones_like(histories.strengths))
+    probabilities = sample_item_join(
+        select_columns(features, histories.items), terms, draw_random_bits(histories, 0)[0]
+    )
+    entries = np.flatnonzero(probabilities * _mark_seeds(sample)[histories.items])
+    entries = entries[sort_lexically(histories.items[entries])]
+
+    segment_offsets, time_steps, time_positions = split_segments(
+        histories.offsets, histories.timestamps, sampling.segment_length
+    )
+    segments = get_entry_rows(segment_offsets)
+    term_counts = np.bincount(histories.items, np.diff(segment_offsets)[segments] - 1, len(degrees))
     caps = get_lengths(degrees, budget.min_item_edges, budget.max_item_edges).clip(max=len(degrees))
-    is_kept = repeat_rows(_mark_seeds(sample), offsets)
+    offsets = compute_offsets(np.bincount(histories.items[entries], minlength=len(degrees)))
+    weights = np.ones(len(entries), np.float32)
     return SharedJoin(
         np.minimum(term_counts, caps).sum(keepdims=True) <= _MAX_PAGERANK_EDGES,
-        References._make([compute_offsets(is_kept)[offsets], *(column[is_kept] for column in columns)]),
+        histories,
+        References(offsets, segments[entries], weights, time_positions[entries], weights / probabilities[entries]),
+        entries,
         segment_offsets,
-        items,
         time_steps,
-        item_sample.user_edges,
     )
 
 
@@ -80,8 +110,10 @@ def _change_edge_exponent(items: SourceNodes, previous: RankingConfig, ranking: 
     return items._replace(edges=(items.edges[NodeType.USER], sharpen_edges(items.edges[NodeType.ITEM], ratio)))
 
 
-def _compute_pagerank_lists(sample: ValidationSample, rankings: Sequence[RankingConfig]) -> list[NeighborLists]:
-    graph = build_typed_graph(sample.histories, rankings[0], *get_budgets(sample))
+def _compute_pagerank_lists(
+    sample: ValidationSample, log: LogSummary, rankings: Sequence[RankingConfig]
+) -> list[NeighborLists]:
+    graph = build_typed_graph(sample.histories, rankings[0], *get_budgets(sample), log)
     max_lengths, lists = _mark_seeds(sample) * NO_INDEX, []
     for ranking in rankings:
         items = _change_edge_exponent(graph.nodes[NodeType.ITEM], rankings[0], ranking)
@@ -92,7 +124,7 @@ def _compute_pagerank_lists(sample: ValidationSample, rankings: Sequence[Ranking
 
 
 def _compute_first_hops(
-    join: SharedJoin,
+    references: References,
     segments: Operand,
     degrees: NDArray[np.uint32],
     rankings: Sequence[RankingConfig],
@@ -100,13 +132,12 @@ def _compute_first_hops(
     start: int,
     end: int,
 ) -> list[NeighborLists]:
-    offsets, *columns = join.references
-    entries = slice(offsets[start], offsets[end])
-    references = References._make([offsets[start : end + 1] - entries.start, *(column[entries] for column in columns)])
-    references = references._replace(weights=references.weights ** np.float32(rankings[0].user_exponent))
     items, degrees = np.arange(start, end, dtype=np.uint32), degrees[start:end]
-    edges = compute_item_edges(items, degrees, references, segments, rankings[0], budget)
-    nodes = SourceNodes(NodeType.ITEM, items, degrees, (slice_rows(join.user_edges, start, end), edges))
+    edges = compute_item_edges(items, degrees, references.slice_sources(start, end), segments, rankings[0], budget)
+    # Only the presence of I-U edges affects the first hop.
+    offsets = compute_offsets(degrees <= MAX_DEGREE_WITH_USER_EDGES)
+    user_edges = NeighborLists(offsets, np.zeros(offsets[-1], np.uint32), np.ones(offsets[-1], np.float32))
+    nodes = SourceNodes(NodeType.ITEM, items, degrees, (user_edges, edges))
     return [
         scale_rows(variant.edges[NodeType.ITEM], compute_transition_factors(variant)[NodeType.ITEM])
         for variant in (_change_edge_exponent(nodes, rankings[0], ranking) for ranking in rankings)
@@ -117,11 +148,23 @@ def plan_item_lists(
     sample: ValidationSample, join: SharedJoin, statistics: ItemStatistics, rankings: Sequence[RankingConfig]
 ) -> list[ListBlock]:
     """Plan the lists of the validation users' items. `rankings` differ only in `edge_exponent`, and share one join."""
+    ranking, histories = rankings[0], join.histories
+    newest_time = find_newest_time(np.append(sample.histories.timestamps, sample.held_out_times), ranking)
+    log = summarize_log(sample.histories, newest_time)
     if join.uses_pagerank[0]:
-        return [ListBlock(0, partial(_compute_pagerank_lists, sample, rankings))]
-    factors = compute_target_factors(statistics, len(sample.histories.items), rankings[0])
-    targets = NeighborLists(join.segment_offsets, join.segment_items, factors[join.segment_items])
+        return [ListBlock(0, partial(_compute_pagerank_lists, sample, log, rankings))]
+    user_degrees = repeat_rows(np.diff(sample.histories.offsets).astype(np.uint32), histories.offsets)
+    decay = compute_decay(histories.timestamps, newest_time, ranking)
+    source_factors, target_factors = compute_item_join_factors(
+        histories, user_degrees, statistics.degrees[histories.items], decay, log, ranking
+    )
+    weights = source_factors[join.reference_entries]
+    references = join.references._replace(weights=weights, repeat_weights=weights * join.references.repeat_weights)
+    factors = compute_target_factors(statistics, log.pair_count, ranking)
+    targets = NeighborLists(join.segment_offsets, histories.items, target_factors * factors[histories.items])
     segments = create_operand(pack_operand(targets, join.time_steps), len(factors))
-    compute_lists = partial(_compute_first_hops, join, segments, statistics.degrees, rankings, get_budgets(sample)[1])
+    compute_lists = partial(
+        _compute_first_hops, references, segments, statistics.degrees, rankings, get_budgets(sample)[1]
+    )
     boundaries = split_evenly(len(factors), _BLOCK_COUNT).tolist()
     return [ListBlock(start, partial(compute_lists, start, end)) for start, end in pairwise(boundaries)]

@@ -14,6 +14,7 @@ from coengage.events.schema import LOGGED_EVENT_SCHEMA, EventSource
 from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
 from coengage.graph.lists import get_entry_positions, repeat_rows
 from coengage.graph.sampling import truncate_histories
+from coengage.graph.trends import get_weight_unit
 from coengage.graph.weights import find_trusted_users
 from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors
 from coengage.model.encoder import DIMENSION, normalize_rows
@@ -32,7 +33,7 @@ _MIN_VARIANCE_RATIO = 1e-5  # The U-I matrix can have a rank below DIMENSION.
 
 class ValidationSample(NamedTuple):
     item_ids: Rows
-    histories: Histories  # Of all sampled users, without the held-out items.
+    histories: Histories  # Of all sampled users, without the held-out items. The weight unit is 1.
     users: NDArray[np.int64]  # The validation users.
     user_ids: Rows
     user_histories: Histories
@@ -74,7 +75,9 @@ def read_validation_sample(source: EventSource, config: Config) -> ValidationSam
     """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
     slot_count = min(SLOT_COUNT * MAX_SAMPLE_EVENTS // source.row_count, SLOT_COUNT)
     events = pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *source.read_events(range(slot_count))])
-    sample = hold_out_items(aggregate_events(events, config.events.weights))
+    aggregate = aggregate_events(events, config.events.weights)
+    aggregate.histories.weights[:] /= np.float64(get_weight_unit(config.events.weights))
+    sample = hold_out_items(aggregate)
     if len(sample.users) < MIN_VALIDATION_USERS:
         return None
     items = sample.histories.items

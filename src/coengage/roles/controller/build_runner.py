@@ -18,7 +18,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
-from coengage.publication.progress import BuildError, StageProgress
+from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import BuildFailure, BuildStatus, GraphSummary
 from coengage.publication.store import BUILD_REQUEST_KEY, encode_manifest
 from coengage.roles.controller.deadline import BuildBudget
@@ -117,9 +117,15 @@ class BuildRunner:
         graph_age = self._publication_loop.get_newest_age() or 0.0
         budget = BuildBudget(self._config.build.freshness_deadline, graph_age, self.status.full_budget_seconds)
         async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
+            if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
+                raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
             while (manifest := await self._run_stages(build_id, cut, budget, cut_clock_time)) is None:
                 logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
                 self._reset_progress()
+        if graphs and manifest.event_count == 0 and manifest.ignored_event_counts:
+            raise BuildError(
+                INPUT_STAGE, f"events.weights lists none of the saved types {[*manifest.ignored_event_counts]}"
+            )
         self.status = replace(self.status, state="publishing", stage=PUBLICATION_STAGE, progress=1.0)
         check_manifest(manifest, cut.row_count, self._config.serving.shards)
         for put in encode_manifest(manifest):

@@ -14,7 +14,7 @@ from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.cut import read_newest_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
-from coengage.publication.progress import BuildError
+from coengage.publication.progress import INPUT_STAGE, BuildError
 from coengage.publication.records import BuildStatus, RollbackRequest
 from coengage.publication.store import (
     BUILD_REQUEST_KEY,
@@ -102,7 +102,9 @@ class Coordinator:
     async def _run_build(self, reason: str, request_id: int) -> None:
         await self._runner.run_build(reason, request_id)
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
-        self._term_failure_count = min(self._term_failure_count + 1, self._runner.status.failure_count)
+        error = self._runner.status.last_error
+        if error is None or error.stage != INPUT_STAGE:
+            self._term_failure_count = min(self._term_failure_count + 1, self._runner.status.failure_count)
         self._build_ended.set()
         await self._delete_unused_builds()
 

@@ -14,6 +14,7 @@ from coengage.etcd.membership import Members, NodeInfo
 from coengage.log.restore_state import RestoreState
 from coengage.log.status import LogStatus
 from coengage.log.write.backpressure import MAX_SEGMENT_COUNT
+from coengage.publication.progress import INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
 
 NodeState = Literal["up", "loading", "leaving", "failing", "down"]
@@ -128,8 +129,8 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
     server_count, shard_count = len(state.list_names("server", "up", "loading", "failing")), state.config.serving.shards
     if server_count < shard_count:
         yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
-    if state.controller.build.last_error:
-        yield Problem("build failed", ("builds",))
+    if error := state.controller.build.last_error:
+        yield Problem(error.cause if error.stage == INPUT_STAGE else "build failed", ("builds",))
 
 
 def _check_nodes(state: ClusterState) -> Iterator[Problem]:

@@ -28,6 +28,9 @@ class Status(Struct, kw_only=True):
     log_offset: int | None = None
     event_count: Annotated[int | None, Meta(description="Distinct events that the version has read.")] = None
     event_checksum: str | None = None
+    ignored_event_counts: Annotated[
+        dict[str, int] | None, Meta(description="Events that the version omits, by their type that is not configured.")
+    ] = None
     user_count: int | None = None
     item_count: int | None = None
     shard_count: int | None = None
