@@ -1,9 +1,12 @@
 import asyncio
 import contextlib
+import socket
+import ssl
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import httpx
 import pytest
@@ -38,6 +41,57 @@ def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
     assert configs["server-3"].security.secrets_directory == tmp_path / "hosts/new.example/secrets"
     assert configs["server-3"].security.api_keys == configs["server-0"].security.api_keys != {}
     assert configs["worker-0"].security.api_keys == {}
+    assert all(config.security.encrypt_data for config in configs.values())
+    assert is_trusted(configs["server-3"].security, tmp_path / "public-authority.pem", "new.example")
+
+
+def create_strict_context(ca_file):
+    context = ssl.create_default_context(cafile=ca_file)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT  # The default since Python 3.13.
+    return context
+
+
+def is_trusted(security, ca_file, host):
+    """Return whether a client of `host` accepts the server's certificate, over a socket pair."""
+    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    server_context.load_cert_chain(security.tls_certificate, security.tls_key)
+    server_socket, client_socket = socket.socketpair()
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(lambda: server_context.wrap_socket(server_socket, server_side=True).close())
+        try:
+            create_strict_context(ca_file).wrap_socket(client_socket, server_hostname=host).close()
+        except ssl.SSLCertVerificationError:
+            return False
+    return True
+
+
+def test_public_certificate_has_only_the_given_names_and_no_host_gets_the_authority(tmp_path):
+    assert (
+        run_cli("init", "--output-directory", tmp_path, *ROLE_ARGUMENTS, "--public-names", "a.example").returncode == 0
+    )
+    security, ca_file = (
+        load_config(tmp_path / "hosts" / HOST / "server-0.toml").security,
+        tmp_path / "public-authority.pem",
+    )
+    assert [is_trusted(security, ca_file, host) for host in (HOST, "a.example", "b.example")] == [True, True, False]
+    assert list((tmp_path / "hosts").rglob("public-authority*")) == []
+
+
+@pytest.mark.parametrize(
+    ("options", "settings", "certificate", "encrypt_data"),
+    [
+        (["--no-public-tls"], "", None, True),
+        ([], "security = {tls_certificate = 'own.pem', encrypt_data = false}", Path("own.pem"), False),
+    ],
+)
+def test_explicit_security_settings_also_apply_to_added_servers(tmp_path, options, settings, certificate, encrypt_data):
+    (tmp_path / "base.toml").write_text(settings)
+    for arguments in ([*ROLE_ARGUMENTS, *options, "--config", tmp_path / "base.toml"], ["--servers", HOST]):
+        assert run_cli("init", "--output-directory", tmp_path, *arguments).returncode == 0
+    sections = [load_config(path).security for path in tmp_path.glob("hosts/*/server-*.toml")]
+    assert [(section.tls_certificate, section.encrypt_data) for section in sections] == [
+        (certificate, encrypt_data)
+    ] * 3
 
 
 @pytest.mark.parametrize("arguments", [ROLE_ARGUMENTS[2:], [*ROLE_ARGUMENTS, "--workers", "../a"]])
@@ -56,7 +110,8 @@ class Deployment:
         arguments = ["--data-directory", directory / "data", "--config", directory / "base.toml"]
         self.add_nodes(*arguments, "--port", first_port, "--internal-port", first_port + 10, *ROLE_ARGUMENTS)
         self.api_key = load_config(self.directory / "cluster.toml").security.api_keys["admin"][0]
-        self.urls = [f"http://{HOST}:{first_port + index}" for index in range(2)]
+        self.ca_file = self.directory / "public-authority.pem"
+        self.urls = [f"https://{HOST}:{first_port + index}" for index in range(2)]
 
     def add_nodes(self, *arguments):
         assert run_cli("init", "--output-directory", self.directory, *arguments).returncode == 0
@@ -87,14 +142,15 @@ class Deployment:
         async def is_ready():
             with contextlib.suppress(UnavailableError, httpx.TransportError):
                 if name.startswith("server"):
-                    return httpx.get(f"http://{HOST}:{config.node.http_port}/readyz", trust_env=False).is_success
+                    url, context = f"https://{HOST}:{config.node.http_port}/readyz", create_strict_context(self.ca_file)
+                    return httpx.get(url, verify=context, trust_env=False).is_success
                 async with EtcdClient(config) as etcd:
                     return any(node.name == name and node.started_at > started_after for node in await list_nodes(etcd))
 
         wait_until(lambda: asyncio.run(is_ready()), name, 300)
 
     def build_version(self):
-        result = run_cli("build", "--url", ",".join(self.urls), "--api-key", self.api_key)
+        result = run_cli("build", "--url", ",".join(self.urls), "--api-key", self.api_key, "--ca-file", self.ca_file)
         assert result.returncode == 0, result.stderr
 
 
@@ -125,7 +181,10 @@ def test_resizing_and_a_rolling_restart_fail_no_request(deployment):
             versions.append(result.version)
         return versions
 
-    with Client(deployment.urls, api_key=deployment.api_key) as client, ThreadPoolExecutor(1) as executor:
+    with (
+        Client(deployment.urls, api_key=deployment.api_key, ca_file=deployment.ca_file) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
         wait_until(send_first_events, "ingest", 120)
         deployment.build_version()
         load = executor.submit(send_requests)

@@ -1,12 +1,19 @@
+import asyncio
+import contextlib
+import ctypes
 import os
+import select
 import shutil
 import signal
 import socket
+import ssl
 
 import httpx
 import psutil
 import pytest
 
+from coengage.config import Config
+from coengage.transport.peer_transport import PeerTransport
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 
@@ -67,6 +74,49 @@ def test_lifecycle(tmp_path, first_port):
             shutil.rmtree(directory)
         result = run_cli(*arguments, "--shards", 1, "--replicas", 1, "--workers", 1)
         assert_one_line_error(result, "all storage nodes are empty")
+
+
+def is_port_open_to_strangers(port):
+    """Return whether a peer or HTTP client without the cluster's secrets gets an answer other than a refusal."""
+    with contextlib.suppress(OSError):
+        asyncio.run(asyncio.wait_for(PeerTransport(Config()).connect(asyncio.Protocol, "127.0.0.1", port), 2))
+        return True
+    for scheme in ("http", "https"):
+        with contextlib.suppress(httpx.TransportError, ssl.SSLError):
+            if httpx.get(f"{scheme}://127.0.0.1:{port}/version", verify=False, trust_env=False, timeout=2).is_success:
+                return True
+    return False
+
+
+def test_internal_ports_need_the_secrets_and_a_signal_during_a_pause_stops_the_cluster(tmp_path):
+    with LocalCluster(tmp_path, shards=1, replicas=1, workers=1, storage_nodes=1) as cluster:
+        assert all(path.stat().st_mode & 0o077 == 0 for path in (cluster.data_directory / "secrets").iterdir())
+        dask_ports = {int(cluster.get_node(name)["address"].split(":")[1]) + 1 for name in ("controller-0", "worker-0")}
+
+        def list_ports():
+            connections = (
+                connection for process in list_processes(cluster) for connection in process.net_connections()
+            )
+            return {connection.laddr.port for connection in connections if connection.status == psutil.CONN_LISTEN}
+
+        wait_until(lambda: dask_ports <= list_ports(), "the Dask ports", 120)
+        assert [port for port in list_ports() - {cluster.port} if is_port_open_to_strangers(port)] == []
+        for port in dask_ports:  # A Dask server sends its handshake to every client that it accepts.
+            context = httpx.create_ssl_context(verify=False)
+            with (
+                contextlib.suppress(ssl.SSLError, ConnectionError),
+                socket.create_connection(("127.0.0.1", port), 60) as plain,
+            ):
+                assert not select.select([plain], [], [], 1)[0]
+                assert context.wrap_socket(plain).recv(1) == b""
+
+        cluster.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: psutil.Process(cluster.process.pid).status() == psutil.STATUS_STOPPED, "the pause")
+        # The kernel gives a signal that arrives during a pause to whichever thread resumes first.
+        thread_id = max({thread.id for thread in psutil.Process(cluster.process.pid).threads()} - {cluster.process.pid})
+        assert ctypes.CDLL(None).tgkill(cluster.process.pid, thread_id, signal.SIGTERM) == 0
+        cluster.process.send_signal(signal.SIGCONT)
+        assert cluster.process.wait(60) == 0
 
 
 @pytest.mark.parametrize("port_offset", [0, 9])

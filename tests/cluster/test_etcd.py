@@ -59,15 +59,15 @@ async def test_txn_runs_the_branch_that_its_compares_select(etcd):
 
 
 async def test_stalled_read_is_repeated_through_the_raft_log(etcd, monkeypatch):
-    revision, send_call = await etcd.put("/stalled", b"value"), etcd.call
+    revision, send_call = await etcd.put("/stalled", b"value"), etcd._send_request
 
-    async def stall_reads(path, request, **options):
+    async def stall_reads(path, request, *options):
         if "delete" not in str(request):
             await asyncio.Event().wait()
-        return await send_call(path, request, **options)
+        return await send_call(path, request, *options)
 
     monkeypatch.setattr("coengage.etcd.client._STALLED_READ_SECONDS", 0.01)
-    monkeypatch.setattr(etcd, "call", stall_reads)
+    monkeypatch.setattr(etcd, "_send_request", stall_reads)
     result = await etcd.range("/stalled")
     assert (result.revision, result.items[0].value) == (revision, b"value")
     txn_result = await etcd.txn([Compare("/stalled", "version", "==", 0)], [], [Range("/stalled")])

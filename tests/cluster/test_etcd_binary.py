@@ -16,7 +16,8 @@ def write_fake_etcd(directory, version):
 
 @pytest.mark.parametrize(
     ("version", "is_supported"),
-    [("3.3.25", False), ("3.4.16", True), ("3.5.2", False), ("3.6.11", True), ("3.7.0", False)],
+    [(version, True) for version in ("3.4.16", "3.4.19", "3.4.42", "3.5.28", "3.6.9", "3.7.0", "4.0.0")]
+    + [(version, False) for version in ("3.3.25", "3.4.20", "3.4.41", "3.5.0", "3.5.27", "3.6.8", "unknown")],
 )
 def test_etcd_on_path_is_used_only_if_supported(tmp_path, monkeypatch, version, is_supported):
     system_path, installed_path = write_fake_etcd(tmp_path, version), Path("installed")
@@ -27,5 +28,5 @@ def test_etcd_on_path_is_used_only_if_supported(tmp_path, monkeypatch, version, 
 
 def test_missing_or_unsupported_etcd_path_is_refused(tmp_path):
     for path in (tmp_path / "missing", write_fake_etcd(tmp_path, "3.3.25")):
-        with pytest.raises(InvalidInputError, match=r"node\.etcd_path=.* version >=3\.4\.16"):
+        with pytest.raises(InvalidInputError, match=r"node\.etcd_path=.* version >=3\.4"):
             etcd_binary.find_etcd(parse_config({"node": {"etcd_path": path}}))

@@ -13,9 +13,10 @@ from coengage.etcd.client import EtcdClient
 from coengage.transport.addresses import get_etcd_url
 from coengage.transport.credentials import write_credentials
 from coengage.transport.files.client import FileClient
-from coengage.transport.peer_transport import PeerTransport
+from coengage.transport.peer_transport import PeerTransport, create_hello
 from coengage.transport.security import check_credentials
 from tests.support.cluster_storage import StorageCluster
+from tests.support.peer_streams import open_peer_stream
 
 
 def create_secure_config(directory, **security):
@@ -38,13 +39,6 @@ class EchoProtocol(asyncio.BufferedProtocol):
         self.transport.write(self.buffer[:size])
 
 
-async def open_stream(config, port):
-    reader, transports = asyncio.StreamReader(), []
-    protocol = asyncio.StreamReaderProtocol(reader, lambda _, writer: transports.append(writer))
-    await PeerTransport(config).connect(lambda: protocol, "127.0.0.1", port)
-    return reader, transports[0]
-
-
 @pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
 @pytest.mark.parametrize("encrypt_data", [False, True])
 def test_only_a_peer_with_the_same_secrets_reaches_the_protocol(tmp_path, first_port, encrypt_data, run):
@@ -52,7 +46,7 @@ def test_only_a_peer_with_the_same_secrets_reaches_the_protocol(tmp_path, first_
     message, connections = b"x" * 64, []
 
     async def exchange_message(client_config):
-        reader, writer = await open_stream(client_config, first_port)
+        reader, writer = await open_peer_stream(client_config, first_port)
         try:
             writer.write(message)
             return await reader.readexactly(len(message))
@@ -77,8 +71,8 @@ async def test_server_refuses_a_wrong_signature(tmp_path, first_port):
     listener = socket.create_server(("127.0.0.1", first_port))
     async with await PeerTransport(create_secure_config(tmp_path)).listen(lambda: EchoProtocol(connections), listener):
         reader, writer = await asyncio.open_connection("127.0.0.1", first_port)
-        writer.write(b"coengage-peer-1\n" + bytes(16))
-        writer.write((await reader.readexactly(48))[16:])  # The server's own signature.
+        writer.write(hello := create_hello())
+        writer.write((await reader.readexactly(len(hello) + 32))[-32:])  # The server's own signature.
         assert await reader.read() == b"" and not connections
         writer.close()
 

@@ -335,11 +335,11 @@ async def test_confirmations_during_a_switch_skip_the_reports(cluster, etcd_conf
                 return (await read_status(cluster.etcd)).servers[0].acknowledged_version == 2
 
             await wait_until_async(has_acknowledged, "the acknowledgement")
-            patch.setattr(client, "txn", Mock(wraps=client.txn))  # Reports are read and written in transactions.
+            patch.setattr(client, "txn", Mock(wraps=client.txn))
             for _ in range(3):
                 assert await server.agent.confirm()
                 assert server.shared.read().version == 1 and not server.shared.read().has_lease()
-            client.txn.assert_not_called()
+            assert client.txn.called and REPORTS_PREFIX not in str(client.txn.call_args_list)
         assert await publication == 2 and await server.agent.confirm() and server.shared.read().version == 2
         await cancel_task(server.task)
 

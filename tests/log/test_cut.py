@@ -1,4 +1,5 @@
 import asyncio
+import functools
 import time
 
 import pytest
@@ -6,6 +7,7 @@ import pytest
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
+from coengage.etcd.client import Range
 from coengage.log import cut as cut_module
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import open_cut
@@ -22,7 +24,7 @@ async def test_cut_is_unchanged_by_later_writes_and_compaction(log, monkeypatch)
         await log.collect_garbage()
         return catalog
 
-    monkeypatch.setattr("coengage.log.catalog.MAX_PAGE_SIZE", 2)
+    monkeypatch.setattr("coengage.log.catalog.Range", functools.partial(Range, page_size=2))
     monkeypatch.setattr(cut_module, "read_catalog", compact_after_reading)
     for row_count in (2000, 3, 600):
         await log.append_events(row_count, backfill=row_count == 3)

@@ -1,10 +1,12 @@
 import asyncio
+import functools
 import shutil
 
 import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
+from coengage.etcd.client import Range
 from coengage.log.catalog import read_catalog
 from coengage.log.maintenance import merge
 from coengage.log.maintenance import schedule as maintenance
@@ -131,7 +133,7 @@ async def test_full_catalog_refuses_events_but_not_deletions_without_a_controlle
 
 
 async def test_catalog_is_read_in_pages(log, monkeypatch):
-    monkeypatch.setattr("coengage.log.catalog.MAX_PAGE_SIZE", 1)
+    monkeypatch.setattr("coengage.log.catalog.Range", functools.partial(Range, page_size=1))
     offsets = []
     for _ in range(4):
         await log.compact_log()
@@ -144,7 +146,7 @@ async def test_corrupt_copies_are_never_read_and_are_repaired(log):
     await log.append_events(1000)
     await log.compact_log()
     await wait_until_async(log.has_only_committed_files, "all copies")
-    paths = sorted(log.config.log.merged_directory.glob("*/*"))
+    paths = sorted(log.config.log.merged_directory.glob("*/0*"))
     content = paths[0].read_bytes()
     for path in paths:
         corrupt_file(path)
@@ -166,7 +168,7 @@ async def test_paused_node_does_not_stop_compaction(storage_cluster):
         storage_cluster.pause_node(1)
         catalog = await read_catalog(log.etcd)
         request = merge.MergeRequest("merged/file", catalog.segments, [])
-        with pytest.raises(UnavailableError, match="SocketTimeoutError"):
+        with pytest.raises(UnavailableError, match="TimeoutError"):
             await asyncio.wait_for(request_merge(log.config, log.addresses[1], request), 14)
         assert (await request_merge(log.config, log.addresses[2], request)).row_count == 100
 

@@ -26,6 +26,7 @@ from coengage.roles.server.shards.streams import PeerStreams
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.credentials import write_credentials
 from coengage.transport.peer_transport import PeerTransport
+from tests.support.peer_streams import open_peer_stream
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until_async
 
@@ -161,7 +162,7 @@ def test_concurrent_rounds_of_any_size_get_their_own_replies(security, tmp_path,
 async def test_a_frame_may_arrive_bytewise_and_an_oversized_one_ends_the_connection():
     replica = Replica(b"a", 0)
     await replica.start()
-    reader, writer = await asyncio.open_connection("127.0.0.1", replica.port)
+    reader, writer = await open_peer_stream(Config(), replica.port)
     for byte in np.array((2, 9, VERSION, 0, LIVE_READ), FRAME).tobytes() + b"??" + b"\xff" * FRAME.itemsize:
         writer.write(bytes([byte]))
         await asyncio.sleep(0.001)

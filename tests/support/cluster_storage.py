@@ -1,5 +1,6 @@
 """Real storage node processes that a test starts, kills and pauses."""
 
+import functools
 import shutil
 import signal
 import socket
@@ -10,6 +11,7 @@ from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
 from coengage.config import parse_config
 from coengage.config.cluster import PORTS_PER_NODE
+from coengage.core.directory_owner import read_owner
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_binary import find_etcd
 from tests.support.etcd import run_coroutine
@@ -86,6 +88,7 @@ class StorageCluster:
                 if node.process.poll() != -signal.SIGKILL:
                     async with EtcdClient(self.config, [node.config.node.address]) as member:
                         await member.get("/", timeout=90)
+                    wait_until(functools.partial(read_owner, node.config.node.data_directory), "the cluster ID")
 
         run_coroutine(read_from_all_members())
 

@@ -8,6 +8,7 @@ import pytest
 
 from coengage.config import parse_config
 from coengage.etcd.client import Delete, EtcdClient
+from coengage.etcd.cluster_creation import propose_cluster
 from coengage.roles.storage.etcd_binary import find_etcd
 from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT, StartMode, create_etcd_arguments
 from tests.support.ports import reserve_ports
@@ -33,12 +34,13 @@ def session_etcd_config(tmp_path_factory):
 
 @pytest.fixture
 def etcd_config(session_etcd_config):
-    async def delete_all_keys():
-        async with EtcdClient(session_etcd_config) as client:
+    async def recreate_cluster():
+        async with EtcdClient(session_etcd_config, session_etcd_config.cluster.storage_nodes) as client:
             await client.get("/", timeout=60)
             await client.txn([], [Delete("\0", end="\0")])
+            await propose_cluster(client, session_etcd_config, "")
 
-    run_coroutine(delete_all_keys())
+    run_coroutine(recreate_cluster())
     return session_etcd_config
 
 

@@ -3,6 +3,7 @@
 import collections
 import datetime
 import itertools
+import re
 import secrets
 import shutil
 from collections.abc import Iterator
@@ -13,18 +14,23 @@ import click
 
 from coengage.cli.node_files import override_config, write_config
 from coengage.config import Config, load_config
-from coengage.config.cluster import PORTS_PER_NODE, NodeConfig, Role, Scope
+from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope
 from coengage.core.errors import InvalidInputError
-from coengage.transport.credentials import write_credentials
+from coengage.transport.credentials import CertifiedKey, create_authority, issue_public_certificate, write_credentials
 
 _BOOTSTRAP_WINDOW = datetime.timedelta(days=1)
 _SHARED_CONFIG_NAME = "cluster.toml"
 _SECRETS_NAME = "secrets"
+_PUBLIC_AUTHORITY_NAMES = ("public-authority.pem", "public-authority-key.pem")
 _DEFAULT_NODE = NodeConfig()
 
 
 def _parse_hosts(_context: click.Context, _option: click.Parameter, values: tuple[str, ...]) -> list[str]:
-    return [host.strip() for value in values for host in value.split(",")]
+    hosts = [host.strip() for value in values for host in value.split(",")]
+    for host in hosts:
+        if not re.fullmatch(NAME_PATTERN, host):
+            raise click.BadParameter(f"expected a host name or an IPv4 address, got {host!r}")
+    return hosts
 
 
 @click.command()
@@ -46,12 +52,22 @@ def _parse_hosts(_context: click.Context, _option: click.Parameter, values: tupl
 @click.option(
     "--config", "config_path", type=click.Path(path_type=Path), help="Settings to copy into every new node's file."
 )
+@click.option("--no-public-tls", is_flag=True, help="Plain HTTP on the public port, for when a load balancer ends TLS.")
+@click.option(
+    "--public-names",
+    multiple=True,
+    callback=_parse_hosts,
+    metavar="HOSTS",
+    help="Further names in the new servers' certificates, such as a TCP load balancer's.",
+)
 def command(
     output_directory: Path,
     data_directory: Path | None,
     port: int | None,
     internal_port: int | None,
     config_path: Path | None,
+    no_public_tls: bool,
+    public_names: list[str],
     **hosts_by_role: list[str],
 ) -> None:
     """Write the configuration and secrets of a cluster that spans machines.
@@ -73,15 +89,36 @@ def command(
     shared = override_config(shared, security={"secrets_directory": _SECRETS_NAME})
     existing_nodes = [load_config(path).node for path in output_directory.glob("hosts/*/*.toml")]
     configs = list(_plan_nodes(shared, hosts_by_role, existing_nodes))
+    authority_path, authority_key_path = (output_directory / name for name in _PUBLIC_AUTHORITY_NAMES)
+    needs_certificates = not no_public_tls and not shared.security.tls_certificate
     if is_new_cluster:
         write_credentials(output_directory / _SECRETS_NAME, hosts_by_role["storage"])
+        if needs_certificates:
+            # The random part lets a client trust the authorities of several clusters.
+            name = f"CN=coengage public authority {secrets.token_hex(4)}"
+            create_authority(name).write_files(authority_path, authority_key_path)
         write_config(shared_path, shared)
+    authority = None
+    if needs_certificates and authority_path.exists():  # Added servers have TLS only if the first ones do.
+        authority = CertifiedKey.read_files(authority_path, authority_key_path)
     for config in configs:
         path = output_directory / "hosts" / config.node.host / f"{config.node.name}.toml"
+        if authority and _get_role(config.node) == "server":
+            config = _add_public_certificate(config, path.parent, authority, public_names)
         write_config(path, config)
         shutil.copytree(output_directory / _SECRETS_NAME, path.parent / _SECRETS_NAME, dirs_exist_ok=True)
         click.echo(f"{config.node.host}: coengage node {_get_role(config.node)} --config {path}")
     click.echo(f"Copy {output_directory}/hosts/HOST to each host. The API keys are in {shared_path}.", err=True)
+    if authority:
+        click.echo(f"Clients use https://, and must trust {authority_path} (COENGAGE_CA_FILE).", err=True)
+
+
+def _add_public_certificate(config: Config, directory: Path, authority: CertifiedKey, names: list[str]) -> Config:
+    """Write a server's certificate and key under `directory`, and return `config` with their relative paths."""
+    certificate_name, key_name = f"tls/{config.node.name}.pem", f"tls/{config.node.name}-key.pem"
+    certified_key = issue_public_certificate(authority, [config.node.host, *names])
+    certified_key.write_files(directory / certificate_name, directory / key_name)
+    return override_config(config, security={"tls_certificate": certificate_name, "tls_key": key_name})
 
 
 def _create_shared_config(base: Config, hosts_by_role: dict[str, list[str]]) -> Config:
@@ -97,7 +134,8 @@ def _create_shared_config(base: Config, hosts_by_role: dict[str, list[str]]) -> 
         "bootstrap_until": datetime.datetime.now(datetime.UTC) + _BOOTSTRAP_WINDOW,
     }
     api_keys = base.security.api_keys or {scope: (secrets.token_hex(24),) for scope in get_args(Scope)}
-    return override_config(base, cluster=cluster, security={"api_keys": api_keys})
+    encrypt_data = base.security.encrypt_data if "encrypt_data" in base.security.model_fields_set else True
+    return override_config(base, cluster=cluster, security={"api_keys": api_keys, "encrypt_data": encrypt_data})
 
 
 def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: list[NodeConfig]) -> Iterator[Config]:

@@ -16,9 +16,10 @@ import click
 import threadpoolctl
 import uvloop
 
-from coengage.cli.node_files import lock_directory
+from coengage.cli.joining import run_member
 from coengage.config import load_config
 from coengage.config.cluster import Role
+from coengage.core.directory_owner import lock_directory
 from coengage.core.logging import configure_logging
 from coengage.etcd.membership import leave_cluster
 from coengage.transport.security import check_credentials
@@ -51,7 +52,9 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
     configure_logging(config.node.name)
     with lock_directory(config.node.data_directory):
         try:
-            uvloop.run(_run_until_signal(importlib.import_module(_ROLE_MODULES[role]).run_node(config)))
+            uvloop.run(
+                _run_until_signal(run_member(config, role, importlib.import_module(_ROLE_MODULES[role]).run_node))
+            )
         except ExceptionGroup as group:
             raise _get_first_error(group) from group
         if role != "storage":  # The cluster needs every storage node, so a stopped one is listed as down.

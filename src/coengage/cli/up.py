@@ -2,7 +2,7 @@
 
 import contextlib
 import signal
-import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ from coengage.cli.local_cluster.layout import PORT_COUNT, LocalClusterOptions
 from coengage.cli.local_cluster.supervisor import run_local_cluster
 from coengage.cli.options import config_option
 
+_SIGNAL_CHECK_INTERVAL = 0.5
 _POSITIVE = click.IntRange(min=1)
 
 
@@ -43,7 +44,9 @@ def command(**parameters: Any) -> None:
     with contextlib.suppress(KeyboardInterrupt), run_local_cluster(options) as supervisor:
         click.echo(f"Ready at {supervisor.endpoints[0]}")
         click.echo(f"Logs are in {options.data_directory / 'logs'}. Press Ctrl-C to stop.", err=True)
-        threading.Event().wait()
+        # After a pause, any thread may receive a pending signal. Python runs the handler when the main thread wakes.
+        while True:
+            time.sleep(_SIGNAL_CHECK_INTERVAL)
 
 
 def interrupt_on_signals() -> None:

@@ -1,5 +1,6 @@
 """The TOML configuration."""
 
+import os
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -51,7 +52,9 @@ def load_config(path: Path | None) -> Config:
         config = parse_config(tomllib.loads(path.read_text(encoding="utf-8-sig")))
     except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
         raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error
-    if secrets_directory := config.security.secrets_directory:
-        security = config.security.model_copy(update={"secrets_directory": path.absolute().parent / secrets_directory})
-        return config.model_copy(update={"security": security})
-    return config
+    security, directory = config.security, path.absolute().parent
+    paths = {"secrets_directory": directory / security.secrets_directory} if security.secrets_directory else {}
+    for name, tls_path in ("tls_certificate", security.tls_certificate), ("tls_key", security.tls_key):
+        if tls_path and os.access(directory / tls_path, os.F_OK):
+            paths[name] = directory / tls_path
+    return config.model_copy(update={"security": security.model_copy(update=paths)}) if paths else config

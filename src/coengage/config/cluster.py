@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Annotated, Literal
 
-from pydantic import AwareDatetime, Field, StringConstraints
+from pydantic import AwareDatetime, Field, StringConstraints, field_validator
 
 from coengage.config.base import Section
 
@@ -12,7 +12,7 @@ Scope = Literal["read", "write", "admin"]
 Address = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9_.-]+:[0-9]{1,5}$")]
 
 PORTS_PER_NODE = 4
-_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]*$"
+NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]*$"
 
 
 class ClusterConfig(Section):
@@ -23,15 +23,22 @@ class ClusterConfig(Section):
     etcd_socket_directory: Path | None = None
     """Set by `coengage up`: etcd members connect through Unix sockets here, so that their data names no ports."""
 
+    @field_validator("storage_nodes")
+    @classmethod
+    def _check_distinct(cls, addresses: tuple[str, ...]) -> tuple[str, ...]:
+        if len(set(addresses)) < len(addresses):
+            raise ValueError("an address is listed twice")
+        return addresses
+
     @property
     def majority(self) -> int:
         return len(self.storage_nodes) // 2 + 1
 
 
 class NodeConfig(Section):
-    name: str = Field(default="node", pattern=_NAME_PATTERN)
+    name: str = Field(default="node", pattern=NAME_PATTERN)
     """The node's name, unique in the cluster."""
-    host: str = Field(default="127.0.0.1", pattern=_NAME_PATTERN)
+    host: str = Field(default="127.0.0.1", pattern=NAME_PATTERN)
     """The host name or IPv4 address that the node binds and advertises."""
     port: int = Field(default=8500, ge=1, le=65536 - PORTS_PER_NODE)
     """The first of the node's consecutive internal ports. The file service listens on it."""
@@ -54,13 +61,13 @@ class NodeConfig(Section):
 class SecurityConfig(Section):
     secrets_directory: Path | None = None
     """The credentials of the internal ports, relative to the configuration file. Required to bind beyond loopback."""
-    # Off because TLS multiplies the CPU cost of file transfers and shard reads. Turn it on if others can read or
-    # alter the network's traffic. See journal/peer-authentication.md.
+    # `init` turns it on. It is off otherwise, because it doubles the CPU cost of transfers and loopback doesn't
+    # need it. Turn it on if others can read or alter the network's traffic. See journal/peer-authentication.md.
     encrypt_data: bool = False
-    """Use mutual TLS for file transfers and shard reads, which are otherwise authenticated but not encrypted."""
+    """Use mutual TLS for file transfers and shard reads, which are otherwise only authenticated. `init` sets it."""
     api_keys: dict[Scope, tuple[str, ...]] = {}  # noqa: RUF012
     """Bearer tokens by scope. Required to bind beyond loopback."""
     tls_certificate: Path | None = None
-    """PEM certificate chain of the public port."""
+    """PEM certificate chain of the public port: beside the configuration file, else from the working directory."""
     tls_key: Path | None = None
-    """PEM private key of the public port."""
+    """PEM private key of the public port, found like `tls_certificate`."""

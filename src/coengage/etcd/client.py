@@ -1,21 +1,35 @@
-"""An etcd client over the JSON gateway, hedged across the storage nodes."""
+"""The etcd client: paginated reads and checksummed values, within one cluster."""
 
-import asyncio
 import contextlib
-import functools
-import itertools
-import random
+import math
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any, Literal, Self
+from dataclasses import replace
+from typing import Any
 
-import aiohttp
 import msgspec
 
 from coengage.config import Config
-from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.etcd.connector import EtcdConnector
+from coengage.core.errors import UnavailableError
+from coengage.core.identity import process_membership
+from coengage.etcd.checksums import DamagedValueError
+from coengage.etcd.cluster_record import (
+    CLUSTER_ID_KEY,
+    CLUSTER_RECORD_KEY,
+    ClusterRecord,
+    ForeignClusterError,
+    check_storage_list,
+)
+from coengage.etcd.gateway import (
+    DAMAGE_REPORT_PATH,
+    DEFAULT_TIMEOUT,
+    CompactedRevisionError,
+    EtcdGateway,
+    LeaseExpiredError,
+    RequestKind,
+    ResponseTooLargeError,
+    UnknownOutcomeError,
+)
 from coengage.etcd.messages import (
     Compare,
     Delete,
@@ -26,134 +40,98 @@ from coengage.etcd.messages import (
     Range,
     RangeResult,
     TxnResult,
-    decode_range,
-    decode_revision,
     decode_txn,
     encode_operation,
     get_prefix_end,
 )
-from coengage.transport.addresses import ETCD_CLIENT_PORT_OFFSET, get_etcd_url
-from coengage.transport.hedging import PeerError, Progress, run_hedged
+from coengage.transport.addresses import ETCD_CLIENT_PORT_OFFSET
+from coengage.transport.hedging import Progress, run_hedged
 
 __all__ = [
-    "CompactedRevisionError", "Compare", "Delete", "EtcdClient", "KeyValue", "LeaseExpiredError", "Operation", "Put",
-    "Range", "RangeResult", "TxnResult", "UnknownOutcomeError", "get_prefix_end",
+    "DAMAGE_REPORT_PATH", "CompactedRevisionError", "Compare", "Delete", "EtcdClient", "KeyValue", "LeaseExpiredError",
+    "Operation", "Put", "Range", "RangeResult", "TxnResult", "UnknownOutcomeError", "get_prefix_end",
 ]  # fmt: skip
 
-DEFAULT_TIMEOUT = 5.0
-MAX_PAGE_SIZE = 500  # Keys per range request. The gateway of etcd 3.4 refuses a response above 4 MiB.
-
-RequestKind = Literal["read", "idempotent_write", "write"]
-_HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
-# A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
-_UNHEDGED_TIMEOUT = 2.0
 # A new leader of etcd 3.4 drops read requests until its first commit, which blocks all of a member's reads for 7 s.
 # A transaction that contains a write goes through the Raft log instead.
 _STALLED_READ_SECONDS, _READ_STALL_DURATION = 1.2, 7.5
 _EMPTY_WRITE = Delete("/absent")
-_MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
-# gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
-_REFUSAL_CODES = (3, 5, 9, 11)
 
 
-class UnknownOutcomeError(UnavailableError):
-    """A write got no response. It may have been applied, or may be applied later."""
-
-
-class CompactedRevisionError(UnavailableError):
-    """The requested revision is older than the history that etcd keeps."""
-
-
-class ResponseTooLargeError(UnavailableError):
-    """The response exceeds the gateway's limit."""
-
-
-class LeaseExpiredError(UnavailableError):
-    """The request names a lease that no longer exists."""
-
-
-@dataclass
-class _Call:
-    path: str
-    body: bytes
-    kind: RequestKind
-    first_index: int
-    pending_counts: list[int]  # By member.
-    unresolved_count: int = 0  # Attempts that a member may have applied.
-    last_failure: str = "timeout"
-
-    def create_error(self, *_: object) -> UnavailableError:
-        error_type = UnknownOutcomeError if self.unresolved_count and self.kind != "read" else UnavailableError
-        return error_type(f"etcd request {self.path} failed: {self.last_failure}")
-
-
-class EtcdClient:
-    """Every `timeout` is the total for all attempts. All reads are linearizable."""
+class EtcdClient(EtcdGateway):
+    """All reads are linearizable. A `timeout` applies to each page of a read."""
 
     def __init__(
         self, config: Config, addresses: Sequence[str] = (), port_offset: int = ETCD_CLIENT_PORT_OFFSET
     ) -> None:
-        """Use the members on the storage nodes at `addresses`, or on all storage nodes."""
-        self._config = config
-        self._urls = [
-            get_etcd_url(config, address, port_offset) for address in addresses or config.cluster.storage_nodes
-        ]
-        if not self._urls:
-            raise InvalidInputError("cluster.storage_nodes is empty: `coengage init` writes a node's configuration")
-        self._session = aiohttp.ClientSession(
-            connector=EtcdConnector(config),
-            timeout=aiohttp.ClientTimeout(),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
-        )
+        """Use all storage nodes, and read or write keys only in the first cluster that answers.
+
+        With `addresses`, use the members on those nodes, even if they belong to another cluster or to none yet.
+        """
+        super().__init__(config, addresses, port_offset)
         self._has_selected_members = bool(addresses)
+        self._is_member_probe = len(addresses) == 1
         self._reads_stalled_until = 0.0
-        self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
+        self._cluster_id = ""
+        self._checksum_revision = math.inf  # The cluster record's revision. Older values may lack a checksum.
 
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
-
-    async def close(self) -> None:
-        await self._session.close()
+    async def read_cluster_id(self, timeout: float = DEFAULT_TIMEOUT) -> str:
+        """Raise ForeignClusterError if this process or its list of storage nodes does not belong to the cluster."""
+        if self._checksum_revision == math.inf:
+            await process_membership.wait_until_joined(timeout)
+            self._cluster_id = self._cluster_id or process_membership.identity.cluster_id
+            result = await self._read([], [Range(CLUSTER_RECORD_KEY)], [], timeout)
+            if not (items := result.ranges[0].items):
+                raise UnavailableError("no majority of the storage nodes has agreed on cluster.storage_nodes yet")
+            record = msgspec.json.decode(items[0].value, type=ClusterRecord)
+            check_storage_list(self._config, record.storage_nodes, "the cluster")
+            _check_cluster_id(record.identity.cluster_id, self._cluster_id)
+            self._cluster_id, self._checksum_revision = record.identity.cluster_id, items[0].create_revision
+        return self._cluster_id
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
         """Read `Range(key, **options)`."""
-        response = await self._read("kv/range", Range(key, **options).encode(), timeout)
-        if "responses" in response:
-            return decode_txn(response).ranges[0]
-        return decode_range(response, decode_revision(response))
+        return (await self.txn([], [Range(key, **options)], timeout=timeout)).ranges[0]
 
     async def get(self, key: str, *, timeout: float = DEFAULT_TIMEOUT) -> KeyValue | None:
         return next(iter((await self.range(key, timeout=timeout)).items), None)
 
     async def put(self, key: str, value: bytes, *, lease: int = 0, timeout: float = DEFAULT_TIMEOUT) -> int:
         """Return the write's revision. A hedged duplicate can be applied later: use `txn` where order matters."""
-        return decode_revision(await self.call("kv/put", Put(key, value, lease).encode(), "idempotent_write", timeout))
+        return (await self.txn([], [Put(key, value, lease)], idempotent=True, timeout=timeout)).revision
 
     async def delete(self, key: str, *, prefix: bool = False, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await self.call("kv/deleterange", Delete(key, prefix).encode(), "idempotent_write", timeout)
+        await self.txn([], [Delete(key, prefix)], idempotent=True, timeout=timeout)
 
     async def txn(
         self,
         compares: Sequence[Compare],
         success: Sequence[Operation],
-        failure: Sequence[Operation] = (),
+        failure: Sequence[Range] = (),
         *,
         idempotent: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> TxnResult:
-        """Apply `success` if all `compares` hold, else `failure`. Writes are sent again only if `idempotent`."""
-        request = {
-            "compare": [compare.encode() for compare in compares],
-            "success": [encode_operation(operation) for operation in success],
-            "failure": [encode_operation(operation) for operation in failure],
-        }
-        if all(isinstance(operation, Range) for operation in (*success, *failure)):
-            return decode_txn(await self._read("kv/txn", request, timeout))
-        return decode_txn(await self.call("kv/txn", request, "idempotent_write" if idempotent else "write", timeout))
+        """Apply `success` if all `compares` hold, else read `failure`. Writes are sent again only if `idempotent`.
+
+        The later pages of a Range are read at the transaction's revision, so they include all of its writes.
+        """
+        if not self._has_selected_members:
+            await self.read_cluster_id(timeout)
+        reads = [operation for operation in success if isinstance(operation, Range)]
+        if is_read_only := len(reads) == len(success):
+            result = await self._read_first_pages(compares, reads, failure, timeout)
+        else:
+            kind: RequestKind = "idempotent_write" if idempotent else "write"
+            result = await self._send_txn(compares, success, failure, kind, timeout)
+        try:
+            for read, pages in zip(reads if result.succeeded else failure, result.ranges, strict=True):
+                await self._append_remaining_pages(read, pages, timeout)
+        except UnavailableError as error:
+            if is_read_only:
+                raise
+            raise UnknownOutcomeError(str(error)) from error
+        return result
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         return int((await self.call("lease/grant", {"TTL": ttl_seconds}, "idempotent_write"))["ID"])
@@ -167,83 +145,81 @@ class EtcdClient:
         with contextlib.suppress(LeaseExpiredError):
             await self.call("lease/revoke", {"ID": str(lease)}, "idempotent_write", timeout)
 
-    async def call(
-        self, path: str, request: Message, kind: RequestKind = "read", timeout: float = DEFAULT_TIMEOUT
-    ) -> Message:
-        """Send `request` to the gateway route `/v3/<path>`."""
-        call = _Call(path, msgspec.json.encode(request), kind, self._preferred_index, [0] * len(self._urls))
-        attempts = (functools.partial(self._run_attempt, call, number) for number in itertools.count())
-        try:
-            async with asyncio.timeout(timeout):
-                return await run_hedged(attempts, _HEDGE_DELAYS[kind], call.create_error)
-        except TimeoutError:
-            self._avoid_member(call.first_index)
-            raise call.create_error() from None
+    async def _append_remaining_pages(self, read: Range, result: RangeResult, timeout: float) -> None:
+        page = result
+        while result.more and not read.limit:
+            end, revision = get_prefix_end(read.key) if read.prefix else read.end, read.revision or result.revision
+            start, page_size = f"{page.items[-1].key}\0", len(page.items)
+            remainder = replace(read, key=start, prefix=False, end=end, revision=revision, page_size=page_size)
+            (page,) = (await self._read_first_pages([], [remainder], [], timeout)).ranges
+            result.items += page.items
+            result.more = page.more
 
-    async def _read(self, path: str, request: Message, timeout: float) -> Message:
-        """Call `path`. If that stalls, the response may be that of an equivalent transaction in the Raft log."""
-        if self._has_selected_members or timeout <= _STALLED_READ_SECONDS:
-            return await self.call(path, request, timeout=timeout)
+    async def _read_first_pages(
+        self, compares: Sequence[Compare], success: Sequence[Range], failure: Sequence[Range], timeout: float
+    ) -> TxnResult:
+        """Halve the pages while the response is too large: the gateway of etcd 3.4.16 refuses one above 4 MiB."""
+        while True:
+            try:
+                return await self._read(compares, success, failure, timeout)
+            except ResponseTooLargeError:
+                if all(read.page_size == 1 for read in (*success, *failure)):
+                    raise
+                success, failure = _halve_pages(success), _halve_pages(failure)
+
+    async def _read(
+        self, compares: Sequence[Compare], success: Sequence[Range], failure: Sequence[Range], timeout: float
+    ) -> TxnResult:
+        """Send a transaction without writes. If that stalls, send an equivalent one through the Raft log."""
+        if self._is_member_probe or timeout <= _STALLED_READ_SECONDS:
+            return await self._send_txn(compares, success, failure, "read", timeout)
+        logged_failure: list[Operation] = [_EMPTY_WRITE, *failure]
         if time.monotonic() < self._reads_stalled_until:
-            return await self.call("kv/txn", _add_empty_write(path, request), timeout=timeout)
+            return await self._send_txn(compares, success, logged_failure, "read", timeout)
 
-        async def read_through_log(_: Progress) -> Message:
-            response = await self.call(
-                "kv/txn", _add_empty_write(path, request), timeout=timeout - _STALLED_READ_SECONDS
-            )
+        async def read_through_log(_: Progress) -> TxnResult:
+            result = await self._send_txn(compares, success, logged_failure, "read", timeout - _STALLED_READ_SECONDS)
             self._reads_stalled_until = time.monotonic() + _READ_STALL_DURATION
-            return response
+            return result
 
-        attempts = [lambda _: self.call(path, request, timeout=timeout), read_through_log]
+        attempts = [lambda _: self._send_txn(compares, success, failure, "read", timeout), read_through_log]
         return await run_hedged(attempts, _STALLED_READ_SECONDS, UnavailableError)
 
-    async def _run_attempt(self, call: _Call, attempt_number: int, _: Progress) -> Message:
-        index = (call.first_index + attempt_number) % len(self._urls)
-        if attempt_number >= len(self._urls):
-            await asyncio.sleep(0.05)
-        if call.pending_counts[index] == _MAX_PENDING_ATTEMPTS_PER_MEMBER:
-            raise PeerError
-        call.pending_counts[index] += 1
-        call.unresolved_count += 1
-        try:
-            async with (
-                asyncio.timeout(_UNHEDGED_TIMEOUT if call.kind == "write" else None),
-                self._session.post(f"{self._urls[index]}/v3/{call.path}", data=call.body) as response,
-            ):
-                message: Message = msgspec.json.decode(await response.read())
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            call.last_failure = str(error) or type(error).__name__
-            call.unresolved_count -= isinstance(error, aiohttp.ClientConnectorError)
-        else:
-            if response.ok and "error" not in message:
-                self._preferred_index = index
-                return message
-            _handle_error_response(call, message)
-        call.pending_counts[index] -= 1
-        self._avoid_member(index)
-        raise call.create_error() if call.kind == "write" and call.unresolved_count else PeerError()
+    async def _send_txn(
+        self,
+        compares: Sequence[Compare],
+        success: Sequence[Operation],
+        failure: Sequence[Operation],
+        kind: RequestKind,
+        timeout: float,
+    ) -> TxnResult:
+        # Another cluster at the same addresses fails the first comparison, so it applies no write and returns its ID.
+        if cluster_id := self._cluster_id:
+            compares = [Compare(CLUSTER_ID_KEY, "value", "==", cluster_id.encode()), *compares]
+            failure = [*failure, Range(CLUSTER_ID_KEY)]
 
-    def _avoid_member(self, index: int) -> None:
-        if self._preferred_index == index:
-            self._preferred_index = (index + 1) % len(self._urls)
+        def decode_response(response: Message) -> TxnResult:
+            result = decode_txn(response, success, failure, self._checksum_revision)
+            if cluster_id and not result.succeeded:
+                if not (items := result.ranges.pop().items):
+                    raise DamagedValueError(f"{CLUSTER_ID_KEY} is missing")
+                _check_cluster_id(items[0].value.decode(), cluster_id)
+            return result
+
+        request = {
+            "compare": [compare.encode() for compare in compares],
+            "success": [encode_operation(operation) for operation in success],
+            "failure": [encode_operation(operation) for operation in failure],
+        }
+        return await self._send_request("kv/txn", request, kind, timeout, decode_response)
 
 
-def _add_empty_write(path: str, read: Message) -> Message:
-    txn: Message = read if path == "kv/txn" else {"success": [{"request_range": read}], "failure": []}
-    return txn | {"failure": [*txn["failure"], encode_operation(_EMPTY_WRITE)]}
+def _halve_pages(reads: Sequence[Range]) -> list[Range]:
+    return [replace(read, page_size=(read.page_size + 1) // 2) for read in reads]
 
 
-def _handle_error_response(call: _Call, response: Message) -> None:
-    """Record the failure in `call`, and raise it if no other member would answer differently."""
-    cause = call.last_failure = str(response.get("message") or response.get("error"))
-    if "not supported for learner" in cause:
-        call.unresolved_count -= 1
-    elif "has been compacted" in cause:
-        raise CompactedRevisionError(cause)
-    elif "received message larger than max" in cause and call.kind == "read":
-        raise ResponseTooLargeError(cause)
-    elif "lease not found" in cause:
-        raise LeaseExpiredError(cause)
-    elif response.get("code") in _REFUSAL_CODES:
-        call.unresolved_count -= 1
-        raise call.create_error()
+def _check_cluster_id(cluster_id: str, expected_id: str) -> None:
+    if expected_id and cluster_id != expected_id:
+        raise ForeignClusterError(
+            f"the storage nodes now hold cluster {cluster_id}, but this process belongs to {expected_id}: restart it"
+        )

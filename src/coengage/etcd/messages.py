@@ -4,10 +4,15 @@ The gateway encodes bytes as base64 and 64-bit integers as strings, and omits fi
 """
 
 import base64
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
+from coengage.etcd.checksums import add_checksum, verify_checksum
+
 Message: TypeAlias = dict[str, Any]
+
+MAX_PAGE_SIZE = 500
 
 _COMPARE_TARGETS = {"create_revision": "CREATE", "mod_revision": "MOD"}
 _COMPARE_RESULTS = {"==": "EQUAL", "!=": "NOT_EQUAL", "<": "LESS", ">": "GREATER"}
@@ -32,11 +37,12 @@ class Range:
     revision: int = 0
     min_mod_revision: int = 0
     keys_only: bool = False
+    page_size: int = MAX_PAGE_SIZE  # Without a `limit`, the client reads all keys, at most this many per request.
 
     def encode(self) -> Message:
-        names = ("limit", "revision", "min_mod_revision", "keys_only")
+        names = ("revision", "min_mod_revision", "keys_only")
         options = {name: value for name in names if (value := getattr(self, name))}
-        return _encode_key_range(self.key, self.prefix, self.end) | options
+        return _encode_key_range(self.key, self.prefix, self.end) | options | {"limit": self.limit or self.page_size}
 
 
 @dataclass(frozen=True)
@@ -46,7 +52,11 @@ class Put:
     lease: int = 0
 
     def encode(self) -> Message:
-        return {"key": self.key.encode(), "value": self.value, "lease": str(self.lease)}
+        return {
+            "key": self.key.encode(),
+            "value": add_checksum(self.key.encode(), self.value),
+            "lease": str(self.lease),
+        }
 
 
 @dataclass(frozen=True)
@@ -61,7 +71,10 @@ class Delete:
 
 @dataclass(frozen=True)
 class Compare:
-    """A transaction's condition. A missing key has version and revisions 0, and fails every value comparison."""
+    """A transaction's condition. A missing key has version and revisions 0, and fails every value comparison.
+
+    A value comparison tests equality only, and a value that a release before 0.5.0 stored equals no operand.
+    """
 
     key: str
     target: Literal["value", "version", "create_revision", "mod_revision", "lease"]
@@ -70,11 +83,12 @@ class Compare:
     end: str | None = None  # If set, the condition applies to each key from `key` up to `end`, exclusive.
 
     def encode(self) -> Message:
+        operand = self.operand
         return {
             **_encode_key_range(self.key, False, self.end),
             "target": _COMPARE_TARGETS.get(self.target, self.target.upper()),
             "result": _COMPARE_RESULTS[self.operator],
-            self.target: self.operand if isinstance(self.operand, bytes) else str(self.operand),
+            self.target: add_checksum(self.key.encode(), operand) if isinstance(operand, bytes) else str(operand),
         }
 
 
@@ -114,22 +128,25 @@ def decode_revision(response: Message) -> int:
     return int(response.get("header", {}).get("revision", 0))
 
 
-def decode_range(response: Message, revision: int) -> RangeResult:
-    items = [
-        KeyValue(
-            base64.b64decode(item["key"]).decode(),
-            base64.b64decode(item.get("value", "")),
-            int(item["create_revision"]),
-            int(item["mod_revision"]),
-            int(item["version"]),
-            int(item.get("lease", 0)),
-        )
-        for item in response.get("kvs", ())
-    ]
-    return RangeResult(revision, items, response.get("more", False))
+def _decode_item(item: Message, read: Range, checksum_revision: float) -> KeyValue:
+    key, mod_revision = base64.b64decode(item.get("key", "")), int(item.get("mod_revision", 0))
+    value = b""
+    if not read.keys_only:
+        stored_value = base64.b64decode(item.get("value", ""))
+        value = verify_checksum(key, stored_value, is_required=mod_revision >= checksum_revision)
+    create_revision, version = int(item.get("create_revision", 0)), int(item.get("version", 0))
+    lease = int(item.get("lease", 0))
+    return KeyValue(key.decode(errors="replace"), value, create_revision, mod_revision, version, lease)
 
 
-def decode_txn(response: Message) -> TxnResult:
-    revision = decode_revision(response)
-    ranges = [item["response_range"] for item in response.get("responses", ()) if "response_range" in item]
-    return TxnResult(response.get("succeeded", False), revision, [decode_range(item, revision) for item in ranges])
+def decode_txn(
+    response: Message, success: Sequence[Operation], failure: Sequence[Operation], checksum_revision: float
+) -> TxnResult:
+    """Raise DamagedValueError for a wrong checksum, or a missing one in a value written since `checksum_revision`."""
+    result = TxnResult(response.get("succeeded", False), decode_revision(response), [])
+    for operation, reply in zip(success if result.succeeded else failure, response.get("responses", ()), strict=True):
+        if isinstance(operation, Range):
+            page = reply["response_range"]
+            items = [_decode_item(item, operation, checksum_revision) for item in page.get("kvs", ())]
+            result.ranges.append(RangeResult(result.revision, items, page.get("more", False)))
+    return result

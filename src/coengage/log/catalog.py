@@ -1,13 +1,12 @@
 """The log's keys in etcd, and reads of the committed segments."""
 
 from collections.abc import Iterable
-from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
 
 from coengage.core.errors import CorruptFileError
-from coengage.etcd.client import MAX_PAGE_SIZE, EtcdClient, KeyValue, Range, get_prefix_end
+from coengage.etcd.client import EtcdClient, KeyValue, Range, get_prefix_end
 from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 
@@ -53,18 +52,11 @@ async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
     # etcd loads a whole range to filter it by revision. A merged segment's name has a revision above its offsets.
     starts = [(written_prefix, "", after_revision and after_revision + 1), (merged_prefix, f"{after_revision:012d}", 0)]
     reads = [
-        Range(prefix + start, end=get_prefix_end(prefix), limit=MAX_PAGE_SIZE, min_mod_revision=min_revision)
+        Range(prefix + start, end=get_prefix_end(prefix), min_mod_revision=min_revision)
         for prefix, start, min_revision in starts
     ]
     result = await etcd.txn([], reads)
-    items: list[KeyValue] = []
-    for read, first_page in zip(reads, result.ranges, strict=True):
-        page = first_page
-        items += page.items
-        while page.more:
-            (page,) = (await etcd.txn([], [replace(read, key=f"{items[-1].key}\0", revision=result.revision)])).ranges
-            items += page.items
-    return decode_catalog(result.revision, items)
+    return decode_catalog(result.revision, (item for read in result.ranges for item in read.items))
 
 
 async def count_segments(etcd: EtcdClient, name_prefix: str = "") -> int:

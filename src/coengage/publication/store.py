@@ -8,8 +8,9 @@ from typing import TypeVar
 import msgspec
 
 from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
-from coengage.etcd.client import EtcdClient, Put, Range, RangeResult
+from coengage.etcd.client import EtcdClient, Put, Range, RangeResult, get_prefix_end
 from coengage.publication.records import Publication, ServerReport, Snapshot
 
 Record = TypeVar("Record")
@@ -28,6 +29,8 @@ MARK_CHANGED = Put("/publication/changed", b"")
 
 FORMAT_VERSION = 1
 MANIFEST_CHUNK_BYTES = 256 << 10
+_CHUNKS_PER_PAGE = 8
+_EXPORT_PART = "export/"  # The keys of the export files' chunks, which sort after those of the rest of a manifest.
 
 
 def encode_record(record: object) -> bytes:
@@ -52,12 +55,18 @@ def get_mod_revision(result: RangeResult) -> int:
 
 def encode_manifest(manifest: Manifest, *, is_partial: bool = False) -> list[Put]:
     """Return the writes that store `manifest`, each small enough for a transaction of its own."""
-    data = zlib.compress(manifest.model_dump_json().encode())
     name = _PARTIAL_NAME_PREFIX + uuid.uuid4().hex if is_partial else manifest.build_id
-    return [
-        Put(f"{MANIFESTS_PREFIX}{name}/{start:012}", data[start : start + MANIFEST_CHUNK_BYTES])
-        for start in range(0, len(data), MANIFEST_CHUNK_BYTES)
-    ]
+    serving_part = manifest.model_copy(update={"export_files": []}).model_dump_json().encode()
+    writes = _encode_chunks(f"{MANIFESTS_PREFIX}{name}/", serving_part)
+    if manifest.export_files:
+        writes += _encode_chunks(f"{MANIFESTS_PREFIX}{name}/{_EXPORT_PART}", encode_record(manifest.export_files))
+    return writes
+
+
+def _encode_chunks(prefix: str, content: bytes) -> list[Put]:
+    data = zlib.compress(content)
+    starts = range(0, len(data), MANIFEST_CHUNK_BYTES)
+    return [Put(f"{prefix}{start:012}", data[start : start + MANIFEST_CHUNK_BYTES]) for start in starts]
 
 
 async def list_partial_manifests(etcd: EtcdClient) -> set[str]:
@@ -66,11 +75,19 @@ async def list_partial_manifests(etcd: EtcdClient) -> set[str]:
     return {item.key.removeprefix(MANIFESTS_PREFIX).partition("/")[0] for item in chunks.items}
 
 
-async def read_manifest(etcd: EtcdClient, build_id: str) -> Manifest:
-    result = await etcd.range(f"{MANIFESTS_PREFIX}{build_id}/", prefix=True)
-    if not result.items:
+async def read_manifest(etcd: EtcdClient, build_id: str, *, with_export_files: bool = True) -> Manifest:
+    """Without `with_export_files`, `export_files` may be empty. They are four fifths of a manifest."""
+    prefix = f"{MANIFESTS_PREFIX}{build_id}/"
+    export_prefix = prefix + _EXPORT_PART
+    end = get_prefix_end(prefix) if with_export_files else export_prefix
+    if not (items := (await etcd.range(prefix, end=end, page_size=_CHUNKS_PER_PAGE)).items):
         raise UnavailableError(f"the manifest of build_id={build_id} was removed")
-    return Manifest.model_validate_json(zlib.decompress(b"".join(item.value for item in result.items)))
+    serving_data = b"".join(item.value for item in items if item.key < export_prefix)
+    manifest = Manifest.model_validate_json(zlib.decompress(serving_data))
+    if export_data := b"".join(item.value for item in items if item.key > export_prefix):
+        export_files = decode_record(zlib.decompress(export_data), list[FileReference])
+        return manifest.model_copy(update={"export_files": export_files})
+    return manifest
 
 
 class SnapshotReader:

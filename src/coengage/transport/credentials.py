@@ -1,52 +1,95 @@
-"""Creates a cluster's certificate authority and node certificate."""
+"""Creates the certificates of a cluster's internal ports and public ports."""
 
 import datetime
 import ipaddress
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, load_pem_private_key
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from coengage.core.files import write_atomically
 from coengage.transport.security import TlsFiles
 
-_AUTHORITY_NAME = "CN=coengage authority"
 # Neither expiry nor a wrong clock may stop a cluster.
 _VALID_FROM = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
 _VALID_UNTIL = datetime.datetime(2100, 1, 1, tzinfo=datetime.UTC)
 
 
+class CertifiedKey(NamedTuple):
+    certificate: x509.Certificate
+    key: ec.EllipticCurvePrivateKey
+
+    @staticmethod
+    def read_files(certificate_path: Path, key_path: Path) -> "CertifiedKey":
+        key = load_pem_private_key(key_path.read_bytes(), password=None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        return CertifiedKey(x509.load_pem_x509_certificate(certificate_path.read_bytes()), key)
+
+    def write_files(self, certificate_path: Path, key_path: Path | None) -> None:
+        write_atomically(certificate_path, [self.certificate.public_bytes(Encoding.PEM)])
+        if key_path:
+            write_atomically(key_path, [self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())])
+
+
 def write_credentials(directory: Path, storage_hosts: Iterable[str]) -> None:
-    """Write new credentials. The authority's key is discarded, so that it can certify nobody else."""
-    authority_key, node_key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
-    authority = _start_certificate(_AUTHORITY_NAME, authority_key, is_authority=True)
+    """Write new internal credentials, the node key last. The authority's key is discarded, so it certifies no other."""
+    files, authority = TlsFiles.from_directory(directory), create_authority("CN=coengage authority")
+    authority.write_files(files.authority, None)
     # etcd checks a peer's name and source address against its certificate.
-    names = [_encode_host(host) for host in sorted({*storage_hosts, "127.0.0.1"})]
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    node = (
-        _start_certificate("O=coengage node", node_key, is_authority=False)
-        .add_extension(x509.SubjectAlternativeName(names), critical=False)
-        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+    node = _issue_certificate(authority, "O=coengage node", {*storage_hosts, "127.0.0.1"}, usages)
+    node.write_files(files.certificate, files.key)
+
+
+def create_authority(name: str) -> CertifiedKey:
+    key, subject = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string(name)
+    usage = x509.KeyUsage(
+        digital_signature=False, content_commitment=False, key_encipherment=False, data_encipherment=False,
+        key_agreement=False, key_cert_sign=True, crl_sign=False, encipher_only=False, decipher_only=False,
+    )  # fmt: skip
+    builder = (
+        _start_certificate(subject, subject, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
     )
-    files = TlsFiles.from_directory(directory)
-    for path, builder in ((files.authority, authority), (files.certificate, node)):
-        write_atomically(path, [builder.sign(authority_key, hashes.SHA256()).public_bytes(Encoding.PEM)])
-    write_atomically(files.key, [node_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())])
+    return CertifiedKey(builder.sign(key, hashes.SHA256()), key)
 
 
-def _start_certificate(name: str, key: ec.EllipticCurvePrivateKey, *, is_authority: bool) -> x509.CertificateBuilder:
+def issue_public_certificate(authority: CertifiedKey, hosts: Iterable[str]) -> CertifiedKey:
+    return _issue_certificate(authority, "O=coengage server", hosts, [ExtendedKeyUsageOID.SERVER_AUTH])
+
+
+def _issue_certificate(
+    authority: CertifiedKey, name: str, hosts: Iterable[str], usages: list[x509.ObjectIdentifier]
+) -> CertifiedKey:
+    key = ec.generate_private_key(ec.SECP256R1())
+    builder = (
+        _start_certificate(x509.Name.from_rfc4514_string(name), authority.certificate.subject, key)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName(map(_encode_host, sorted(set(hosts)))), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        # Python 3.13 and later refuse a chain without key identifiers.
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.key.public_key()), critical=False)
+    )
+    return CertifiedKey(builder.sign(authority.key, hashes.SHA256()), key)
+
+
+def _start_certificate(
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
     return x509.CertificateBuilder(
-        issuer_name=x509.Name.from_rfc4514_string(_AUTHORITY_NAME),
-        subject_name=x509.Name.from_rfc4514_string(name),
+        issuer_name=issuer,
+        subject_name=subject,
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
         not_valid_before=_VALID_FROM,
         not_valid_after=_VALID_UNTIL,
-    ).add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
 
 
 def _encode_host(host: str) -> x509.GeneralName:

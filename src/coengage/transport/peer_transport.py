@@ -1,6 +1,7 @@
-"""Authenticated TCP connections between nodes: an HMAC challenge in both directions, or mutual TLS.
+"""TCP connections between the nodes of one cluster, authenticated by an HMAC challenge or by mutual TLS.
 
-The challenge runs once per connection, so data costs the same as on plain TCP. The connecting side must send first.
+One handshake per connection compares the cluster identities and runs the challenge, so data costs the same as on plain
+TCP. The connecting side must send first.
 """
 
 import asyncio
@@ -9,10 +10,12 @@ import hashlib
 import hmac
 import secrets
 import socket
+import struct
 from collections.abc import Callable, Generator
 from typing import Any, TypeAlias, TypeVar, cast
 
 from coengage.config import Config
+from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.transport.security import create_tls_context, get_tls_files
 
 ApplicationProtocol = TypeVar("ApplicationProtocol", bound=asyncio.BaseProtocol)
@@ -21,56 +24,43 @@ _ProtocolFactory: TypeAlias = Callable[[], asyncio.BaseProtocol]
 _Exchange: TypeAlias = Generator[int, bytes, None]
 
 HANDSHAKE_TIMEOUT = 10.0
-_GREETING = b"coengage-peer-1\n"
+_GREETING = b"coengage-peer-2\n"
 _NONCE_SIZE = 16
 _SIGNATURE_SIZE = 32
+_HELLO = struct.Struct(f"{len(_GREETING)}s{_NONCE_SIZE}s32s32s")  # Greeting, nonce, cluster ID and origin.
 
 
-def _compute_signature(key: bytes, side: str, server_address: tuple[str, int], nonces: bytes) -> bytes:
-    # The server's address prevents a process on another port from relaying the handshake.
-    return hmac.digest(key, f"{side} {server_address[0]}:{server_address[1]} ".encode() + nonces, "sha256")
+def create_hello() -> bytes:
+    fields = (field.encode() for field in process_membership.identity)
+    return _HELLO.pack(_GREETING, secrets.token_bytes(_NONCE_SIZE), *fields)
+
+
+def _decode_identity(hello: bytes) -> ClusterIdentity:
+    return ClusterIdentity(*(field.rstrip(b"\0").decode("latin-1") for field in _HELLO.unpack_from(hello)[2:]))
 
 
 def _check_message(received: bytes, expected: bytes) -> None:
     if not hmac.compare_digest(received, expected):
-        raise PermissionError("peer authentication failed: the nodes have different secrets")
+        raise PermissionError("the nodes have different secrets")
 
 
-def _run_client_exchange(key: bytes, transport: asyncio.Transport) -> _Exchange:
-    address, nonces = transport.get_extra_info("peername"), secrets.token_bytes(_NONCE_SIZE)
-    transport.write(_GREETING + nonces)
-    reply = yield _NONCE_SIZE + _SIGNATURE_SIZE
-    nonces += reply[:_NONCE_SIZE]
-    _check_message(reply[_NONCE_SIZE:], _compute_signature(key, "server", address, nonces))
-    transport.write(_compute_signature(key, "client", address, nonces))
-    _check_message((yield len(_GREETING)), _GREETING)
-
-
-def _run_server_exchange(key: bytes, transport: asyncio.Transport) -> _Exchange:
-    address, nonce = transport.get_extra_info("sockname"), secrets.token_bytes(_NONCE_SIZE)
-    request = yield len(_GREETING) + _NONCE_SIZE
-    _check_message(request[: len(_GREETING)], _GREETING)
-    nonces = request[len(_GREETING) :] + nonce
-    transport.write(nonce + _compute_signature(key, "server", address, nonces))
-    _check_message((yield _SIGNATURE_SIZE), _compute_signature(key, "client", address, nonces))
-    transport.write(_GREETING)
-
-
-class _HandshakeProtocol(asyncio.Protocol):
+class _Handshake(asyncio.Protocol):
     """Runs one side of the exchange, then passes the transport to the application's protocol."""
 
-    def __init__(
-        self, key: bytes, run_exchange: Callable[[bytes, asyncio.Transport], _Exchange], factory: Callable[[], Any]
-    ) -> None:
-        self._key, self._run_exchange, self._factory = key, run_exchange, factory
+    def __init__(self, key: bytes | None, factory: Callable[[], Any], *, is_server: bool, needs_id: bool) -> None:
+        """Without `key`, signatures prove nothing. With `needs_id`, a peer without a cluster ID is refused."""
+        self._key, self._factory, self._needs_id = key, factory, needs_id
+        self._exchange = self._run_server_exchange() if is_server else self._run_client_exchange()
+        self._server_address_name = "sockname" if is_server else "peername"
         self._buffer = b""
+        self.peer_identity: ClusterIdentity | None = None  # Set once the peer is authenticated.
+        self.failure_cause = "the peer closed the connection or did not answer"
         # The application's protocol, or None if the handshake failed.
         self.result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self._transport.abort)
-        self._exchange = self._run_exchange(self._key, self._transport)
         self._expected_size = next(self._exchange)
 
     def data_received(self, data: bytes) -> None:
@@ -80,7 +70,9 @@ class _HandshakeProtocol(asyncio.Protocol):
         message, self._buffer = self._buffer, b""
         try:
             self._expected_size = self._exchange.send(message)
-        except PermissionError:
+        except PermissionError as error:
+            self.failure_cause = str(error)
+            self.result.set_result(None)
             self._transport.abort()
         except StopIteration:
             self._switch_protocol()
@@ -89,6 +81,39 @@ class _HandshakeProtocol(asyncio.Protocol):
         self._timer.cancel()
         if not self.result.done():
             self.result.set_result(None)
+
+    def _run_client_exchange(self) -> _Exchange:
+        self._transport.write(client_hello := create_hello())
+        reply = yield _HELLO.size + _SIGNATURE_SIZE
+        transcript = client_hello + reply[: _HELLO.size]
+        _check_message(reply[_HELLO.size :], self._compute_signature("server", transcript))
+        self._check_identity(reply)
+        self._transport.write(self._compute_signature("client", transcript))
+        _check_message((yield len(_GREETING)), _GREETING)
+
+    def _run_server_exchange(self) -> _Exchange:
+        client_hello = yield _HELLO.size
+        _check_message(client_hello[: len(_GREETING)], _GREETING)
+        server_hello = create_hello()
+        transcript = client_hello + server_hello
+        self._transport.write(server_hello + self._compute_signature("server", transcript))
+        _check_message((yield _SIGNATURE_SIZE), self._compute_signature("client", transcript))
+        self._check_identity(client_hello)
+        self._transport.write(_GREETING)
+
+    def _compute_signature(self, side: str, transcript: bytes) -> bytes:
+        if self._key is None:
+            return bytes(_SIGNATURE_SIZE)
+        # The server's address prevents a process on another port from relaying the handshake.
+        server_address = self._transport.get_extra_info(self._server_address_name)
+        return hmac.digest(self._key, f"{side} {server_address} ".encode() + transcript, "sha256")
+
+    def _check_identity(self, hello: bytes) -> None:
+        own_identity, self.peer_identity = process_membership.identity, _decode_identity(hello)
+        if own_identity.conflicts_with(self.peer_identity):
+            raise PermissionError(f"the peer belongs to another cluster: {self.peer_identity}, expected {own_identity}")
+        if self._needs_id and not self.peer_identity.cluster_id:
+            raise PermissionError("the peer has not joined a cluster yet")
 
     def _switch_protocol(self) -> None:
         self._timer.cancel()
@@ -101,9 +126,10 @@ class _HandshakeProtocol(asyncio.Protocol):
 
 
 class PeerTransport:
-    """Opens and accepts connections. Without `security.secrets_directory`, they are plain TCP."""
+    """Opens and accepts connections. Without `security.secrets_directory`, they are not authenticated."""
 
     def __init__(self, config: Config) -> None:
+        self._storage_nodes = config.cluster.storage_nodes
         self._key = self._client_context = self._server_context = None
         files = get_tls_files(config)
         if files and config.security.encrypt_data:
@@ -115,21 +141,21 @@ class PeerTransport:
     async def connect(
         self, protocol_factory: Callable[[], ApplicationProtocol], host: str, port: int
     ) -> ApplicationProtocol:
-        loop = asyncio.get_running_loop()
-        if self._key is None:
-            _, protocol = await loop.create_connection(
-                protocol_factory, host, port, family=socket.AF_INET, ssl=self._client_context
-            )
-            return protocol
-        handshake = _HandshakeProtocol(self._key, _run_client_exchange, protocol_factory)
-        transport, _ = await loop.create_connection(lambda: handshake, host, port, family=socket.AF_INET)
+        _, handshake = await self._run_handshake(protocol_factory, host, port)
+        if (protocol := handshake.result.result()) is None:
+            raise PermissionError(f"the handshake with {host}:{port} failed: {handshake.failure_cause}")
+        return protocol
+
+    async def read_identity(self, address: str, timeout: float) -> ClusterIdentity | None:
+        """Return the identity of the node at `address`, of whichever cluster, or None if it does not answer."""
+        host, _, port = address.rpartition(":")
         try:
-            if await handshake.result is None:
-                raise PermissionError(f"peer authentication with {host}:{port} failed or timed out")
-        except BaseException:
-            transport.abort()
-            raise
-        return handshake.result.result()
+            async with asyncio.timeout(timeout):
+                transport, handshake = await self._run_handshake(asyncio.Protocol, host, int(port))
+        except OSError:
+            return None
+        transport.abort()
+        return handshake.peer_identity
 
     async def listen(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> asyncio.Server:
         return await asyncio.get_running_loop().create_server(
@@ -142,7 +168,21 @@ class PeerTransport:
             self._wrap_server_factory(protocol_factory), sock, ssl=self._server_context
         )
 
+    async def _run_handshake(
+        self, protocol_factory: _ProtocolFactory, host: str, port: int
+    ) -> tuple[asyncio.Transport, _Handshake]:
+        # An empty storage node must be reachable before a quorum exists from which it can learn the ID.
+        needs_id = bool(process_membership.identity.cluster_id) and f"{host}:{port}" not in self._storage_nodes
+        handshake = _Handshake(self._key, protocol_factory, is_server=False, needs_id=needs_id)
+        transport, _ = await asyncio.get_running_loop().create_connection(
+            lambda: handshake, host, port, family=socket.AF_INET, ssl=self._client_context
+        )
+        try:
+            await handshake.result
+        except BaseException:
+            transport.abort()
+            raise
+        return transport, handshake
+
     def _wrap_server_factory(self, protocol_factory: _ProtocolFactory) -> _ProtocolFactory:
-        if self._key is None:
-            return protocol_factory
-        return functools.partial(_HandshakeProtocol, self._key, _run_server_exchange, protocol_factory)
+        return functools.partial(_Handshake, self._key, protocol_factory, is_server=True, needs_id=False)

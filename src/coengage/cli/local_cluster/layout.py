@@ -12,6 +12,8 @@ from coengage.config import Config
 from coengage.config.cluster import PORTS_PER_NODE, Role
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import write_atomically
+from coengage.transport.credentials import write_credentials
+from coengage.transport.security import TlsFiles
 
 PORT_COUNT = 200
 _STATE_FILE_NAME = "storage.json"
@@ -56,6 +58,16 @@ def is_storage_bootstrapped(options: LocalClusterOptions) -> bool:
 def write_storage_state(options: LocalClusterOptions, *, is_bootstrapped: bool) -> None:
     state = _StorageState(options.storage_nodes, is_bootstrapped)
     write_atomically(options.data_directory / _STATE_FILE_NAME, [msgspec.json.encode(state)])
+
+
+def add_credentials(config: Config, data_directory: Path) -> Config:
+    """Return `config` with secrets that keep other local users from the internal ports, unless it has its own."""
+    if config.security.secrets_directory:
+        return config
+    directory = data_directory.absolute() / "secrets"
+    if not TlsFiles.from_directory(directory).key.exists():
+        write_credentials(directory, [config.node.host])
+    return override_config(config, security={"secrets_directory": directory})
 
 
 def plan_nodes(options: LocalClusterOptions, base: Config, socket_directory: Path) -> list[tuple[Role, Config]]:

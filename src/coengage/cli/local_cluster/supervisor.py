@@ -18,14 +18,15 @@ import click
 
 from coengage.cli.local_cluster.layout import (
     LocalClusterOptions,
+    add_credentials,
     is_storage_bootstrapped,
     plan_nodes,
     write_storage_state,
 )
 from coengage.cli.local_cluster.process import NodeProcess
-from coengage.cli.node_files import lock_directory
 from coengage.config import load_config
 from coengage.config.cluster import PORTS_PER_NODE
+from coengage.core.directory_owner import lock_directory
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
@@ -45,8 +46,9 @@ _MIN_SECONDS_BETWEEN_STARTS = 2.0
 def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
     """Yield once the cluster accepts events, and stop it afterwards."""
     config = load_config(options.config_path)
-    check_credentials(config, "server")
     with lock_directory(options.data_directory), tempfile.TemporaryDirectory(prefix="coengage-") as socket_directory:
+        config = add_credentials(config, options.data_directory)
+        check_credentials(config, "server")
         nodes = plan_nodes(options, config, Path(socket_directory))
         for port in range(options.port, nodes[-1][1].node.port + PORTS_PER_NODE):
             bind_port(config.node.host, port).close()

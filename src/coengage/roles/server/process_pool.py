@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 
 import structlog
 
+from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.roles.server.control_channel import ControlChannel, Handlers
 from coengage.roles.server.request_process import ProcessSettings
@@ -40,6 +41,8 @@ class ProcessPool:
         async with asyncio.TaskGroup() as tasks:
             for process_index in range(self._settings.config.serving.processes):
                 tasks.create_task(self._supervise_process(process_index, create_handlers))
+            await process_membership.wait_until_joined()
+            await self._broadcast("set_identity", process_membership.identity)
 
     async def load_version(self, files: VersionLocation) -> None:
         """Return when every process that accepts connections has loaded the version."""
@@ -96,6 +99,7 @@ class ProcessPool:
         self._channels.add(channel)
         await asyncio.gather(
             channel.call("configure", self._settings, process_index),
+            channel.call("set_identity", process_membership.identity),
             channel.call("set_routes", self._routes),
             *(channel.call("load_version", files) for files in self._versions.values()),
             channel.call("start_serving"),

@@ -18,6 +18,7 @@ import uvloop
 from coengage.config import Config
 from coengage.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
+from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
 from coengage.retrieval.warmup import compile_event_loop_kernels, compile_kernels
@@ -88,6 +89,7 @@ class RequestProcess:
     def __init__(self) -> None:
         methods = (
             self.configure,
+            self.set_identity,
             self.set_routes,
             self.load_version,
             self.warm_version,
@@ -121,6 +123,9 @@ class RequestProcess:
         self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
         self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
         self._failover_acceptor = Acceptor(settings.failover_listener, process_index, self._serve_lagging_peer)
+
+    async def set_identity(self, identity: ClusterIdentity) -> None:
+        process_membership.identity = identity
 
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)

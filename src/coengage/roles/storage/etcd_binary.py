@@ -11,17 +11,15 @@ from pathlib import Path
 
 import filelock
 import platformdirs
-import structlog
 
 from coengage.config import Config
 from coengage.core.errors import CoengageError, InvalidInputError
 from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT
 
-# Earlier versions lack learners and our flags, and 3.5.0 to 3.5.2 can lose applied writes in a crash.
-# 3.7 starts from the last snapshot in its log, so it cannot replay from an older checkpoint.
-_SUPPORTED_VERSIONS = ">=3.4.16,!=3.5.0,!=3.5.1,!=3.5.2,<3.7"
-
-logger = structlog.get_logger(__name__)
+# etcd 3.4 added learners. The excluded versions can answer a linearizable read with stale data after a process pause
+# (https://github.com/etcd-io/etcd/issues/20418). Each range is from its first version to its second, exclusive.
+_UNSUPPORTED_RANGES = [((), (3, 4, 0)), ((3, 4, 20), (3, 4, 42)), ((3, 5, 0), (3, 5, 28)), ((3, 6, 0), (3, 6, 9))]
+_SUPPORTED_VERSIONS = ">=3.4,<3.4.20|>=3.4.42,<3.5|>=3.5.28,<3.6|>=3.6.9"
 
 
 def find_etcd(config: Config) -> Path:
@@ -34,7 +32,7 @@ def find_etcd(config: Config) -> Path:
         return configured_path
     if (system_path := shutil.which("etcd")) and _is_supported_etcd(Path(system_path)):
         return Path(system_path)
-    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS},<3.6")  # Later versions are untested.
+    return install_program("etcd", "etcd 3.4.16")
 
 
 def _is_supported_etcd(path: Path) -> bool:
@@ -44,9 +42,7 @@ def _is_supported_etcd(path: Path) -> bool:
         return False
     match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     version = tuple(map(int, match.groups())) if match else ()
-    if version[:2] == (3, 6):
-        logger.warning("this etcd version is untested: 3.4 and 3.5 are tested", path=str(path), version=version)
-    return (3, 4, 16) <= version < (3, 5, 0) or (3, 5, 3) <= version < (3, 7)
+    return not any(start <= version < end for start, end in _UNSUPPORTED_RANGES)
 
 
 def install_program(name: str, package_spec: str) -> Path:

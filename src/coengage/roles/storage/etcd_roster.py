@@ -11,8 +11,9 @@ import xxhash
 
 from coengage.config import Config
 from coengage.core.errors import CorruptFileError, UnavailableError
-from coengage.etcd.client import MAX_PAGE_SIZE, Compare, EtcdClient, Put, Range, ResponseTooLargeError
-from coengage.etcd.messages import Message
+from coengage.etcd.client import Compare, EtcdClient, Put, Range
+from coengage.etcd.gateway import ResponseTooLargeError
+from coengage.etcd.messages import MAX_PAGE_SIZE, Message
 from coengage.roles.storage.etcd_process import get_peer_url
 from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET
 

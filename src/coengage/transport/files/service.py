@@ -18,6 +18,7 @@ from aiohttp.typedefs import Handler
 from coengage.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_file_checksum
+from coengage.core.identity import process_membership
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.tasks import cancel_tasks
 from coengage.transport.addresses import bind_port
@@ -31,6 +32,7 @@ _MAX_QUERY_BYTES = 1 << 30
 # Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
 _RANGE_THREAD_COUNT = 2
 _REMEMBERED_PREFIX_COUNT = 16
+_JOIN_TIMEOUT = 2.0
 _MAX_REPAIR_COUNT = 16
 _MIN_REPAIR_INTERVAL = 5.0  # Per file, because many readers report the same one.
 
@@ -49,7 +51,9 @@ class FileService:
         self._deleted_prefixes: deque[str] = deque(maxlen=_REMEMBERED_PREFIX_COUNT)
         self._uploads: dict[asyncio.Task[None], str] = {}  # The file name of each pending upload's connection.
         self._repairs: dict[str, asyncio.Task[None]] = {}  # By file name.
-        self.application = web.Application(middlewares=[_convert_errors], client_max_size=_MAX_QUERY_BYTES)
+        self.application = web.Application(
+            middlewares=[_convert_errors, _delay_changes_until_joined], client_max_size=_MAX_QUERY_BYTES
+        )
         self.application.add_routes(
             [
                 web.put("/v1/files/{name:.+}", self._put_file),
@@ -192,6 +196,14 @@ async def _decode_request(request: web.Request, body_type: Any) -> Any:
 
 def _encode_response(value: object) -> web.Response:
     return web.Response(body=msgspec.msgpack.encode(value))
+
+
+@web.middleware
+async def _delay_changes_until_joined(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Until the node has joined, its directories may hold another cluster's files."""
+    if request.method in ("PUT", "DELETE") and request.path.startswith(("/v1/files", "/v1/replicas")):
+        await process_membership.wait_until_joined(_JOIN_TIMEOUT)
+    return await handler(request)
 
 
 @web.middleware

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from coengage.core.array_file import Arrays, decode_arrays, map_file
+from coengage.core.directory_owner import OWNERSHIP_FILE_NAMES
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, write_atomically
 from coengage.core.rows import Buffer, Rows
@@ -124,6 +125,6 @@ class FileStore:
             for directory, _, file_names in os.walk(root, topdown=False):
                 base = "".join(f"{part}/" for part in (root_name / Path(directory).relative_to(root)).parts)
                 is_mount_point = base[:-1] in ("", *self._mounts)
-                for entry in file_names if is_mount_point else (*file_names, ""):
+                for entry in set(file_names).difference(OWNERSHIP_FILE_NAMES) if is_mount_point else (*file_names, ""):
                     if (base + entry).startswith(prefix):
                         yield base + entry, Path(directory, entry)

@@ -1,0 +1,194 @@
+"""Runs a node as a member of one cluster, on directories that belong to it. See journal/cluster-identity.md."""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any, NoReturn, TypeAlias
+
+import msgspec
+import structlog
+
+from coengage.cli.node_directories import (
+    check_merged_location,
+    get_merged_directory,
+    list_stored_names,
+    quarantine_data,
+    read_storage_owner,
+    restore_owner_files,
+)
+from coengage.config import Config
+from coengage.config.cluster import Role
+from coengage.core.directory_owner import DirectoryOwner, lock_directory, read_owner, write_owner
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.identity import UNKNOWN_IDENTITY, ClusterIdentity, process_membership
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.cluster_creation import propose_cluster
+from coengage.etcd.cluster_record import CLUSTER_RECORD_KEY, ClusterRecord, ForeignClusterError, check_storage_list
+from coengage.log.catalog import SEGMENTS_PREFIX
+from coengage.log.segment import MERGED_DIRECTORY
+from coengage.publication.store import MANIFESTS_PREFIX
+from coengage.transport.peer_transport import PeerTransport
+
+RunNode: TypeAlias = Callable[[Config], Coroutine[Any, Any, None]]
+
+_RETRY_INTERVAL = 0.05
+_PEER_POLL_INTERVAL = 0.5
+_OWNER_CHECK_INTERVAL = 5.0
+_PEER_TIMEOUT = 2.0
+
+logger = structlog.get_logger(__name__)
+
+
+class _ForeignDiskError(Exception):
+    """A storage node's data is another node's or cluster's, and the other storage nodes are a majority without it."""
+
+
+async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
+    """Run the node at once. Its etcd requests and its peers' file changes wait until its directories are claimed."""
+    if role == "storage":
+        await _run_storage_member(config, run_node)
+    process_membership.is_joining = True
+    async with asyncio.TaskGroup() as tasks:
+        claim = tasks.create_task(_claim_recomputable_data(config))
+        await run_node(config)
+        claim.cancel()
+
+
+async def _claim_recomputable_data(config: Config) -> None:
+    """Join whichever cluster the storage nodes hold, and quarantine any files of another one."""
+    directory = config.node.data_directory
+    async with EtcdClient(config, config.cluster.storage_nodes) as etcd:
+        record = await _wait_for_record(etcd, config)
+        if owner := read_owner(directory):
+            is_foreign = owner.identity != record.identity
+        else:
+            build_ids = {name.partition("/")[0] for name in list_stored_names(directory / "files") if "/" in name}
+            is_foreign = not await _matches_cluster(etcd, MANIFESTS_PREFIX, {f"{name}/" for name in build_ids})
+    if (directory / "etcd").exists():
+        raise ForeignClusterError(f"node.data_directory={directory} belongs to a storage node")
+    if is_foreign:
+        quarantine_data(directory)
+    await _hold_directories({directory: DirectoryOwner(record.identity)})
+
+
+async def _run_storage_member(config: Config, run_node: RunNode) -> NoReturn:
+    if config.node.address not in config.cluster.storage_nodes:
+        raise InvalidInputError(f"cluster.storage_nodes does not list this node's address {config.node.address}")
+    merged_directory = get_merged_directory(config)
+    with lock_directory(merged_directory) if merged_directory else contextlib.nullcontext():
+        while True:
+            try:
+                await _run_storage_node(config, run_node)
+            except* _ForeignDiskError:
+                quarantine_data(config.node.data_directory)
+
+
+async def _run_storage_node(config: Config, run_node: RunNode) -> None:
+    directory, own_index = config.node.data_directory, config.cluster.storage_nodes.index(config.node.address)
+    owner = read_storage_owner(directory)
+    process_membership.identity, process_membership.is_joining = owner.identity if owner else UNKNOWN_IDENTITY, True
+    if owner and owner.storage_nodes:
+        check_storage_list(config, owner.storage_nodes, f"node.data_directory={directory}")
+        if owner.storage_index != own_index:
+            logger.error(
+                "the data directory belongs to another storage node: waiting for a majority of the others",
+                owner=owner.storage_nodes[owner.storage_index or 0],
+            )
+            await _watch_peers(config, lambda _: True)
+    check_merged_location(config, owner)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(run_node(config))
+        watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
+        owners = await _check_storage_data(config, owner, own_index)
+        watcher.cancel()
+        await _hold_directories(owners)
+
+
+async def _check_storage_data(
+    config: Config, owner: DirectoryOwner | None, own_index: int
+) -> dict[Path, DirectoryOwner]:
+    """Return the owner to write to each directory, or raise an error if one belongs to another cluster or node."""
+    directory, merged_directory = config.node.data_directory, get_merged_directory(config)
+    async with EtcdClient(config, config.cluster.storage_nodes) as etcd:
+        record = await _wait_for_record(etcd, config, proposed_origin=process_membership.identity.origin)
+        new_owner = DirectoryOwner(record.identity, record.storage_nodes, own_index)
+
+        async def is_own(current_owner: DirectoryOwner | None, root: Path, key_prefix: str) -> bool:
+            if current_owner is None:
+                return await _matches_cluster(etcd, key_prefix, await asyncio.to_thread(list_stored_names, root))
+            is_own_node = current_owner.storage_index in (own_index, None)
+            return is_own_node and not current_owner.identity.conflicts_with(record.identity)
+
+        if not await is_own(owner, directory / "files", SEGMENTS_PREFIX):
+            if await _read_majority_identity(config) == record.identity:
+                raise _ForeignDiskError
+            raise _create_refusal("node.data_directory", directory, record)
+        owners = {}
+        if merged_directory:
+            if not await is_own(
+                read_owner(merged_directory), merged_directory, f"{SEGMENTS_PREFIX}{MERGED_DIRECTORY}/"
+            ):
+                raise _create_refusal("log.merged_directory", merged_directory, record)
+            owners[merged_directory] = new_owner
+            new_owner = msgspec.structs.replace(new_owner, merged_directory=str(merged_directory))
+    return owners | {directory: new_owner}
+
+
+def _create_refusal(setting: str, directory: Path, record: ClusterRecord) -> ForeignClusterError:
+    return ForeignClusterError(
+        f"{directory} does not belong to this node of cluster {record.identity.cluster_id}: "
+        f"set another {setting}, or empty the directory if no cluster needs its files"
+    )
+
+
+async def _hold_directories(owners: dict[Path, DirectoryOwner]) -> NoReturn:
+    """Write the owner files, which completes the join. Then rewrite any that is lost or damaged."""
+    for directory, owner in owners.items():
+        await asyncio.to_thread(write_owner, directory, owner)
+    process_membership.identity, process_membership.is_joining = owner.identity, False
+    while True:
+        await asyncio.sleep(_OWNER_CHECK_INTERVAL)
+        await asyncio.to_thread(restore_owner_files, owners)
+
+
+async def _wait_for_record(etcd: EtcdClient, config: Config, proposed_origin: str | None = None) -> ClusterRecord:
+    """Return the cluster's record. A storage node passes `proposed_origin`, and helps to create the record."""
+    while True:
+        with contextlib.suppress(UnavailableError):
+            if item := await etcd.get(CLUSTER_RECORD_KEY):
+                record = msgspec.json.decode(item.value, type=ClusterRecord)
+                check_storage_list(config, record.storage_nodes, "the cluster")
+                return record
+            if proposed_origin is not None:
+                await propose_cluster(etcd, config, proposed_origin)
+        await asyncio.sleep(_RETRY_INTERVAL)
+
+
+async def _matches_cluster(etcd: EtcdClient, key_prefix: str, names: set[str]) -> bool:
+    """Return whether `names` is empty, or etcd lists one of them. Segment names and build IDs have a random part."""
+    while names:
+        with contextlib.suppress(UnavailableError):
+            items = (await etcd.range(key_prefix, prefix=True, keys_only=True)).items
+            keys = [item.key.removeprefix(key_prefix) for item in items]
+            return any(key in names or f"{key.partition('/')[0]}/" in names for key in keys)
+        await asyncio.sleep(_RETRY_INTERVAL)
+    return True
+
+
+async def _watch_peers(config: Config, is_foreign: Callable[[ClusterIdentity], bool]) -> NoReturn:
+    """Raise _ForeignDiskError once the other storage nodes are a majority with an identity that `is_foreign`."""
+    while not ((identity := await _read_majority_identity(config)) and is_foreign(identity)):
+        await asyncio.sleep(_PEER_POLL_INTERVAL)
+    raise _ForeignDiskError
+
+
+async def _read_majority_identity(config: Config) -> ClusterIdentity | None:
+    """Return the identity that a majority of the storage nodes reports, not counting this node."""
+    transport, peers = PeerTransport(config), set(config.cluster.storage_nodes) - {config.node.address}
+    counts = collections.Counter(
+        await asyncio.gather(*(transport.read_identity(peer, _PEER_TIMEOUT) for peer in peers))
+    )
+    del counts[UNKNOWN_IDENTITY]
+    return next((identity for identity, count in counts.items() if count >= config.cluster.majority), None)

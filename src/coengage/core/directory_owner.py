@@ -1,0 +1,67 @@
+"""The files that give a directory to one cluster, one storage node and one process."""
+
+import contextlib
+import fcntl
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from coengage.core.errors import CoengageError, CorruptFileError
+from coengage.core.files import compute_checksum, create_directory, write_atomically
+from coengage.core.identity import ClusterIdentity
+
+OWNER_FILE_NAME = "owner.json"
+LOCK_FILE_NAME = "lock"
+OWNERSHIP_FILE_NAMES = (OWNER_FILE_NAME, LOCK_FILE_NAME)
+
+
+class DirectoryOwner(msgspec.Struct, frozen=True):
+    identity: ClusterIdentity
+    storage_nodes: tuple[str, ...] = ()
+    storage_index: int | None = None  # A storage node's index in `storage_nodes`. Unlike its name, it never changes.
+    merged_directory: str | None = (
+        None  # Where a storage node keeps its merged segments, if log.merged_directory is set.
+    )
+    format_version: Literal[1] = 1
+
+
+class _OwnerFile(msgspec.Struct):
+    owner: msgspec.Raw
+    checksum: str
+
+
+def read_owner(directory: Path) -> DirectoryOwner | None:
+    """Return None if the owner file is missing or damaged."""
+    path = directory / OWNER_FILE_NAME
+    try:
+        content = msgspec.json.decode(path.read_bytes(), type=_OwnerFile)
+    except (FileNotFoundError, ValueError, msgspec.DecodeError):
+        return None
+    if compute_checksum([bytes(content.owner)]) != content.checksum:
+        return None
+    try:
+        return msgspec.json.decode(content.owner, type=DirectoryOwner)
+    except msgspec.DecodeError as error:
+        raise CorruptFileError(f"{path} has an unsupported format: {error}") from error
+
+
+def write_owner(directory: Path, owner: DirectoryOwner) -> None:
+    """An unchanged file is not rewritten, so that a node starts on a full disk."""
+    if read_owner(directory) != owner:
+        data = msgspec.json.encode(owner)
+        content = _OwnerFile(msgspec.Raw(data), compute_checksum([data]))
+        write_atomically(directory / OWNER_FILE_NAME, [msgspec.json.encode(content)])
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create `directory`, and raise CoengageError if another process has locked it."""
+    create_directory(directory.absolute())
+    with (directory / LOCK_FILE_NAME).open("a") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise CoengageError(f"directory {directory} is in use by another coengage process") from error
+        yield

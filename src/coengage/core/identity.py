@@ -1,0 +1,45 @@
+"""The cluster that this process belongs to. See journal/cluster-identity.md."""
+
+import asyncio
+import math
+import time
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from coengage.core.errors import UnavailableError
+
+NEW_ORIGIN = "new"
+_POLL_INTERVAL = 0.02
+
+
+class ClusterIdentity(NamedTuple):
+    """An empty field is unknown, and conflicts with no value."""
+
+    cluster_id: str = ""
+    # etcd's own cluster ID if a release before 0.5.0 created the cluster, else NEW_ORIGIN.
+    # It identifies the disks of such a release, which have no `cluster_id`.
+    origin: str = ""
+
+    def conflicts_with(self, other: "ClusterIdentity") -> bool:
+        return any(left and right and left != right for left, right in zip(self, other, strict=True))
+
+
+UNKNOWN_IDENTITY = ClusterIdentity()
+
+
+@dataclass
+class ProcessMembership:
+    """Only a node's processes change it. Any other process has an unknown identity, and never joins."""
+
+    identity: ClusterIdentity = UNKNOWN_IDENTITY
+    is_joining: bool = False  # No quorum has confirmed yet that the node's directories belong to its cluster.
+
+    async def wait_until_joined(self, timeout: float = math.inf) -> None:
+        deadline = time.monotonic() + timeout
+        while self.is_joining:
+            if time.monotonic() >= deadline:
+                raise UnavailableError("this node has not reached a quorum of the storage nodes since it started")
+            await asyncio.sleep(_POLL_INTERVAL)
+
+
+process_membership = ProcessMembership()

@@ -1,0 +1,37 @@
+"""The first quorum's creation of the cluster record, in a new cluster or after an upgrade."""
+
+import secrets
+import statistics
+
+import msgspec
+
+from coengage.config import Config
+from coengage.core.identity import NEW_ORIGIN, ClusterIdentity
+from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
+from coengage.etcd.cluster_record import CLUSTER_ID_KEY, CLUSTER_RECORD_KEY, ClusterRecord, get_storage_list
+
+LOG_ID_KEY = "/log/id"  # Before 0.5.0, the first backup created it. It becomes the cluster ID, so backups continue.
+_PROPOSALS_PREFIX = "/cluster/proposals/"  # + a storage node's address: a record with that node's list and origin.
+_HAS_NO_RECORD = Compare(CLUSTER_RECORD_KEY, "version", "==", 0)
+
+
+async def propose_cluster(etcd: EtcdClient, config: Config, origin: str) -> None:
+    """Vote for this storage node's list, and create the record if a majority has the same list."""
+    storage_list = get_storage_list(config)
+    proposal = msgspec.json.encode(ClusterRecord(ClusterIdentity(origin=origin), storage_list))
+    reads = [Range(_PROPOSALS_PREFIX, prefix=True), Range(LOG_ID_KEY)]
+    vote = Put(_PROPOSALS_PREFIX + config.node.address, proposal)
+    result = await etcd.txn([_HAS_NO_RECORD], [vote, *reads], idempotent=True)
+    if not result.succeeded:
+        return
+    proposals, existing_id = (read.items for read in result.ranges)
+    records = [msgspec.json.decode(item.value, type=ClusterRecord) for item in proposals]
+    origins = [record.identity.origin for record in records if record.storage_nodes == storage_list]
+    # etcd's member count keeps a node that lists only itself from being a majority.
+    member_count = len((await etcd.call("cluster/member/list", {}))["members"])
+    if len(origins) > max(member_count, len(storage_list)) // 2:
+        cluster_id = existing_id[0].value.decode() if existing_id else secrets.token_hex(16)
+        identity = ClusterIdentity(cluster_id, statistics.mode([*filter(None, origins)] or [NEW_ORIGIN]))
+        record = Put(CLUSTER_RECORD_KEY, msgspec.json.encode(ClusterRecord(identity, storage_list)))
+        writes = (record, Put(CLUSTER_ID_KEY, cluster_id.encode()), Delete(_PROPOSALS_PREFIX, prefix=True))
+        await etcd.txn([_HAS_NO_RECORD], writes, idempotent=True)
