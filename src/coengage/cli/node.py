@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import importlib
 import os
 import resource
@@ -28,6 +29,7 @@ SHUTDOWN_TIMEOUT = 10.0
 # Nodes are already parallel by tasks and processes.
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
+_PR_SET_PDEATHSIG = 1
 _ROLE_MODULES = {
     "storage": "coengage.roles.storage.node",
     "server": "coengage.roles.server.node",
@@ -45,6 +47,7 @@ _ROLE_MODULES = {
 def command(role: Role, config_path: Path, supervised: bool) -> None:
     """Run one node of a cluster that spans machines."""
     if supervised:
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGCONT)  # A paused node must resume to read its stdin.
         threading.Thread(target=_exit_with_supervisor, daemon=True).start()
     config = load_config(config_path)
     check_credentials(config, role)
