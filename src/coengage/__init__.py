@@ -3,14 +3,35 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+from coengage.core.errors import (
+    AuthenticationError,
+    BatchTooLargeError,
+    CoengageError,
+    InvalidEventError,
+    InvalidInputError,
+    OverloadError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 
 if TYPE_CHECKING:
     from coengage.client.async_client import AsyncClient
     from coengage.client.blocking_client import Client
     from coengage.recommender import Recommender
 
-__all__ = ["AsyncClient", "Client", "CoengageError", "InvalidInputError", "Recommender", "UnavailableError"]
+__all__ = [
+    "AsyncClient",
+    "AuthenticationError",
+    "BatchTooLargeError",
+    "Client",
+    "CoengageError",
+    "InvalidEventError",
+    "InvalidInputError",
+    "OverloadError",
+    "PermissionDeniedError",
+    "Recommender",
+    "UnavailableError",
+]
 
 # Imported on first use, so that a client application loads neither numba nor Dask.
 _MODULE_NAMES = {"AsyncClient": "client.async_client", "Client": "client.blocking_client", "Recommender": "recommender"}

@@ -16,7 +16,7 @@ from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
 from coengage.client.retry_budget import RetryBudget
-from coengage.core.errors import OVERLOAD_DETAIL
+from coengage.core.errors import OverloadError
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import compute_slot
 from coengage.events.decoding import decode_events
@@ -64,7 +64,7 @@ class ScriptedServer:
             case "garbage":
                 request.transport.write(b"not HTTP\r\n\r\n")
             case "overload":
-                return web.json_response({"detail": OVERLOAD_DETAIL}, status=503)
+                return web.json_response({"type": OverloadError.problem_type, "detail": "overloaded"}, status=503)
             case int(status):
                 return web.json_response({"detail": f"scripted {status}"}, status=status)
         if request.path == "/v1/events":

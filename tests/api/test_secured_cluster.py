@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from coengage import Client, InvalidInputError, UnavailableError
+from coengage import AuthenticationError, Client, PermissionDeniedError, UnavailableError
 from tests.support.cluster import LocalCluster
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
@@ -87,7 +87,7 @@ def test_page_shows_the_cluster_after_a_key_is_entered(cluster, certificate):
 
 
 def test_missing_key_names_its_option(cluster, certificate):
-    with pytest.raises(InvalidInputError, match="--api-key"):
+    with pytest.raises(AuthenticationError, match="--api-key"):
         Client(cluster.url, ca_file=certificate).get_status()
 
 
@@ -100,7 +100,7 @@ def test_write_key_imports_but_does_not_read(cluster, certificate, tmp_path):
     (tmp_path / "a.csv").write_text("user_id,item_id\na,b\n")
     result = cluster.run_command("import", tmp_path, "--api-key", API_KEYS["write"], "--ca-file", certificate)
     assert result["accepted"] == 1
-    with pytest.raises(InvalidInputError, match="scope read"):
+    with pytest.raises(PermissionDeniedError, match="scope read"):
         Client(cluster.url, api_key=API_KEYS["write"], ca_file=certificate).recommend("a")
 
 

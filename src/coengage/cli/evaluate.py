@@ -7,13 +7,14 @@ from pathlib import Path
 import click
 
 from coengage.build.local_build import build_locally
-from coengage.cli.options import config_option, json_option, pass_read_options
+from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, print_json, print_table
+from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
 from coengage.config import load_config
 from coengage.evaluation.protocols import create_fixed_split, create_replay_split, evaluate_rankers
 from coengage.evaluation.rankers import EngineRanker, PopularityRanker
 from coengage.events.read_options import ReadOptions
-from coengage.events.tables import read_event_table
+from coengage.events.tables import ReadReport, read_event_table
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.warmup import compile_in_background
 
@@ -44,13 +45,16 @@ def command(
     A replay builds from the first events, feeds the others as live events, and predicts each user's next items.
     """
     config = load_config(config_path)
-    read_table = partial(read_event_table, options=read_options, event_types=config.events.weights)
+    read_report = ReadReport()
+    read_table = partial(read_event_table, options=read_options, event_types=config.events.weights, report=read_report)
     if train and test and not replay:
         split = create_fixed_split(read_table(train), read_table(test))
     elif replay and not train and not test:
         split = create_replay_split(read_table(replay), train_share, steps)
     else:
         raise click.UsageError("pass either --train and --test, or --replay")
+    print_columns(read_report.columns)
+    print_skipped_rows(read_report.skipped_counts)
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory, create_progress() as progress:
         task = progress.add_task(f"building from {len(split.train):,} events", total=None)
         with compile_in_background():

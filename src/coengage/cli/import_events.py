@@ -1,12 +1,12 @@
 """`coengage import`."""
 
-import dataclasses
 import time
 
 import click
 
-from coengage.cli.options import json_option, pass_client, pass_read_options
+from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json
+from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
 from coengage.client.blocking_client import Client
 from coengage.core.errors import CoengageError
 from coengage.core.results import ImportProgress
@@ -21,16 +21,18 @@ LOG_INTERVAL_SECONDS = 10
 @pass_client
 @json_option
 def command(paths: tuple[str, ...], read_options: ReadOptions, client: Client, as_json: bool) -> None:
-    """Save events from Parquet, CSV, TSV or JSON Lines files, as backfill.
+    """Save events from Parquet, CSV, TSV, JSON or spreadsheet files, as backfill.
 
-    A PATH is a file (text may be compressed), a directory, a glob pattern or an s3:// URL. Only the user and item
+    A PATH is a file (which may be compressed), a directory, a glob pattern or an s3:// URL. Only the user and item
     columns are required. Importing a file again adds nothing, so an interrupted import can be run again.
     """
-    accepted_count = 0
+    accepted_count = printed_layout_count = 0
     logged_at = time.monotonic()
 
     def show_progress(state: ImportProgress) -> None:
-        nonlocal accepted_count, logged_at
+        nonlocal accepted_count, logged_at, printed_layout_count
+        print_columns(state.columns[printed_layout_count:])
+        printed_layout_count = len(state.columns)
         accepted_count = state.accepted
         description = f"Saved {state.accepted:,} events"
         progress.update(task, description=description, completed=state.read_bytes, total=state.total_bytes)
@@ -41,13 +43,14 @@ def command(paths: tuple[str, ...], read_options: ReadOptions, client: Client, a
     with create_progress() as progress:
         task = progress.add_task("Reading", total=None)
         try:
-            options = dataclasses.asdict(read_options)
-            result = client.send_events(paths, backfill=True, on_progress=show_progress, **options)
+            result = client.send_events(paths, backfill=True, on_progress=show_progress, **vars(read_options))
         except CoengageError as error:
             if not accepted_count:
                 raise
             raise CoengageError(f"{error} (earlier events are saved; importing them again adds nothing)") from error
+    print_skipped_rows(result.skipped_causes)
     if as_json:
         print_json(result)
     else:
-        click.echo(f"Saved {result.accepted:,} events, up to offset {result.offset}.")
+        skipped_note = f", and skipped {result.skipped:,} invalid rows" if result.skipped else ""
+        click.echo(f"Saved {result.accepted:,} events, up to offset {result.offset}{skipped_note}.")

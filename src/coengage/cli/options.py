@@ -1,9 +1,6 @@
 """Options that several commands share."""
 
-import dataclasses
 import functools
-import sys
-import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -11,7 +8,6 @@ from typing import Any
 import click
 
 import coengage
-from coengage.events.read_options import ReadOptions
 
 Callback = Callable[..., None]
 
@@ -46,44 +42,3 @@ def pass_client(callback: Callback) -> Callback:
             callback(client=client, **parameters)
 
     return call_with_client
-
-
-def parse_event_type_map(_context: click.Context, _option: click.Parameter, pairs: tuple[str, ...]) -> dict[str, str]:
-    event_type_map = {}
-    for pair in pairs:
-        source, _, target = pair.rpartition("=")
-        if not source or not target:
-            raise click.BadParameter(f"expected SOURCE=TYPE, such as VIEW=click, got {pair!r}")
-        event_type_map[source] = target
-    return event_type_map
-
-
-def pass_read_options(callback: Callback) -> Callback:
-    """Add the column and value options, and pass `callback` a `read_options`."""
-
-    @click.option("--user-column", metavar="NAME", help="The column of user IDs.  [default: user_id]")
-    @click.option("--item-column", metavar="NAME", help="The column of item IDs.  [default: item_id]")
-    @click.option("--event-type-column", metavar="NAME", help="The column of event types.  [default: event_type]")
-    @click.option("--timestamp-column", metavar="NAME", help="The column of timestamps.  [default: timestamp]")
-    @click.option(
-        "--event-type",
-        "event_type_map",
-        metavar="SOURCE=TYPE",
-        multiple=True,
-        callback=parse_event_type_map,
-        help="Rename an event type, such as VIEW=click. Repeatable.",
-    )
-    @click.option(
-        "--timestamp-format",
-        metavar="FORMAT",
-        help="s, ms, us, ns or excel for numbers, or a strptime format such as '%d/%m/%Y %H:%M'.  [default: inferred]",
-    )
-    @functools.wraps(callback)
-    def call_with_read_options(**parameters: Any) -> None:
-        warnings.showwarning = lambda message, *_: click.echo(f"Warning: {message}", err=True)
-        # PyArrow prints a traceback for a malformed row that is not UTF-8, before the reader reports that row.
-        sys.unraisablehook = lambda _: None
-        values = {field.name: parameters.pop(field.name) for field in dataclasses.fields(ReadOptions)}
-        callback(read_options=ReadOptions(**values), **parameters)
-
-    return call_with_read_options

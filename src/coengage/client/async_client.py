@@ -6,7 +6,7 @@ import operator
 import os
 import time
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -20,6 +20,7 @@ from coengage.core.results import (
     MAX_DIRECTIVE_IDS,
     Acknowledgement,
     ImportProgress,
+    ImportResult,
     RecommendationBatch,
     Recommendations,
     SimilarItems,
@@ -27,7 +28,9 @@ from coengage.core.results import (
 )
 from coengage.core.tasks import map_concurrently
 from coengage.events.id_text import Id, format_id, format_ids
-from coengage.events.read_options import EventInput, ReadOptions
+
+if TYPE_CHECKING:
+    from coengage.events.read_options import EventInput
 
 Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 
@@ -49,6 +52,16 @@ CONCURRENT_BATCHES = 4
 def split_ids(values: Id | Iterable[Id], batch_size: int) -> list[list[str]]:
     ids = format_ids(values)
     return [ids[start : start + batch_size] for start in range(0, len(ids), batch_size)]
+
+
+def format_id_parameters(
+    user_id: Id | None, seed_items: Iterable[Id] | None, exclude_items: Iterable[Id] | None
+) -> dict[str, Any]:
+    parameters: dict[str, Any] = {} if user_id is None else {"user_id": format_id(user_id)}
+    for name, item_ids in (("seed_items", seed_items), ("exclude_items", exclude_items)):
+        if item_ids is not None:
+            parameters[name] = format_ids(item_ids)
+    return parameters
 
 
 def create_get_request(path: str, parameters: dict[str, Any]) -> Request:
@@ -73,7 +86,7 @@ class AsyncClient:
 
     A call retries, fails over and hedges across `endpoints` for up to `timeout` seconds, and then raises
     UnavailableError. A read that an overloaded server sheds raises it at once if the retry budget is spent.
-    An invalid request raises InvalidInputError.
+    An invalid request raises InvalidInputError. `api_key` defaults to $COENGAGE_API_KEY.
     """
 
     def __init__(
@@ -85,6 +98,7 @@ class AsyncClient:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
+        api_key = os.environ.get("COENGAGE_API_KEY") if api_key is None else api_key
         servers = [Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls]
         self._pool = EndpointPool(servers)
         self._router = ShardRouter(servers)
@@ -118,11 +132,8 @@ class AsyncClient:
         exclude_items: Iterable[Id] | None = None,
     ) -> Recommendations:
         """Return candidates for a user, for `seed_items`, or for both."""
-        parameters: dict[str, Any] = {} if user_id is None else {"user_id": format_id(user_id)}
+        parameters = format_id_parameters(user_id, seed_items, exclude_items)
         parameters |= self._create_parameters(count, sources, exclude_seen)
-        for name, item_ids in (("seed_items", seed_items), ("exclude_items", exclude_items)):
-            if item_ids is not None:
-                parameters[name] = format_ids(item_ids)
         create_request = create_get_request if seed_items is None and exclude_items is None else create_post_request
         request = create_request("/v1/recommendations", parameters)
         return await self._read(request, Recommendations, parameters.get("user_id"))
@@ -155,23 +166,33 @@ class AsyncClient:
         parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
         return await self._read(create_get_request("/v1/similar-users", parameters), SimilarUsers)
 
-    async def explain(self, user_id: Id, count: int = 200) -> dict[str, Any]:
-        """Return a user's candidates with the seed items and the cluster behind each."""
-        parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
-        return self._decode_versioned(await self._send(create_get_request("/v1/explain", parameters)))
+    async def explain(
+        self,
+        user_id: Id | None = None,
+        count: int = 200,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+        seed_items: Iterable[Id] | None = None,
+        exclude_items: Iterable[Id] | None = None,
+    ) -> dict[str, Any]:
+        """Return the candidates of `recommend` with the seed items and the cluster behind each."""
+        parameters = format_id_parameters(user_id, seed_items, exclude_items)
+        parameters |= self._create_parameters(count, sources, exclude_seen)
+        return self._decode_versioned(await self._send(create_post_request("/v1/explain", parameters)))
 
     async def send_events(
         self,
         /,
-        events: EventInput,
+        events: "EventInput",
         *,
         backfill: bool = False,
         on_progress: Callable[[ImportProgress], None] | None = None,
         **read_options: Any,
-    ) -> Acknowledgement:
+    ) -> ImportResult:
         """Save events. Large inputs are split into batches, each of which is saved whole or not at all.
 
-        `read_options` are the fields of ReadOptions. Events without a timestamp get the current time, or with
+        `read_options` are the keywords of ReadOptions. Events without a timestamp get the current time, or with
         `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
         """
         # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
@@ -179,6 +200,7 @@ class AsyncClient:
             await asyncio.to_thread(load_importer)
             self._is_importer_loaded = True
         from coengage.client.importer import Importer
+        from coengage.events.read_options import ReadOptions
 
         timeout = self._bulk_timeout if backfill else self._timeout
 

@@ -13,20 +13,30 @@ import msgspec
 
 from coengage.client.connection import MAX_CONNECTIONS, Endpoint, Request, Response
 from coengage.client.retry_budget import RetryBudget
-from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, InvalidInputError, UnavailableError
-from coengage.events.read_options import describe_option
+from coengage.core.errors import (
+    AuthenticationError,
+    BatchTooLargeError,
+    CoengageError,
+    InvalidEventError,
+    InvalidInputError,
+    OverloadError,
+    PermissionDeniedError,
+    UnavailableError,
+    UnsupportedMediaTypeError,
+    describe_option,
+)
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
+ERROR_TYPES: dict[int, type[CoengageError]] = {
+    error_type.status: error_type
+    for error_type in (AuthenticationError, PermissionDeniedError, BatchTooLargeError, UnsupportedMediaTypeError)
+}
 RETRIEVAL_PREFIXES = ("/v1/recommendations", "/v1/similar-")
 INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
 BUSY_HEDGE_FACTOR = 10
 SILENT_PROBE_INTERVALS = 3
-
-
-class OverloadError(UnavailableError):
-    """A server shed the request, or a proxy limited its rate."""
 
 
 class Attempt(NamedTuple):
@@ -47,13 +57,25 @@ def describe_connection_error(error: OSError) -> str:
     return str(error) or type(error).__name__
 
 
-def describe_problem(response: Response) -> str:
-    if response.status == 401:
-        return f"missing or unknown API key; set {describe_option('api_key')}"
+def create_error(response: Response, url: str) -> CoengageError:
+    """Convert a server's problem document, or a proxy's error page, to the exception for its status."""
     try:
-        return str(msgspec.json.decode(response.body)["detail"])
+        problem = msgspec.json.decode(response.body)
+        detail = str(problem["detail"])
     except (ValueError, LookupError, TypeError):
-        return f"HTTP status {response.status}: {response.body[:200]!r}"
+        problem, detail = {}, f"HTTP status {response.status}: {response.body[:200]!r}"
+    error: CoengageError
+    if response.status in RETRYABLE_STATUSES:
+        is_overloaded = response.status == 429 or problem.get("type") == OverloadError.problem_type
+        error = (OverloadError if is_overloaded else UnavailableError)(f"{url} is unavailable: {detail}")
+    elif response.status == AuthenticationError.status:
+        error = AuthenticationError(f"missing or unknown API key; set {describe_option('api_key')} or COENGAGE_API_KEY")
+    elif problem.get("type") == InvalidEventError.problem_type:
+        error = InvalidEventError(problem.get("row"), problem.get("field"), detail.partition(": ")[2])
+    else:
+        error = ERROR_TYPES.get(response.status, InvalidInputError if response.status < 500 else CoengageError)(detail)
+    error.status = response.status
+    return error
 
 
 def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
@@ -65,11 +87,7 @@ def get_body(future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
     if response.status < 300:
         endpoint.record_success()
         return response.body
-    detail = describe_problem(response)
-    if response.status in RETRYABLE_STATUSES:
-        is_overloaded = response.status == 429 or detail == OVERLOAD_DETAIL
-        raise (OverloadError if is_overloaded else UnavailableError)(f"{endpoint.url} is unavailable: {detail}")
-    raise (InvalidInputError if response.status < 500 else CoengageError)(detail)
+    raise create_error(response, endpoint.url)
 
 
 def is_retrieval(request: Request) -> bool:

@@ -7,13 +7,14 @@ import msgspec
 import pyarrow as pa
 
 from coengage.client.connection import Request
-from coengage.core.results import Acknowledgement, ImportProgress
+from coengage.core.errors import BatchTooLargeError, InvalidEventError
+from coengage.core.results import Acknowledgement, ImportProgress, ImportResult
 from coengage.core.tasks import create_task_group, map_concurrently
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.read_options import EventInput, ReadOptions
-from coengage.events.readers.paths import InputFile
+from coengage.events.readers.input_file import InputFile
 from coengage.events.schema import UNKNOWN_TIMESTAMP
-from coengage.events.tables import Source, list_sources, read_events, read_source
+from coengage.events.tables import ReadReport, Source, list_sources, read_source
 from coengage.events.timestamps import get_time_ms
 
 BATCH_BYTES = 6 << 20  # An event takes at least 22 bytes, so a batch is within the server's row limit too.
@@ -21,13 +22,7 @@ CONCURRENT_FILES = 4
 CONCURRENT_BATCHES = 8
 MAX_INLINE_RECORDS = 1000
 
-
-def encode_batches(tables: Iterable[pa.Table]) -> Iterator[bytes]:
-    for table in tables:
-        if table.nbytes > BATCH_BYTES and len(table) > 1:
-            yield from encode_batches([table[: len(table) // 2], table[len(table) // 2 :]])
-        else:
-            yield encode_events(table)
+Batch = tuple[pa.Table, bytes]  # Events, and their request body.
 
 
 def is_short_record_list(events: EventInput) -> bool:
@@ -52,32 +47,62 @@ class Importer:
         self._semaphore = asyncio.Semaphore(CONCURRENT_BATCHES)
         self._total = Acknowledgement(0, 0)
         self._files: list[InputFile] = []
+        self._report = ReadReport()
+        self._batch_bytes = BATCH_BYTES
 
     async def send_events(
         self, events: EventInput, options: ReadOptions, get_event_types: Callable[[], Awaitable[list[str]]]
-    ) -> Acknowledgement:
-        if is_short_record_list(events):
-            # One batch needs no thread, and the server's row number for an unknown event type is the caller's.
-            for body in encode_batches(read_events(events, options, default_timestamp=self._default_timestamp)):
-                await self._send_batch(body)
-            return self._total
-        sources = await asyncio.to_thread(list_sources, events)
+    ) -> ImportResult:
+        if not is_short_record_list(events) or not await self._send_inline(events, options):
+            sources = await asyncio.to_thread(list_sources, events, options)
+            await self._send_sources(sources, options, await get_event_types())
+        return self._report.create_result(self._total.accepted, self._total.offset)
+
+    async def _send_inline(self, events: EventInput, options: ReadOptions) -> bool:
+        """Send few events without a thread and without the cluster's event types. Return False if those are needed."""
+        (source,) = list_sources(events, options)
+        for batch in self._read_batches(source, options, None):
+            try:
+                await self._send_batch(batch)
+            except InvalidEventError:  # Only an unknown event type passes the client's validation.
+                self._report, self._total = ReadReport(), Acknowledgement(0, 0)
+                return False
+        return True
+
+    async def _send_sources(self, sources: list[Source], options: ReadOptions, event_types: list[str]) -> None:
         self._files = [source for source in sources if isinstance(source, InputFile)]
-        event_types = await get_event_types()
 
         async def send_source(source: Source) -> None:
-            bodies = encode_batches(read_source(source, options, event_types, self._default_timestamp))
-            while body := await asyncio.to_thread(next, bodies, b""):
+            batches = self._read_batches(source, options, event_types)
+            while batch := await asyncio.to_thread(next, batches, None):
                 await self._semaphore.acquire()
-                uploads.create_task(self._send_batch(body)).add_done_callback(lambda _: self._semaphore.release())
+                uploads.create_task(self._send_batch(batch)).add_done_callback(lambda _: self._semaphore.release())
 
         async with create_task_group() as uploads:
             await map_concurrently(send_source, sources, CONCURRENT_FILES)
-        return self._total
 
-    async def _send_batch(self, body: bytes) -> None:
-        response = await self._send(Request("POST", self._target, body, ARROW_MEDIA_TYPE))
+    def _read_batches(self, source: Source, options: ReadOptions, event_types: list[str] | None) -> Iterator[Batch]:
+        return self._encode_batches(read_source(source, options, event_types, self._default_timestamp, self._report))
+
+    def _encode_batches(self, tables: Iterable[pa.Table]) -> Iterator[Batch]:
+        for table in tables:
+            if table.nbytes > self._batch_bytes and len(table) > 1:
+                yield from self._encode_batches([table[: len(table) // 2], table[len(table) // 2 :]])
+            else:
+                yield table, encode_events(table)
+
+    async def _send_batch(self, batch: Batch) -> None:
+        events, body = batch
+        try:
+            response = await self._send(Request("POST", self._target, body, ARROW_MEDIA_TYPE))
+        except BatchTooLargeError:  # A proxy may have a lower limit than the servers: nginx allows 1 MiB by default.
+            if len(events) == 1:
+                raise
+            self._batch_bytes = min(self._batch_bytes, events.nbytes * 3 // 4)
+            for part in self._encode_batches([events]):
+                await self._send_batch(part)
+            return
         self._total = self._total.combine(msgspec.json.decode(response, type=Acknowledgement))
         if self._on_progress:
-            read_bytes = sum(file.position for file in self._files)
-            self._on_progress(ImportProgress(self._total.accepted, read_bytes, sum(file.size for file in self._files)))
+            read_bytes, total_bytes = sum(file.position for file in self._files), sum(file.size for file in self._files)
+            self._on_progress(ImportProgress(self._total.accepted, read_bytes, total_bytes, [*self._report.columns]))

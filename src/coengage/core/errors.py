@@ -7,6 +7,10 @@ import msgspec
 OVERLOAD_DETAIL = "the server is overloaded"
 
 
+def describe_option(name: str) -> str:
+    return f"--{name.replace('_', '-')} ({name} in Python)"
+
+
 class Problem(msgspec.Struct, omit_defaults=True):
     """An error, as in RFC 9457. `row` counts from 0. A 503 response has a Retry-After header."""
 

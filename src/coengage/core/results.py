@@ -41,6 +41,14 @@ class Acknowledgement(Struct, frozen=True):
         return Acknowledgement(self.accepted + other.accepted, max(self.offset, other.offset))
 
 
+class ImportResult(Acknowledgement, frozen=True):
+    skipped: int
+    """The invalid rows that `skip_invalid_rows` left out."""
+    skipped_causes: dict[str, int]
+    columns: list[dict[str, str]]
+    """The column that each field was read from, once for each distinct layout among the inputs."""
+
+
 class RecommendationBatch(Struct, frozen=True):
     results: list[Recommendations]
 
@@ -50,6 +58,7 @@ class ImportProgress(Struct, frozen=True):
     read_bytes: int
     total_bytes: int
     """The size of all files, or 0 if the events are in memory."""
+    columns: list[dict[str, str]]
 
 
 class Readiness(Struct):

@@ -2,32 +2,47 @@
 
 import codecs
 import contextlib
+import functools
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from operator import attrgetter
+from typing import Annotated, Any, Literal
 
 import msgspec
 import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, InvalidInputError, UnsupportedMediaTypeError
+from coengage.events.columns import ColumnMatcher
 from coengage.events.ipc import MAX_DECODED_BYTES, check_limit, read_event_stream
-from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES
-from coengage.events.timestamps import convert_timestamp_values
-from coengage.events.validation import normalize_events, validate_id
+from coengage.events.python_values import convert_values
+from coengage.events.schema import (
+    CLIENT_EVENT_SCHEMA,
+    EVENT_FIELDS,
+    ID_FIELDS,
+    MAX_BATCH_ROWS,
+    MAX_BODY_BYTES,
+)
+from coengage.events.timestamp_parser import TimestampParser
+from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events, validate_id
 
 JSON_MEDIA_TYPE = "application/json"
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
 ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
+MAX_EVENT_BYTES = 1 << 20  # Bounds the memory for the keys of an event that is searched for aliases.
 
 
-class _JsonEvent(msgspec.Struct, gc=False):
-    user_id: str | int
-    item_id: str | int
-    event_type: str | None = None
-    timestamp: int | float | str | None = None
+def _define_event(types: dict[str, Any], **struct_options: Any) -> Any:
+    fields: list[Any] = [
+        (field.name, types[field.name]) if field.is_required else (field.name, types[field.name] | None, None)
+        for field in EVENT_FIELDS
+    ]
+    return msgspec.defstruct("Event", fields, gc=False, **struct_options)
 
 
-_ARRAY_DECODER = msgspec.json.Decoder(list[_JsonEvent])
-_LINE_DECODER = msgspec.json.Decoder(_JsonEvent)
+_JSON_TYPES = {field.name: field.json_type for field in EVENT_FIELDS}
+_JsonEvent = _define_event(_JSON_TYPES)
+_ExactJsonEvent = _define_event(_JSON_TYPES, forbid_unknown_fields=True)
+_get_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = functools.cache(msgspec.json.Decoder)
 _JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _ERROR_PATTERN = re.compile(r"(?P<cause>.*?)(?: - at `\$(?:\[(?P<row>\d+)\])?(?:\.(?P<field>\w+))?`)?", re.DOTALL)
 _MISSING_FIELD_PATTERN = re.compile(r"missing required field `(\w+)`")
@@ -40,11 +55,11 @@ def decode_events(
     check_limit(len(body), MAX_BODY_BYTES, "bytes")
     media_type = content_type.partition(";")[0].strip().lower()
     if media_type in (JSON_MEDIA_TYPE, ""):
-        table = _convert_json_events(_decode_array(body.removeprefix(codecs.BOM_UTF8)))
+        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_array)
     elif media_type in (NDJSON_MEDIA_TYPE, "application/ndjson", "application/jsonl"):
-        table = _convert_json_events(_decode_lines(body.removeprefix(codecs.BOM_UTF8)))
+        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_lines)
     elif media_type == ARROW_MEDIA_TYPE:
-        table = read_event_stream(body)
+        table = _parse_timestamps(read_event_stream(body))
     else:
         raise UnsupportedMediaTypeError(
             f"expected Content-Type {JSON_MEDIA_TYPE}, {NDJSON_MEDIA_TYPE} or {ARROW_MEDIA_TYPE}, got {media_type!r}"
@@ -55,27 +70,49 @@ def decode_events(
 
 
 def encode_events(events: pa.Table) -> bytes:
-    """Return `events` as a request body of ARROW_MEDIA_TYPE."""
+    """Return `events` (EVENT_SCHEMA) as a request body of ARROW_MEDIA_TYPE."""
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, events.schema) as writer:
-        writer.write_table(events.combine_chunks())
+    with pa.ipc.new_stream(sink, CLIENT_EVENT_SCHEMA) as writer:
+        writer.write_table(pa.Table.from_arrays(events.combine_chunks().columns, schema=CLIENT_EVENT_SCHEMA))
     return sink.getvalue().to_pybytes()
 
 
-def _decode_array(body: bytes) -> list[_JsonEvent]:
+def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
+    """Return the type that describes a request body in the OpenAPI document, for each media type."""
+    types = {field.name: field.openapi_type for field in EVENT_FIELDS} | {"event_type": Literal[event_types]}
+    event = _define_event(
+        {
+            field.name: Annotated[types[field.name], msgspec.Meta(description=field.description)]
+            for field in EVENT_FIELDS
+        }
+    )
+    events = Annotated[list[event], msgspec.Meta(max_length=MAX_BATCH_ROWS)]  # type: ignore[valid-type]
+    return {JSON_MEDIA_TYPE: events, NDJSON_MEDIA_TYPE: event, ARROW_MEDIA_TYPE: bytes}
+
+
+def _parse_timestamps(table: pa.Table) -> pa.Table:
+    index = table.schema.get_field_index("timestamp")
+    if index < 0 or not table or pa.types.is_timestamp((column := table.column(index)).type):
+        return table
+    timestamps = TimestampParser().parse(decode_column(column, "timestamp").combine_chunks())
+    return table.set_column(index, "timestamp", timestamps)
+
+
+def _decode_array(body: bytes, row_type: Any) -> list[Any]:
     try:
-        return _ARRAY_DECODER.decode(body)
+        return _get_decoder(list[row_type]).decode(body)
     except _JSON_ERRORS as error:
         raise _convert_json_error(error, None) from error
 
 
-def _decode_lines(body: bytes) -> list[_JsonEvent]:
+def _decode_lines(body: bytes, row_type: Any) -> list[Any]:
+    decoder = _get_decoder(row_type)
     with contextlib.suppress(*_JSON_ERRORS):
-        return _LINE_DECODER.decode_lines(body)
-    events: list[_JsonEvent] = []  # decode_lines names no row, so the lines are decoded again one by one.
+        return decoder.decode_lines(body)
+    events: list[Any] = []  # decode_lines names no row, so the lines are decoded again one by one.
     for line in re.finditer(rb"\S[^\n]*", body):
         try:
-            events.append(_LINE_DECODER.decode(line[0]))
+            events.append(decoder.decode(line[0]))
         except _JSON_ERRORS as error:
             raise _convert_json_error(error, len(events)) from error
     return events
@@ -86,37 +123,48 @@ def _convert_json_error(error: Exception, line_index: int | None) -> InvalidInpu
     assert match is not None
     row = int(match["row"]) if match["row"] else line_index
     if missing := _MISSING_FIELD_PATTERN.search(match["cause"]):
-        return InvalidEventError(row, missing[1], "a value is required")
-    if match["field"]:
+        return InvalidEventError(row, missing[1], MISSING_VALUE)
+    if match["field"] or row is not None:
         return InvalidEventError(row, match["field"], match["cause"])
-    location = "the body is not a JSON array of events" if row is None else f"row {row}"
-    return InvalidInputError(f"{location}: {match['cause']}")
+    return InvalidInputError(f"the body is not a JSON array of events: {match['cause']}")
 
 
-def _convert_json_events(events: Sequence[_JsonEvent]) -> pa.Table:
+def _decode_json(body: bytes, decode_rows: Callable[[bytes, Any], list[Any]]) -> pa.Table:
+    try:
+        events, has_other_keys = decode_rows(body, _ExactJsonEvent), False
+    except InvalidInputError:
+        events, has_other_keys = decode_rows(body, _JsonEvent), True
     check_limit(len(events), MAX_BATCH_ROWS, "events")
-    return _build_table(
-        [
-            [event.user_id for event in events],
-            [event.item_id for event in events],
-            [event.event_type for event in events],
-            [event.timestamp for event in events],
-        ]
-    )
+    columns = {name: list(map(attrgetter(name), events)) for name in _JSON_TYPES}
+    if has_other_keys and any(None in values for values in columns.values()):
+        _read_aliases(decode_rows(body, msgspec.Raw), columns)
+    return pa.Table.from_arrays([_build_column(values, name) for name, values in columns.items()], list(columns))
 
 
-def _build_table(columns: Sequence[Sequence[object]]) -> pa.Table:
-    return pa.Table.from_arrays(list(map(_build_column, columns, EVENT_SCHEMA.names)), EVENT_SCHEMA.names)
+def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any]]) -> None:
+    """Fill `columns` with the values that events have under other names, such as `eventType` or `created_at`."""
+    match_keys = functools.cache(ColumnMatcher().match)
+    decoder = _get_decoder(dict[str, msgspec.Raw])
+    for row, encoded_event in enumerate(encoded_events):
+        check_limit(len(encoded_event), MAX_EVENT_BYTES, "bytes in one event")
+        field = None
+        try:
+            record = decoder.decode(encoded_event)
+            for field, key in match_keys(tuple(record)).items():
+                if key != field:
+                    columns[field][row] = _get_decoder(_JSON_TYPES[field] | None).decode(record[key])
+        except _JSON_ERRORS as error:
+            raise InvalidEventError(row, field, str(error)) from error
+        except InvalidEventError as error:
+            raise InvalidEventError(row, error.field, error.cause) from error
 
 
 def _build_column(values: Sequence[object], field: str) -> pa.Array:
-    value_types = set(map(type, values)) - {type(None)}
-    if not value_types:
-        return pa.nulls(len(values))
-    if value_types in ({str}, {int}):
-        with contextlib.suppress(OverflowError, UnicodeEncodeError):
-            return pa.array(values, pa.string() if str in value_types else pa.int64())
-    if field == "timestamp":
-        return convert_timestamp_values(values)
-    strings = [None if value is None else validate_id(value, field, row) for row, value in enumerate(values)]
-    return pa.array(strings, pa.string())
+    if field in ID_FIELDS and set(map(type, values)) != {str}:
+        with contextlib.suppress(OverflowError, pa.ArrowException):
+            return pa.array(values, pa.int64())
+        values = [validate_id(value, field, row) for row, value in enumerate(values)]
+    array = convert_values(values, field)
+    if field != "timestamp":
+        return array
+    return TimestampParser().parse(array)

@@ -1,5 +1,6 @@
 """Conversion of the IDs that Python callers pass to their text."""
 
+import decimal
 import numbers
 import uuid
 from collections.abc import Iterable
@@ -15,6 +16,8 @@ def format_id(value: object) -> str:
         text = str(value)
         if text.isascii() or text.encode(errors="ignore").decode() == text:  # UTF-8 has no lone surrogates.
             return text
+    if isinstance(value, decimal.Decimal) and value.is_finite() and value == value.to_integral_value():
+        return f"{value.to_integral_value():f}"
     raise InvalidInputError(f"an ID must be a Unicode string or an integer, got {value!r:.100}")
 
 

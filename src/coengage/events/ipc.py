@@ -10,12 +10,13 @@ from collections import Counter
 import pyarrow as pa
 
 from coengage.core.errors import BatchTooLargeError, InvalidInputError
+from coengage.events.columns import ColumnMatcher
 from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES
 
 MAX_DECODED_BYTES = 2 * MAX_BODY_BYTES
 MAX_MESSAGE_COUNT = 10_000
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
-_FIELD_NAMES = frozenset(EVENT_SCHEMA.names)
+_FIELD_NAMES = EVENT_SCHEMA.names
 
 # Field indexes of the FlatBuffers tables Message, DictionaryBatch and RecordBatch.
 _MESSAGE_HEADER = 2
@@ -35,8 +36,9 @@ def read_event_stream(body: bytes) -> pa.Table:
         _check_decoded_size(body)
         table = pa.ipc.open_stream(pa.BufferReader(body), options=_READ_OPTIONS).read_all()
         check_limit(table.num_rows, MAX_BATCH_ROWS, "events")
-        if not _FIELD_NAMES.issuperset(names := table.schema.names):
-            table = table.select([index for index, name in enumerate(names) if name in _FIELD_NAMES])
+        if (names := table.schema.names) != _FIELD_NAMES:
+            columns = ColumnMatcher().match(names)
+            table = table.select(list(columns.values())).rename_columns(list(columns))
         table.validate(full=True)
     except InvalidInputError:
         raise

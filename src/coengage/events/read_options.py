@@ -1,9 +1,14 @@
 """The accepted event inputs, and how their columns and values map to events."""
 
 import os
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
+
+from coengage.core.errors import InvalidInputError, describe_option
+from coengage.events.schema import EVENT_FIELDS
+
+IGNORED_COLUMN = "-"
+OPTION_CHOICES = {"quoting": ("double", "backslash", "escaped", "none"), "id_format": ("text", "number")}
 
 
 class ArrowStream(Protocol):
@@ -16,19 +21,43 @@ Location = str | os.PathLike[str]  # A file, a directory, a glob pattern or an s
 EventInput = ArrowStream | Mapping[str, Any] | Iterable[Mapping[str, Any]] | Location | Iterable[Location]
 
 
-@dataclass(frozen=True)
 class ReadOptions:
-    """A column that is None is found by its field's name, ignoring case and punctuation: `userId` is `user_id`."""
+    """The keywords of `send_events` and `Recommender.fit`: the attributes below, and each field's column option.
 
-    user_column: str | None = None
-    item_column: str | None = None
-    event_type_column: str | None = None
-    timestamp_column: str | None = None
-    event_type_map: Mapping[str, str] = field(default_factory=dict)
-    """Renames the input's event types, such as {"VIEW": "click"}."""
+    cli/read_options.py describes them. None means that the value is inferred.
+    """
+
+    event_type_map: Mapping[str, str] = {}
     timestamp_format: str | None = None
-    """The unit of numbers ("s", "ms", "us", "ns" or "excel"), or a strptime format. Inferred if None."""
+    skip_invalid_rows: bool = False
+    columns: Sequence[str] | None = None
+    separator: str | None = None
+    quoting: str | None = None
+    null_markers: Sequence[str] | None = None
+    id_format: str | None = None
+    table: str | None = None
+
+    def __init__(self, **keywords: Any) -> None:
+        for name, value in keywords.items():
+            if name not in OPTION_NAMES:
+                raise TypeError(f"unknown option {name!r}; expected one of {', '.join(OPTION_NAMES)}")
+            if name in OPTION_CHOICES and value not in (None, *OPTION_CHOICES[name]):
+                raise InvalidInputError(f"{name} must be one of {', '.join(OPTION_CHOICES[name])}, got {value!r}")
+            if name in ("columns", "null_markers") and isinstance(value, str):
+                value = [part.strip() for part in value.split(",")]
+            if value is not None:
+                setattr(self, name, value)
+        if self.separator is not None:
+            self.separator = self.separator.replace(r"\t", "\t")
+            if not self.separator or set(self.separator) & set('"\\\r\n'):
+                cause = "must be text without quotes, backslashes and line breaks"
+                raise InvalidInputError(f"{describe_option('separator')} {cause}, got {self.separator!r}")
+
+    @property
+    def column_names(self) -> dict[str, str]:
+        """The columns that the caller named, by field."""
+        names = {field.name: getattr(self, field.column_option, "") for field in EVENT_FIELDS}
+        return {field: str(name) for field, name in names.items() if name != ""}
 
 
-def describe_option(name: str) -> str:
-    return f"--{name.replace('_', '-')} ({name} in Python)"
+OPTION_NAMES = (*(field.column_option for field in EVENT_FIELDS), *ReadOptions.__annotations__)

@@ -1,25 +1,72 @@
 """Schemas of validated events, hides and deletions."""
 
 from collections.abc import Iterator
-from typing import Protocol
+from datetime import datetime
+from typing import Annotated, Any, NamedTuple, Protocol
 
 import pyarrow as pa
+from msgspec import Meta
 
 MAX_ID_BYTES = 256
 MAX_BODY_BYTES = 32 << 20
 MAX_BATCH_ROWS = 500_000
 DEFAULT_EVENT_TYPE = "click"
 UNKNOWN_TIMESTAMP = 0
+MIN_TIMESTAMP = -62_135_596_800_000  # The start of year 1. All stored times are Unix milliseconds.
+MAX_TIMESTAMP = 253_402_300_799_999  # The end of year 9999.
+MAX_UNIX_NUMBER = 1e19  # The year 2286, in nanoseconds.
 
-# All times are Unix milliseconds.
-EVENT_SCHEMA = pa.schema(
-    {
-        "user_id": pa.string(),
-        "item_id": pa.string(),
-        "event_type": pa.dictionary(pa.int32(), pa.string()),
-        "timestamp": pa.int64(),
-    }
+
+class EventField(NamedTuple):
+    name: str
+    arrow_type: pa.DataType  # After validation.
+    json_type: Any  # What the JSON decoder passes on to validation.
+    openapi_type: Any
+    description: str
+    column_option: str  # The option of `import` and `send_events` that names the field's column.
+    is_required: bool = False
+    alias_pattern: str = "(?!)"  # Matches the other usual column names, in lower case and without punctuation.
+
+
+_OPENAPI_ID = (
+    Annotated[str, Meta(min_length=1, max_length=MAX_ID_BYTES)]
+    | Annotated[int, Meta(extra_json_schema={"minimum": -(2**63), "maximum": 2**64 - 1})]
 )
+
+# Generates the Arrow, JSON and OpenAPI schemas, and the column options. `normalize_events` has each field's checks.
+EVENT_FIELDS = (
+    EventField("user_id", pa.string(), str | int, _OPENAPI_ID, "The user's ID.", "user_column", is_required=True),
+    EventField("item_id", pa.string(), str | int, _OPENAPI_ID, "The item's ID.", "item_column", is_required=True),
+    EventField(
+        "event_type",
+        pa.dictionary(pa.int32(), pa.string()),
+        str,
+        str,
+        f"A key of [events.weights]. Defaults to {DEFAULT_EVENT_TYPE}.",
+        "event_type_column",
+        alias_pattern="(event|action|interaction|engagement|activity|behaviou?r|feedback)(type|name|kind)?|type",
+    ),
+    EventField(
+        "timestamp",
+        pa.int64(),
+        int | float | str,
+        Annotated[float, Meta(ge=MIN_TIMESTAMP, le=MAX_UNIX_NUMBER)] | Annotated[datetime, Meta(tz=True)],
+        "RFC 3339, or a Unix time in any unit. Defaults to now, or to unknown for backfill. Retries need it.",
+        "timestamp_column",
+        alias_pattern=(
+            "(unix|utc|epoch)?"
+            "(event|action|interaction|activity|created?|creation|occurred|recorded|log|logged|sent|received|server"
+            "|client|click|clicked|viewed|played|watched|purchased?|order|ordered|invoice|transaction|rating|rated"
+            "|review)?"
+            "(timestamp|tstamp|datetime|time|date|ts|dt|epoch|(?<=ed)(at|on))"
+            "(utc|unix|epoch|iso|[mun]?s|sec|seconds|millis|micros)?|created"
+        ),
+    ),
+)
+ID_FIELDS = ("user_id", "item_id")
+EVENT_SCHEMA = pa.schema({field.name: field.arrow_type for field in EVENT_FIELDS})
+# The client library sends typed timestamps, because a server infers the unit of a plain number from its size.
+CLIENT_EVENT_SCHEMA = EVENT_SCHEMA.set(EVENT_SCHEMA.names.index("timestamp"), pa.field("timestamp", pa.timestamp("ms")))
 LOGGED_EVENT_SCHEMA = pa.schema(
     [*EVENT_SCHEMA, ("offset", pa.int64()), ("acknowledged_at", pa.int64()), ("backfill", pa.bool_())]
 )

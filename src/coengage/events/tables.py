@@ -3,46 +3,105 @@
 import contextlib
 import io
 import itertools
+import lzma
 import os
+import threading
+import warnings
+import zipfile
+import zlib
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
-import msgspec
 import pyarrow as pa
 
-from coengage.core.errors import InvalidEventError, InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError, describe_option
+from coengage.core.results import ImportResult
 from coengage.events.read_options import EventInput, ReadOptions
-from coengage.events.readers.base import Reader
+from coengage.events.readers.base import ColumnSelector
+from coengage.events.readers.columnar import read_arrow_stream, read_pandas
 from coengage.events.readers.conversion import EventConverter
-from coengage.events.readers.formats import create_file_reader
-from coengage.events.readers.memory import ArrowReader, PandasReader, RecordReader
-from coengage.events.readers.paths import InputFile, list_files
+from coengage.events.readers.formats import Reader, choose_reader, list_format_options
+from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.paths import list_files
+from coengage.events.readers.records import read_records
 from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP
 
-Source = InputFile | Reader
+Source = InputFile | tuple[Reader, Any]  # A file, or a reader with its in-memory input.
+
+_FORMAT_OPTIONS = ("columns", "separator", "quoting", "null_markers", "id_format", "table")
+_READ_ERRORS = (
+    InvalidInputError,
+    OSError,
+    EOFError,
+    UnicodeError,
+    pa.ArrowException,
+    lzma.LZMAError,
+    zipfile.BadZipFile,
+    zlib.error,
+)
+
+
+class ReadReport:
+    """The columns that were used and the rows that were skipped. Threads can share it."""
+
+    def __init__(self) -> None:
+        self.columns: list[dict[str, str]] = []
+        self.skipped_counts: Counter[str] = Counter()
+        self._lock = threading.Lock()
+
+    def add_columns(self, columns: dict[str, str]) -> None:
+        with self._lock:
+            if columns not in self.columns:
+                self.columns.append(columns)
+
+    def add_skipped_counts(self, counts: Counter[str]) -> None:
+        with self._lock:
+            self.skipped_counts.update(counts)
+
+    def create_result(self, accepted: int, offset: int) -> ImportResult:
+        return ImportResult(accepted, offset, self.skipped_counts.total(), dict(self.skipped_counts), self.columns)
 
 
 @contextlib.contextmanager
 def prefix_errors(name: object) -> Iterator[None]:
     try:
         yield
-    except (InvalidInputError, OSError, UnicodeError, pa.ArrowException, msgspec.DecodeError) as error:
+    except InvalidEventError as error:
+        error.message = f"{name}: {error}"
+        raise
+    except _READ_ERRORS as error:
         raise InvalidInputError(f"{name}: {error}") from error
 
 
-def list_sources(events: EventInput) -> list[Source]:
-    """Split `events` into the parts that can be read concurrently."""
+def list_sources(events: EventInput, options: ReadOptions) -> list[Source]:
+    """Split `events` into the parts that can be read concurrently. Raise if an option applies to none of them."""
+
+    def is_applicable(option: str, source: Source) -> bool:
+        if not isinstance(source, InputFile):
+            return False
+        with prefix_errors(source.path):
+            return option in list_format_options(source, options.table)
+
+    sources = _split_input(events)
+    for option in _FORMAT_OPTIONS:
+        if getattr(options, option) is not None and not any(is_applicable(option, source) for source in sources):
+            raise InvalidInputError(f"{describe_option(option)} does not apply to the format of any input")
+    return sources
+
+
+def _split_input(events: EventInput) -> list[Source]:
     if hasattr(events, "iloc") and hasattr(events, "columns"):
-        return [PandasReader(events)]
+        return [(read_pandas, events)]
     if hasattr(events, "__arrow_c_stream__"):
-        return [ArrowReader(events)]
+        return [(read_arrow_stream, events)]
     values: Any = [events] if isinstance(events, str | os.PathLike | Mapping) else events
     if not isinstance(values, Iterable) or isinstance(values, io.IOBase):
         raise InvalidInputError(f"events must be dicts, a table or paths, got {type(events).__name__}")
     iterator = iter(values)
     head = list(itertools.islice(iterator, 1))
     if not head or not isinstance(head[0], str | os.PathLike):
-        return [RecordReader(itertools.chain(head, iterator))]
+        return [(read_records, itertools.chain(head, iterator))]
     files: list[Source] = []
     for location in itertools.chain(head, iterator):
         with prefix_errors(location):
@@ -51,32 +110,24 @@ def list_sources(events: EventInput) -> list[Source]:
 
 
 def read_source(
-    source: Source, options: ReadOptions, event_types: Collection[str] | None, default_timestamp: int
-) -> Iterator[pa.Table]:
-    converter = EventConverter(options, event_types, default_timestamp)
-    row_count = 0
-    with prefix_errors(source.path if isinstance(source, InputFile) else "events"):
-        reader = create_file_reader(source) if isinstance(source, InputFile) else source
-        try:
-            for chunk in filter(len, reader.read_chunks(options)):
-                yield converter.convert(chunk)
-                row_count += len(chunk)
-        except InvalidEventError as error:
-            location = [] if error.row is None else [reader.locate_row(row_count + error.row)]
-            location += [f"field {error.field}"] if error.field else []
-            raise InvalidInputError(f"{', '.join(location)}: {error.cause}") from error
-
-
-def read_events(
-    events: EventInput,
-    options: ReadOptions | None = None,
-    *,
-    event_types: Collection[str] | None = None,
-    default_timestamp: int = UNKNOWN_TIMESTAMP,
+    source: Source,
+    options: ReadOptions,
+    event_types: Collection[str] | None,
+    default_timestamp: int,
+    report: ReadReport,
 ) -> Iterator[pa.Table]:
     """Yield tables in EVENT_SCHEMA, in input order. If `event_types` is None, every type is valid."""
-    for source in list_sources(events):
-        yield from read_source(source, options or ReadOptions(), event_types, default_timestamp)
+    converter = EventConverter(options, event_types, default_timestamp)
+    file = source if isinstance(source, InputFile) else None
+    with prefix_errors(file.path if file else "events"):
+        read_chunks, content = source if isinstance(source, tuple) else (choose_reader(source, options.table), source)
+        for chunk in read_chunks(content, ColumnSelector(options, file.partitions if file else {}, report.add_columns)):
+            events, skipped_counts = converter.convert(chunk)
+            report.add_skipped_counts(skipped_counts)
+            if file:
+                file.update_position()
+            if events:
+                yield events
 
 
 def read_event_table(
@@ -85,6 +136,13 @@ def read_event_table(
     *,
     event_types: Collection[str] | None = None,
     default_timestamp: int = UNKNOWN_TIMESTAMP,
+    report: ReadReport | None = None,
 ) -> pa.Table:
-    tables = read_events(events, options, event_types=event_types, default_timestamp=default_timestamp)
-    return pa.concat_tables([EVENT_SCHEMA.empty_table(), *tables]).combine_chunks()
+    """Return all events in one table. Skipped rows are added to `report`, or else give a warning."""
+    options, used_report = options or ReadOptions(), report or ReadReport()
+    tables = [EVENT_SCHEMA.empty_table()]
+    for source in list_sources(events, options):
+        tables += read_source(source, options, event_types, default_timestamp, used_report)
+    if not report and (counts := used_report.skipped_counts):
+        warnings.warn(f"skipped {counts.total()} invalid rows: {dict(counts)}", stacklevel=2)
+    return pa.concat_tables(tables).combine_chunks()

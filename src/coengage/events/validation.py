@@ -9,30 +9,42 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.errors import InvalidEventError
-from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_SCHEMA, MAX_ID_BYTES
-from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP, convert_timestamps
+from coengage.events.invalid_rows import reject_rows
+from coengage.events.schema import (
+    CLIENT_EVENT_SCHEMA,
+    DEFAULT_EVENT_TYPE,
+    EVENT_SCHEMA,
+    MAX_ID_BYTES,
+    MAX_TIMESTAMP,
+    MIN_TIMESTAMP,
+)
+from coengage.events.timestamps import convert_timestamps
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
 _EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
 _DICTIONARY_TYPES = (_EVENT_TYPE_TYPE, pa.dictionary(pa.int8(), pa.string()))
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
-_MISSING_VALUE = "a value is required"
+_INVALID_LENGTH = f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes"
+MISSING_VALUE = "a value is required"
 
 
 def normalize_events(table: pa.Table, event_types: Collection[str] | None, default_timestamp: int) -> pa.Table:
-    """Return `table` in EVENT_SCHEMA, or raise InvalidEventError. If `event_types` is None, every type is valid."""
+    """Return `table` in EVENT_SCHEMA, or raise InvalidEventError. If `event_types` is None, every type is valid.
+
+    Integer timestamps are milliseconds. TimestampParser converts the other spellings beforehand.
+    """
     if table.num_rows == 0:
         return EVENT_SCHEMA.empty_table()
-    if event_types and _is_normalized(table, event_types):
-        return table
-    columns = [
-        _normalize_ids(_get_column(table, "user_id", is_required=True), "user_id"),
-        _normalize_ids(_get_column(table, "item_id", is_required=True), "item_id"),
-        _normalize_event_types(_get_column(table, "event_type"), event_types),
-        convert_timestamps(_decode_column(_get_column(table, "timestamp"), "timestamp"), default_timestamp),
-    ]
-    return pa.Table.from_arrays(columns, schema=EVENT_SCHEMA)
+    if event_types and (events := _accept_client_batch(table, event_types)):
+        return events
+    columns = {
+        "user_id": _normalize_ids(_get_column(table, "user_id"), "user_id"),
+        "item_id": _normalize_ids(_get_column(table, "item_id"), "item_id"),
+        "event_type": _normalize_event_types(_get_column(table, "event_type"), event_types),
+        "timestamp": convert_timestamps(_get_column(table, "timestamp"), default_timestamp),
+    }
+    return pa.Table.from_arrays([columns[name] for name in EVENT_SCHEMA.names], schema=EVENT_SCHEMA)
 
 
 def validate_id(value: object, field: str, row: int | None = None) -> str:
@@ -43,23 +55,17 @@ def validate_id(value: object, field: str, row: int | None = None) -> str:
         except UnicodeEncodeError as error:
             raise InvalidEventError(row, field, f"expected valid Unicode, got {reprlib.repr(value)}") from error
         if not 1 <= byte_count <= MAX_ID_BYTES:
-            raise InvalidEventError(row, field, _describe_invalid_length(byte_count))
+            raise InvalidEventError(row, field, f"{_INVALID_LENGTH}, got {byte_count}")
         return value
     if isinstance(value, numbers.Integral) and not isinstance(value, bool) and int(value) in _INTEGER_ID_RANGE:
         return str(int(value))
     cause = f"expected a string or an integer of at most 64 bits, got {reprlib.repr(value)}"
-    raise InvalidEventError(row, field, _MISSING_VALUE if value is None else cause)
+    raise InvalidEventError(row, field, MISSING_VALUE if value is None else cause)
 
 
-def _describe_invalid_length(byte_count: int) -> str:
-    return f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes, got {byte_count or 'an empty string'}"
-
-
-def _get_column(table: pa.Table, field: str, *, is_required: bool = False) -> pa.ChunkedArray:
-    indexes = table.schema.get_all_field_indices(field)
-    if len(indexes) > 1 or (is_required and not indexes):
-        raise InvalidEventError(None, field, f"expected one column of this name, got {len(indexes)}")
-    return table.column(indexes[0]) if indexes else pa.chunked_array([pa.nulls(table.num_rows)])
+def _get_column(table: pa.Table, field: str) -> pa.ChunkedArray:
+    index = table.schema.get_field_index(field)
+    return table.column(index) if index >= 0 else pa.chunked_array([pa.nulls(table.num_rows)])
 
 
 def _get_byte_lengths(array: pa.Array) -> pa.Array:
@@ -71,7 +77,7 @@ def _get_byte_lengths(array: pa.Array) -> pa.Array:
     return pc.binary_length(array)
 
 
-def _decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+def decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     """Remove dictionary encoding, and convert every text type to `string`."""
     is_dictionary = pa.types.is_dictionary(column.type)
     value_type = column.type.value_type if is_dictionary else column.type
@@ -80,8 +86,7 @@ def _decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     # Lengths are checked first, because decoding repeats a long dictionary value or view in every row.
     lengths = pa.chunked_array([_get_byte_lengths(chunk) for chunk in column.chunks])
     if (pc.max(lengths).as_py() or 0) > MAX_ID_BYTES:
-        row = pc.index(pc.greater(lengths, MAX_ID_BYTES), True).as_py()
-        raise InvalidEventError(row, field, _describe_invalid_length(lengths[row].as_py()))
+        reject_rows(pc.greater(lengths, MAX_ID_BYTES), field, _INVALID_LENGTH, lengths)
     if column.type == pa.string():
         return column
     if is_dictionary:
@@ -89,25 +94,25 @@ def _decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     try:
         return column.cast(pa.string())
     except pa.ArrowInvalid:
-        for row, value in enumerate(column.cast(pa.large_binary()).to_pylist()):
-            if value and value.decode(errors="ignore").encode() != value:
-                raise InvalidEventError(row, field, f"expected valid UTF-8, got {reprlib.repr(value)}") from None
+        values = column.cast(pa.large_binary()).fill_null(b"").to_pylist()
+        is_invalid = np.array([value.decode(errors="ignore").encode() != value for value in values])
+        reject_rows(is_invalid, field, "expected valid UTF-8", column, "save the input as UTF-8")
         raise
 
 
-def _is_normalized(table: pa.Table, event_types: Collection[str]) -> bool:
-    """Recognize a valid table as the client library sends it, with as few calls as possible."""
-    if not table.schema.equals(EVENT_SCHEMA, check_metadata=True) or len(batches := table.to_batches()) != 1:
-        return False
+def _accept_client_batch(table: pa.Table, event_types: Collection[str]) -> pa.Table | None:
+    """Convert a valid table as the client library sends it, with as few calls as possible. Return None for others."""
+    if not table.schema.equals(CLIENT_EVENT_SCHEMA) or len(batches := table.to_batches()) != 1:
+        return None
     user_ids, item_ids, types, timestamps = batches[0].columns
     if user_ids.null_count or item_ids.null_count or types.null_count or timestamps.null_count:
-        return False
+        return None
     values = np.frombuffer(timestamps.buffers()[1], np.int64, len(timestamps), 8 * timestamps.offset)
     if values[values.argmin()] < MIN_TIMESTAMP or values[values.argmax()] > MAX_TIMESTAMP:
-        return False
-    return (
-        _has_valid_lengths(user_ids) and _has_valid_lengths(item_ids) and _has_only_types(types.dictionary, event_types)
-    )
+        return None
+    if _has_valid_lengths(user_ids) and _has_valid_lengths(item_ids) and _has_only_types(types.dictionary, event_types):
+        return pa.Table.from_arrays([user_ids, item_ids, types, timestamps.view(pa.int64())], schema=EVENT_SCHEMA)
+    return None
 
 
 def _has_valid_lengths(array: pa.StringArray) -> bool:
@@ -121,14 +126,13 @@ def _convert_to_strings(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     """Return `column` as strings of 1 to MAX_ID_BYTES bytes. Nulls are kept."""
     if column.type == pa.string() and column.num_chunks == 1 and _has_valid_lengths(column.chunk(0)):
         return column
-    column = _decode_column(column, field)
+    column = decode_column(column, field)
     if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
         return column.cast(pa.string())
     if column.type != pa.string():
         raise InvalidEventError(None, field, f"expected strings or integers, got a column of type {column.type}")
     lengths = pc.binary_length(column)
-    if pc.min(lengths).as_py() == 0:
-        raise InvalidEventError(pc.index(lengths, 0).as_py(), field, _describe_invalid_length(0))
+    reject_rows(pc.equal(lengths, 0), field, f"{_INVALID_LENGTH}, got an empty string")
     return column
 
 
@@ -136,7 +140,7 @@ def _normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     # Nulls are reported before the type, because one null turns a pandas integer column into floats.
     ids = column if column.null_count else _convert_to_strings(column, field)
     if ids.null_count:
-        raise InvalidEventError(pc.index(ids.is_null(), True).as_py(), field, _MISSING_VALUE)
+        reject_rows(ids.is_null(), field, MISSING_VALUE)
     return ids
 
 

@@ -1,69 +1,83 @@
-"""What all readers share: their interface, and the matching of column names to event fields."""
+"""What all readers share: the chunks that they yield, and the selection of columns."""
 
+import dataclasses
 import re
-from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+import warnings
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from coengage.core.errors import InvalidInputError
-from coengage.events.read_options import ReadOptions, describe_option
-from coengage.events.readers.paths import InputFile
+from coengage.core.errors import InvalidInputError, describe_option
+from coengage.events.columns import ColumnMatcher
+from coengage.events.read_options import IGNORED_COLUMN, ReadOptions
+from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_FIELDS
 
 CHUNK_ROWS = 1 << 17
-TEXT_BLOCK_BYTES = 1 << 22
-ID_FIELDS = ("user_id", "item_id")
-COLUMN_OPTIONS = {
-    "user_id": "user_column",
-    "item_id": "item_column",
-    "event_type": "event_type_column",
-    "timestamp": "timestamp_column",
-}
+TEXT_BLOCK_SIZE = 1 << 22
+TIME_INDEX_NAME = "(datetime)"  # Names an unnamed pandas index of times, so that it is an alias of `timestamp`.
+NESTED_ADVICE = ", as parent.child for a nested field"
+_TIME_NAME_PATTERN = re.compile(r"(?i:timestamp|(time|date|_dat|_at|_ts)$)|[a-z]At$")
 
 
-class Reader(ABC):
-    """Reads one file or in-memory table."""
+@dataclasses.dataclass
+class Chunk:
+    """Unvalidated rows of one input."""
 
-    @abstractmethod
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        """Yield unvalidated rows, in columns that are named after the event fields.
+    columns: dict[str, Any]  # An Arrow array or a list, by event field.
+    rows: NDArray[np.int64]  # The index in the input of each row.
+    locate_row: Callable[[int], str] = "row {}".format  # Describes such an index in an error message.
+    malformed_rows: Mapping[int, str] = dataclasses.field(default_factory=dict)  # The causes of unparsable rows.
+    has_untyped_cells: bool = False  # In delimited text and spreadsheets, numbers and lists are text too.
 
-        The `row` of an InvalidEventError counts from the start of the chunk that was about to be yielded.
-        """
-
-    def locate_row(self, row_index: int) -> str:
-        """Describe, for an error message, where a row is. `row_index` counts over all chunks."""
-        return f"row {row_index}"
-
-
-class FileReader(Reader):
-    def __init__(self, file: InputFile) -> None:
-        self._file = file
+    def take(self, indexes: NDArray[np.int64]) -> "Chunk":
+        columns = {
+            field: [values[index] for index in indexes] if isinstance(values, list) else values.take(indexes)
+            for field, values in self.columns.items()
+        }
+        return dataclasses.replace(self, columns=columns, rows=self.rows[indexes])
 
 
-def normalize_name(name: object) -> str:
-    return re.sub(r"[\W_]", "", str(name)).casefold()
+class ColumnSelector(ColumnMatcher):
+    """Selects the columns of one input, and checks the options against them."""
 
+    def __init__(
+        self, options: ReadOptions, partitions: Mapping[str, str | None], on_columns: Callable[[dict[str, Any]], None]
+    ) -> None:
+        super().__init__(options.column_names, partitions)
+        self.options = options
+        self.partitions = partitions
+        self._on_columns = on_columns
 
-def find_columns(names: Sequence[str], field: str, options: ReadOptions) -> list[str]:
-    """Return the names that match `field`: exactly if there are any, else ignoring case and punctuation."""
-    expected = getattr(options, COLUMN_OPTIONS[field]) or field
-    exact_matches = [name for name in names if name == expected]
-    return exact_matches or [name for name in names if normalize_name(name) == normalize_name(expected)]
+    def select(self, names: Sequence[Any], advice: str = NESTED_ADVICE) -> dict[str, Any]:
+        columns = self.match(names)
+        self.check_columns(columns, names, advice)
+        return columns
 
+    def check_columns(self, columns: dict[str, Any], names: Sequence[Any], advice: str = NESTED_ADVICE) -> None:
+        """Raise if a required column is absent or an option matches nothing. Otherwise report `columns`."""
+        renames_types = any(str(name).casefold() != DEFAULT_EVENT_TYPE for name in self.options.event_type_map)
+        dependent_options = {
+            "event_type": renames_types and "--event-type (event_type_map in Python)",
+            "timestamp": self.options.timestamp_format and describe_option("timestamp_format"),
+        }
+        for field in EVENT_FIELDS:
+            name, option = self.options.column_names.get(field.name), dependent_options.get(field.name)
+            if field.name not in columns and (field.is_required or option or name not in (None, IGNORED_COLUMN)):
+                purpose = f" for {option}" if option else ""
+                raise InvalidInputError(
+                    f"no column {name or field.name!r}{purpose} among {list(names)!s:.300}; "
+                    f"set {describe_option(field.column_option)}{advice}"
+                )
+        is_untimed = "timestamp" not in columns and "timestamp" not in self.options.column_names
+        if is_untimed and (time_names := [name for name in names if _TIME_NAME_PATTERN.search(str(name))]):
+            advice = f"set {describe_option('timestamp_column')} to the events' time, or to {IGNORED_COLUMN} for none"
+            warnings.warn(f"the columns {time_names!s:.300} are not read as timestamps; {advice}", stacklevel=1)
+        self._on_columns(columns)
 
-def match_columns(names: Sequence[str], options: ReadOptions) -> dict[str, str]:
-    """Map each event field that the input has to its column's name."""
-    columns = {}
-    for field, option_name in COLUMN_OPTIONS.items():
-        matches = find_columns(names, field, options)
-        configured_name = getattr(options, option_name)
-        if len(matches) > 1:
-            raise InvalidInputError(f"columns {matches} all match {field}; set {describe_option(option_name)}")
-        if matches:
-            columns[field] = matches[0]
-        elif configured_name or field in ID_FIELDS:
-            raise InvalidInputError(
-                f"no column {configured_name or field!r} among {list(names)!s:.300}; set {describe_option(option_name)}"
-            )
-    return columns
+    def get_column(self, table: pa.Table, name: str) -> pa.Array | pa.ChunkedArray:
+        if name in table.column_names:
+            return table[name]
+        return pa.repeat(pa.scalar(self.partitions[name], pa.string()), len(table))

@@ -1,61 +1,130 @@
 """Conversion of a reader's chunks to validated events."""
 
+import dataclasses
+from collections import Counter
 from collections.abc import Collection
+from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from coengage.core.errors import InvalidEventError
+from coengage.core.errors import InvalidEventError, describe_option
+from coengage.events.invalid_rows import InvalidRowsError, reject_rows
+from coengage.events.python_values import convert_values
 from coengage.events.read_options import ReadOptions
-from coengage.events.readers.base import ID_FIELDS
-from coengage.events.readers.timestamps import TimestampParser
-from coengage.events.schema import DEFAULT_EVENT_TYPE
-from coengage.events.validation import normalize_events
+from coengage.events.readers.base import Chunk
+from coengage.events.readers.cell_ids import CellIdConverter
+from coengage.events.readers.records import LIST_TYPES
+from coengage.events.schema import DEFAULT_EVENT_TYPE, ID_FIELDS
+from coengage.events.timestamp_parser import TimestampParser
+from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events
 
 SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}
+_NULL_ADVICE = f" (markers such as NA, NULL and \\N are missing values, unless {describe_option('null_markers')} is '')"
+_SKIP_ADVICE = f"; {describe_option('skip_invalid_rows')} skips such rows"
 
 
-def simplify_column(column: pa.ChunkedArray) -> pa.Array:
-    """Return one array without dictionary encoding, with every kind of text and decimal as `string`."""
-    array = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-    if pa.types.is_dictionary(array.type):
-        return simplify_column(pa.chunked_array([array.dictionary])).take(array.indices)
-    if array.type in (pa.large_string(), pa.string_view()) or pa.types.is_decimal(array.type):
-        return array.cast(pa.string())
-    if array.type == pa.uuid():
-        return pa.array([value and str(value) for value in array.to_pylist()], pa.string())
-    return array
+def simplify_column(values: pa.Array | pa.ChunkedArray | list[Any], field: str) -> pa.Array:
+    """Return one array without dictionary encoding, with every kind of text as `string`."""
+    if isinstance(values, list):
+        return convert_values(values, field)
+    column = pa.chunked_array([values]) if isinstance(values, pa.Array) else values
+    if column.type == pa.uuid():
+        return convert_values(column.to_pylist(), field)
+    column = column if column.type == pa.string() else decode_column(column, field)
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
 
 
-def convert_float_ids(ids: pa.Array, field: str) -> pa.Array:
-    """Accept the whole numbers that pandas makes of an integer column, unless rounding may have changed them."""
-    limit = float(2 ** SIGNIFICAND_BITS[ids.type.bit_width])
-    ids = ids.cast(pa.float64())
-    index = pc.and_(pc.equal(pc.floor(ids), ids), pc.less(pc.abs(ids), limit)).index(False).as_py()
-    if index >= 0:
-        raise InvalidEventError(index, field, f"the float {ids[index]} is not an exact ID; use strings or integers")
-    return ids.cast(pa.int64())
+def convert_numeric_ids(ids: pa.Array, field: str) -> pa.Array:
+    """Accept the whole floats and decimals that tools make of integers, unless rounding may have changed them."""
+    if pa.types.is_decimal(ids.type):
+        integers = ids.cast(pa.decimal256(76, 0), safe=False)
+        reject_rows(pc.not_equal(integers.cast(ids.type), ids), field, "expected a whole number", ids)
+        return integers.cast(pa.string())
+    if pa.types.is_floating(ids.type):
+        limit, ids = float(2 ** SIGNIFICAND_BITS[ids.type.bit_width]), ids.cast(pa.float64())
+        is_inexact = pc.or_(pc.not_equal(pc.floor(ids), ids), pc.greater_equal(pc.abs(ids), limit))
+        reject_rows(is_inexact, field, "expected a float that is an exact integer", ids, "use strings or integers")
+        return ids.cast(pa.int64())
+    return ids
+
+
+def expand_item_lists(chunk: Chunk) -> Chunk:
+    """Return one row per item. Another field's list of the same length gives each item its own value."""
+    items = chunk.columns["item_id"]
+    if set(map(type, items)).isdisjoint(LIST_TYPES) if isinstance(items, list) else not pa.types.is_nested(items.type):
+        return chunk
+    lists = {
+        field: values if isinstance(values, list) else values.to_pylist()
+        for field, values in chunk.columns.items()
+        if isinstance(values, list) or pa.types.is_nested(values.type)
+    }
+    counts = [len(value) if isinstance(value, LIST_TYPES) else 1 for value in lists["item_id"]]
+    expanded = dataclasses.replace(chunk, columns=chunk.columns | lists).take(np.arange(len(counts)).repeat(counts))
+    for field, values in lists.items():
+        expanded.columns[field] = [
+            element
+            for value, count in zip(values, counts, strict=True)
+            for element in (value if isinstance(value, LIST_TYPES) and len(value) == count else [value] * count)
+        ]
+    return expanded
+
+
+def locate_error(chunk: Chunk, row: int, field: str | None, cause: str) -> InvalidEventError:
+    error = InvalidEventError(row, field, cause)
+    error.message = error.format_message(chunk.locate_row(row))
+    return error
 
 
 class EventConverter:
     """Converts the chunks of one reader, in order."""
 
     def __init__(self, options: ReadOptions, event_types: Collection[str] | None, default_timestamp: int) -> None:
+        self._skips_invalid_rows = options.skip_invalid_rows
         self._event_types = event_types
         self._default_timestamp = default_timestamp
         self._timestamp_parser = TimestampParser(options.timestamp_format)
+        self._cell_converters = {field: CellIdConverter(field, options.id_format) for field in ID_FIELDS}
         renames = {name: name for name in event_types or ()}
         renames |= {str(source): target for source, target in options.event_type_map.items()}
         self._renames = {source.casefold(): target for source, target in renames.items()} | renames
 
-    def convert(self, chunk: pa.Table) -> pa.Table:
-        columns = dict(zip(chunk.column_names, map(simplify_column, chunk.columns), strict=True))
+    def convert(self, chunk: Chunk) -> tuple[pa.Table | None, Counter[str]]:
+        """Return the valid events if there are any, and the number of skipped rows by cause."""
+        events, skipped_counts = None, Counter(chunk.malformed_rows.values())
+        faults: list[tuple[int, str | None, str]] = [(row, None, cause) for row, cause in chunk.malformed_rows.items()]
+        if faults:
+            chunk = chunk.take(np.flatnonzero(~np.isin(chunk.rows, list(chunk.malformed_rows))))
+        while len(chunk.rows) and events is None:  # Each failed attempt removes all rows with one kind of fault.
+            try:
+                if chunk.has_untyped_cells and not isinstance(chunk.columns["item_id"], list):
+                    chunk.columns["item_id"] = self._cell_converters["item_id"].parse_lists(chunk.columns["item_id"])
+                chunk = expand_item_lists(chunk)
+                events = self._convert_columns(chunk)
+            except InvalidRowsError as error:
+                advice = _NULL_ADVICE if chunk.has_untyped_cells and error.cause == MISSING_VALUE else ""
+                faults.append((int(chunk.rows[error.row]), error.field, error.cause + advice))
+                skipped_counts[f"field {error.field}: {error.summary}"] += int(error.is_invalid.sum())
+                chunk = chunk.take(np.flatnonzero(~error.is_invalid))
+            except InvalidEventError as error:
+                if error.row is None:
+                    raise
+                raise locate_error(chunk, int(chunk.rows[error.row]), error.field, error.cause) from None
+        if faults and not self._skips_invalid_rows:
+            row, field, cause = min(faults, key=lambda fault: fault[0])
+            raise locate_error(chunk, row, field, cause + _SKIP_ADVICE)
+        return events, skipped_counts
+
+    def _convert_columns(self, chunk: Chunk) -> pa.Table:
+        columns = {field: simplify_column(values, field) for field, values in chunk.columns.items()}
         for field in ID_FIELDS:
-            if pa.types.is_floating(columns[field].type):
-                columns[field] = convert_float_ids(columns[field], field)
-        columns["event_type"] = self._rename_event_types(columns.get("event_type", pa.nulls(len(chunk))))
+            if chunk.has_untyped_cells:
+                columns[field] = self._cell_converters[field].convert_numbers(columns[field])
+            columns[field] = convert_numeric_ids(columns[field], field)
         if "timestamp" in columns:
             columns["timestamp"] = self._timestamp_parser.parse(columns["timestamp"])
+        columns["event_type"] = self._rename_event_types(columns.get("event_type", pa.nulls(len(chunk.rows))))
         return normalize_events(pa.table(columns), self._event_types, self._default_timestamp)
 
     def _rename_event_types(self, values: pa.Array) -> pa.Array:
@@ -67,11 +136,11 @@ class EventConverter:
         # Report all unknown types at once, so that the user needs one more run rather than one per type.
         if self._event_types and (unknown_names := [name for name in names if name not in self._event_types]):
             note = f" (a missing type is {DEFAULT_EVENT_TYPE})" * (DEFAULT_EVENT_TYPE in unknown_names)
-            raise InvalidEventError(
-                encoded.indices.index(names.index(unknown_names[0])).as_py(),
+            reject_rows(
+                pa.array([name not in self._event_types for name in names]).take(encoded.indices),
                 "event_type",
-                f"unknown types {unknown_names!s:.300}{note}; map each to one of {', '.join(self._event_types)} "
-                "with --event-type SOURCE=TYPE (event_type_map in Python), or add it to [events.weights]",
+                f"unknown types {sorted(unknown_names)!s:.300}{note}",
+                advice=f"map each to one of {', '.join(self._event_types)} with --event-type SOURCE=TYPE "
+                "(event_type_map in Python), add it to [events.weights], or set --event-type-column (- for none)",
             )
-        renamed = pa.array(names, pa.string()).dictionary_encode()
-        return renamed.take(encoded.indices)
+        return pa.array(names, pa.string()).dictionary_encode().take(encoded.indices)

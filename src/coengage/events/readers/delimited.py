@@ -1,142 +1,214 @@
 """The reader of CSV, TSV and similar text."""
 
-import csv
+import functools
 import itertools
 import re
-import string
-import warnings
 from collections.abc import Iterator
+from typing import TextIO
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 
-from coengage.core.errors import InvalidEventError, InvalidInputError
-from coengage.events.read_options import ReadOptions
-from coengage.events.readers.base import (
-    ID_FIELDS,
-    TEXT_BLOCK_BYTES,
-    FileReader,
-    find_columns,
-    match_columns,
+from coengage.core.errors import InvalidInputError, describe_option
+from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
+from coengage.events.readers.header import MAX_TITLE_LINES, SEPARATORS, SUBSTITUTE_SEPARATOR, create_header, find_header
+from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.quoting import MALFORMED_CELL, Dialect, encode_text
+
+MAX_RECORD_SIZE = 1 << 26  # A quote that is open for more characters counts as unclosed.
+NULL_MARKERS = (
+    *arrow_csv.ConvertOptions().null_values,
+    r"\N",
+    r"\\N",
+    "None",
+    "Null",
+    "(null)",
+    "<NA>",
+    "NaT",
+    "#REF!",
+    "#VALUE!",
 )
-from coengage.events.readers.paths import SAMPLE_BYTES
+# A line without values: separators, a rule, or the row count that SQL shells print.
+_DECORATION = re.compile(r'[\s",;|+=`-]*|\(\d+ rows?( affected)?\)')
+_QUOTING_OPTION = describe_option("quoting")
+_LITERAL_ADVICE = f"set {_QUOTING_OPTION} to none if quotes are ordinary characters"
 
-DELIMITERS = ",\t;| "
-MAX_TITLE_LINES = 50
+
+def count_lines(text: str) -> int:
+    return text.count("\n") + (text.count("\r") - text.count("\r\n") if "\r" in text else 0)
 
 
-def check_encoding(table: pa.Table) -> None:
-    for field, column in zip(table.column_names, table.columns, strict=True):
+def read_delimited_file(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
+    with file.open_text(newline="") as text:
+        yield from DelimitedReader(text, selector, selector.options.separator, selector.options.quoting).read_chunks()
+
+
+class DelimitedReader:
+    """Arrow parses one block at a time. Its streaming reader has threads that can abort Python at exit."""
+
+    def __init__(self, text: TextIO, selector: ColumnSelector, separator: str | None, quoting: str | None) -> None:
+        self._text, self._selector, self._quoting = text, selector, quoting
+        options, separators = selector.options, [separator] if separator else SEPARATORS
+        self._first_lines = list(itertools.islice(text, MAX_TITLE_LINES))
+        if options.columns:
+            self._header = create_header(self._first_lines, separators, selector, list(options.columns))
+        else:
+            self._header = find_header(self._first_lines, separators, selector)
+        _, separator, names, columns = self._header
+        self._delimiter = separator if len(separator.encode()) == 1 else SUBSTITUTE_SEPARATOR
+        self._dialect = Dialect(self._delimiter, quoting or "double")
+        # The fields that the file itself has, without those of Hive partitions.
+        self._cell_names = {field: name for field, name in columns.items() if name in names}
+        self._arrow_names = [name if name in columns.values() else "" for name in names]
+        markers = NULL_MARKERS if options.null_markers is None else options.null_markers
+        self._convert_options = arrow_csv.ConvertOptions(
+            column_types=dict.fromkeys(self._cell_names.values(), pa.string()),
+            include_columns=list(set(self._cell_names.values())),
+            check_utf8=False,
+            null_values=[form.format(marker) for marker in markers if marker for form in ("{}", " {}", "{} ", " {} ")],
+            strings_can_be_null=True,
+            quoted_strings_can_be_null=False,
+        )
+
+    def read_chunks(self) -> Iterator[Chunk]:
+        first_line, first_row = self._header.line_count + 1, 0
+        remainder = "".join(self._first_lines[self._header.line_count :])
+        while block := remainder + (new_text := self._text.read(TEXT_BLOCK_SIZE)) + self._text.readline():
+            block = block.replace(self._header.separator, self._delimiter)
+            is_final = len(new_text) < TEXT_BLOCK_SIZE or len(remainder) > MAX_RECORD_SIZE
+            if not self._quoting and "\\" in block:
+                self._detect_backslash_quoting(encode_text(block), is_final)
+            data, end = self._dialect.convert_block(block, is_final=is_final)
+            block, remainder = block[:end], block[end:]
+            if block:
+                chunk, row_count = self._parse_block(data, first_row)
+                chunk.locate_row = functools.partial(self._locate_row, block, first_line, first_row)
+                line_count = count_lines(block) if '"' in block or "\\" in block else row_count
+                if not self._quoting and line_count + (block[-1] not in "\r\n") > row_count:
+                    self._reject_literal_quotes(block, chunk)
+                if not self._quoting and "\\" in block:
+                    self._reject_possible_escapes(chunk)
+                if b"\0" in data:
+                    self._mark_unclosed_quotes(chunk)
+                yield self._drop_non_events(chunk)
+                first_line, first_row = first_line + line_count, first_row + row_count
+
+    def _detect_backslash_quoting(self, data: bytes, is_final: bool) -> None:
+        dialect = Dialect(self._delimiter, "backslash")
+        if not self._dialect.is_well_formed(data, is_final=is_final) and dialect.is_well_formed(
+            data, is_final=is_final
+        ):
+            self._dialect, self._quoting = dialect, dialect.quoting
+
+    def _parse_block(self, data: bytes, first_row: int) -> tuple[Chunk, int]:
+        """Return the block's rows, and their count including malformed ones."""
+        ragged_rows = []
+
+        def skip_row(row: arrow_csv.InvalidRow) -> str:
+            ragged_rows.append(row)
+            return "skip"
+
+        def parse_rows(content: bytes, handler: object) -> pa.Table:
+            return arrow_csv.read_csv(
+                pa.BufferReader(content),
+                arrow_csv.ReadOptions(use_threads=False, block_size=len(content) + 1, column_names=self._arrow_names),
+                arrow_csv.ParseOptions(
+                    delimiter=self._delimiter,
+                    newlines_in_values=True,
+                    ignore_empty_lines=False,
+                    invalid_row_handler=handler,
+                ),
+                self._convert_options,
+            )
+
         try:
-            column.validate(full=True)
-        except pa.ArrowInvalid as error:
-            for index, value in enumerate(column.cast(pa.binary()).to_pylist()):
-                if value and value.decode(errors="ignore").encode() != value:
-                    cause = f"{value!r:.100} is not UTF-8; save the file as UTF-8"
-                    raise InvalidEventError(index, field, cause) from error
-            raise
-
-
-class DelimitedReader(FileReader):
-    """Arrow parses the rows. It counts no lines, so the `csv` module reads the file again to locate an error."""
-
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        self._read_header(options)
-        columns = match_columns(self._names, options)
-        self._column_indexes = {field: self._names.index(name) for field, name in columns.items()}
-        are_quotes_checked = False
-        try:
-            with self._file.open() as stream:
-                for batch in self._parse_rows(stream):
-                    self._file.position = stream.tell()
-                    # Arrow accepts an unclosed quote in the last column, which would hide all later rows.
-                    if not are_quotes_checked and b"\n" in batch.columns[-1].buffers()[2].to_pybytes():
-                        are_quotes_checked = all(self._scan_line_numbers(strict=True))
-                    yield self._decode_batch(batch)
+            table = parse_rows(data, None)
         except pa.ArrowInvalid:
-            if max(self._scan_line_numbers(), default=0):  # Arrow also fails on a header without a line break.
-                raise
+            # PyArrow can't pass a row with invalid UTF-8 to a handler, so a valid copy identifies the ragged rows.
+            parse_rows(data.decode(errors="replace").encode(), skip_row)
+            records = [
+                record[0]
+                for record in Dialect(self._delimiter, "double").split_records(data.decode(errors="surrogateescape"))
+            ]
+            for row in ragged_rows:
+                records[row.number - 1] = "\r\n"
+            table = parse_rows(encode_text("".join(records)), None)
+        columns = {
+            field: self._trim_cells(self._selector.get_column(table, name))
+            for field, name in self._header.columns.items()
+        }
+        advice = f"check its separators and quotes, or set {_QUOTING_OPTION}"
+        malformed_rows = {
+            first_row + row.number - 1: f"expected {row.expected_columns} columns, got {row.actual_columns}; {advice}"
+            for row in ragged_rows
+            if not _DECORATION.fullmatch(row.text)
+        }
+        rows = np.arange(first_row, first_row + len(table))
+        return Chunk(columns, rows, malformed_rows=malformed_rows, has_untyped_cells=True), len(table)
 
-    def locate_row(self, row_index: int) -> str:
-        return f"line {next(itertools.islice(self._scan_line_numbers(), row_index, None))}"
+    def _trim_cells(self, cells: pa.Array) -> pa.Array:
+        """Return binary values, whose encoding is yet to be validated."""
+        if self._delimiter != self._header.separator:
+            cells = pc.replace_substring(cells, self._delimiter, self._header.separator)
+        return pc.ascii_trim_whitespace(cells).cast(pa.binary())
 
-    def _read_header(self, options: ReadOptions) -> None:
-        """Choose the first line and delimiter that give both ID columns, or else the most columns."""
-        with self._file.open_text() as text:
-            lines = re.split(r"\r\n|\r|\n", text.read(SAMPLE_BYTES))[:MAX_TITLE_LINES]
-        best_score = (-1, 0)
-        for (line_index, line), delimiter in itertools.product(enumerate(lines), DELIMITERS):
-            names = [name.strip() for name in next(csv.reader([line], delimiter=delimiter))]
-            id_column_count = sum(bool(find_columns(names, field, options)) for field in ID_FIELDS)
-            score = (id_column_count, 0 if delimiter == " " else sum(map(bool, names)))
-            if score > best_score:
-                best_score = score
-                self._header_line_count, self._delimiter, self._names = line_index + 1, delimiter, names
-            if id_column_count == len(ID_FIELDS):
-                return
+    def _drop_non_events(self, chunk: Chunk) -> Chunk:
+        """Drop empty rows, and the repeated headers of concatenated files. Other empty cells become null."""
+        is_empty = {field: pc.equal(pc.binary_length(chunk.columns[field]), 0) for field in self._cell_names}
+        is_dropped = functools.reduce(pc.and_, is_empty.values()).fill_null(False).to_numpy(zero_copy_only=False)
+        is_dropped[self._find_repeated_headers(chunk)] = True
+        for field, mask in is_empty.items():
+            if pc.any(mask).as_py():
+                chunk.columns[field] = pc.if_else(mask, None, chunk.columns[field])
+        return chunk.take(np.flatnonzero(~is_dropped)) if is_dropped.any() else chunk
 
-    def _is_blank(self, line: str) -> bool:
-        return not line.strip(self._delimiter + ' \t\r\n"')
+    def _find_repeated_headers(self, chunk: Chunk) -> list[int]:
+        names = {encode_text(mark + name): name for name in self._header.names if name for mark in ("", "\ufeff")}
+        candidates = pc.indices_nonzero(pc.is_in(chunk.columns["user_id"], pa.array(list(names)))).to_pylist()
+        indexes = [index for index in candidates if chunk.columns["item_id"][index].as_py() in names]
+        for index in indexes:
+            if any(names.get(chunk.columns[field][index].as_py()) != name for field, name in self._cell_names.items()):
+                cause = "a second header has other columns; pass the files without concatenating them"
+                raise InvalidInputError(f"{chunk.locate_row(chunk.rows[index])}: {cause}")
+        return indexes
 
-    def _parse_rows(self, stream: pa.NativeFile) -> Iterator[pa.RecordBatch]:
-        included_names = [str(index) for index in sorted({*self._column_indexes.values(), len(self._names) - 1})]
-        read_options = arrow_csv.ReadOptions(
-            use_threads=False,
-            block_size=TEXT_BLOCK_BYTES,
-            skip_rows=self._header_line_count - 1,
-            skip_rows_after_names=1,
-            column_names=[str(index) for index in range(len(self._names))],
-            encoding=self._file.encoding.removesuffix("-sig"),
-        )
-        parse_options = arrow_csv.ParseOptions(
-            delimiter=self._delimiter,
-            newlines_in_values=True,
-            invalid_row_handler=lambda row: "skip" if self._is_blank(row.text) else "error",
-        )
-        convert_options = arrow_csv.ConvertOptions(
-            column_types=dict.fromkeys(included_names, pa.binary()), include_columns=included_names
-        )
-        return arrow_csv.open_csv(self._file.decompress(stream), read_options, parse_options, convert_options)
+    def _reject_literal_quotes(self, block: str, chunk: Chunk) -> None:
+        """Raise if a quoted value spans lines that are also complete rows by themselves."""
 
-    def _decode_batch(self, batch: pa.RecordBatch) -> pa.Table:
-        """Trim the cells, turn empty ones into nulls, and drop the rows that have nothing else."""
-        arrays = {}
-        for field, index in self._column_indexes.items():
-            cells = pc.ascii_trim_whitespace(batch[str(index)].view(pa.string()))
-            if self._names[index].startswith('"'):  # A quote after `, ` is literal text to the parser.
-                cells = pc.ascii_trim(cells, '"')
-            is_empty = pc.equal(cells, "")
-            arrays[field] = pc.if_else(is_empty, None, cells) if is_empty.true_count else cells
-        table = pa.table(arrays)
-        if table["user_id"].null_count:
-            table = table.filter(pc.coalesce(*table.columns).is_valid())
-        check_encoding(table)
-        self._reject_repeated_header(table)
-        for field in ID_FIELDS:
-            if pc.all(pc.match_substring_regex(table[field][:16], r"^\d+\.0$")).as_py():
-                message = f'{self._file.path}: {field} looks like floats, but IDs are text: "7.0" differs from "7"'
-                warnings.warn(message, stacklevel=1)
-        return table
+        def count_cells(text: str) -> list[int]:
+            return [line.count(self._delimiter) + 1 for line in re.findall("[^\r\n]+", text)]
 
-    def _reject_repeated_header(self, table: pa.Table) -> None:
-        matches = (pc.equal(table[field], self._names[self._column_indexes[field]]) for field in ID_FIELDS)
-        if (index := pc.and_(*matches).index(True).as_py()) >= 0:
-            raise InvalidEventError(index, "", "the header is repeated; pass the files without concatenating them")
+        expected = len(self._header.names)
+        if self._delimiter != "\t" and max(count_cells(block)) > expected:  # Quotes protect a separator elsewhere.
+            return
+        for row, record in zip(chunk.rows, self._dialect.split_records(block), strict=True):
+            if len(counts := count_cells(record[0])) > 1 and set(counts) == {expected}:
+                cause = f"a quoted value spans {len(counts)} lines that look like rows"
+                raise InvalidInputError(f"{chunk.locate_row(row)}: {cause}; {_LITERAL_ADVICE}, or else to double")
 
-    def _scan_line_numbers(self, *, strict: bool = False) -> Iterator[int]:
-        """Yield the first line of each row that `read_chunks` yields. Raise at a malformed row."""
-        with self._file.open_text() as text:
-            lines = itertools.islice(text, self._header_line_count, None)
-            rows = csv.reader(lines, delimiter=self._delimiter, strict=strict)
-            line_number = self._header_line_count + 1
-            try:
-                for row in rows:
-                    if len(row) == len(self._names):
-                        if any(row[index].strip(string.whitespace) for index in self._column_indexes.values()):
-                            yield line_number
-                    elif not self._is_blank("".join(row)):
-                        raise csv.Error(f"expected {len(self._names)} columns, got {len(row)}: {row!s:.100}")
-                    line_number = self._header_line_count + rows.line_num + 1
-            except csv.Error as error:
-                raise InvalidInputError(f"line {line_number}: {error}; check its separators and quotes") from error
+    def _reject_possible_escapes(self, chunk: Chunk) -> None:
+        """Raise if every backslash of a used column is a valid escape, of a database's TSV or of Spark's quoted CSV."""
+        is_tsv = self._delimiter == "\t"
+        pattern = r"^([^\\]|\\[\\'tnr])*$" if is_tsv else r"^([^\\]|\\\\)*$"
+        advice = "escaped for ClickHouse, PostgreSQL and MySQL" if is_tsv else "backslash for Spark"
+        for field in self._cell_names:
+            cells = chunk.columns[field]
+            is_suspect = pc.and_(pc.match_substring(cells, "\\"), is_tsv or pc.match_substring(cells, self._delimiter))
+            if pc.all(pc.match_substring_regex(cells.filter(is_suspect), pattern)).as_py():
+                location = chunk.locate_row(chunk.rows[is_suspect.index(True).as_py()])
+                raise InvalidInputError(
+                    f"{location}, field {field}: a backslash may be an escape; "
+                    f"set {_QUOTING_OPTION} to {advice}, or to double to keep backslashes"
+                )
+
+    def _mark_unclosed_quotes(self, chunk: Chunk) -> None:
+        for field in self._cell_names:
+            rows = chunk.rows[pc.indices_nonzero(pc.equal(chunk.columns[field], MALFORMED_CELL.encode())).to_numpy()]
+            cause = f"a quote in {field} is not closed at the value's end; {_LITERAL_ADVICE}"
+            chunk.malformed_rows = {**chunk.malformed_rows, **dict.fromkeys(rows.tolist(), cause)}
+
+    def _locate_row(self, block: str, first_line: int, first_row: int, row: int) -> str:
+        record = self._dialect.split_records(block)[row - first_row]
+        return f"line {first_line + count_lines(block[: record.start()])}"

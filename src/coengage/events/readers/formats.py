@@ -2,27 +2,58 @@
 
 import re
 import warnings
+import zipfile
+from collections.abc import Callable, Iterator
+from typing import Any
 
 from coengage.core.errors import InvalidInputError
-from coengage.events.readers.base import Reader
-from coengage.events.readers.delimited import DelimitedReader
-from coengage.events.readers.json_files import JsonArrayReader, JsonLinesReader
-from coengage.events.readers.memory import RecordReader
-from coengage.events.readers.parquet import ParquetReader
-from coengage.events.readers.paths import InputFile
+from coengage.events.readers.base import Chunk, ColumnSelector
+from coengage.events.readers.columnar import read_parquet
+from coengage.events.readers.delimited import read_delimited_file
+from coengage.events.readers.input_file import SAMPLE_BYTES, ZIP_SIGNATURE, InputFile, choose_table
+from coengage.events.readers.json_files import read_json_array, read_json_objects
+from coengage.events.readers.spreadsheets import read_spreadsheet
+
+Reader = Callable[[Any, ColumnSelector], Iterator[Chunk]]
+
+_XLS_SIGNATURE = b"\xd0\xcf\x11\xe0"
+_WORKBOOK_MEMBERS = {"[Content_Types].xml", "content.xml"}
+_AUXILIARY_MEMBER = re.compile(r"(?i)(^|/)([_.]|readme|license|$)")
 
 
-def create_file_reader(file: InputFile) -> Reader:
-    """Choose the format by content, because exports are often misnamed."""
+def choose_reader(file: InputFile, table_name: str | None) -> Reader:
+    """Choose the format by content, because exports are often misnamed. Also choose the member of a ZIP archive."""
+    if file.sample.startswith(ZIP_SIGNATURE) and not file.member:
+        with file.open(is_seekable=True) as stream:
+            if not zipfile.is_zipfile(stream):
+                raise InvalidInputError("the ZIP archive or workbook is truncated")
+            names = zipfile.ZipFile(stream).namelist()
+        if _WORKBOOK_MEMBERS.isdisjoint(names):
+            file.member = choose_table(
+                names, [name for name in names if not _AUXILIARY_MEMBER.search(name)], table_name
+            )
+            del file.sample
+    if file.sample.startswith((ZIP_SIGNATURE, _XLS_SIGNATURE)):
+        return read_spreadsheet
     if file.sample.startswith(b"PAR1"):
-        return ParquetReader(file)
+        return read_parquet
     text = file.sample.decode(file.encoding, "replace").lstrip()
-    if not text:
+    if not text and len(file.sample) < SAMPLE_BYTES:
         warnings.warn(f"{file.path} is empty", stacklevel=1)
-        return RecordReader([])
-    if "\0" in text[:16]:
-        raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV or JSON Lines")
+        return read_json_objects
+    if "\0" in text[:16] or text.startswith(("Obj\x01", "ORC\n")):
+        raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV, JSON or a spreadsheet")
     if re.match(r"\[\s*[{\]]", text):
-        return JsonArrayReader(file)
-    is_json = text.startswith("{") or file.path.endswith(("json", "jsonl"))
-    return JsonLinesReader(file) if is_json else DelimitedReader(file)
+        return read_json_array
+    is_json = re.match(r'\{\s*["}]', text) or file.path.lower().endswith(("json", "jsonl"))
+    return read_json_objects if is_json else read_delimited_file
+
+
+def list_format_options(file: InputFile, table_name: str | None) -> list[str]:
+    """Return the options that apply to the file's format, of those that only some formats have."""
+    cell_options = ["columns", "null_markers", "id_format"]
+    options: dict[Reader, list[str]] = {
+        read_delimited_file: [*cell_options, "separator", "quoting"],
+        read_spreadsheet: [*cell_options, "table"],
+    }
+    return options.get(choose_reader(file, table_name), []) + (["table"] if file.member else [])

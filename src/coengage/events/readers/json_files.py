@@ -1,71 +1,98 @@
-"""Readers of JSON Lines and JSON arrays."""
+"""The reader of JSON objects: one per line, concatenated, indented or in an array."""
 
-import itertools
-import string
+import functools
+import json
+import re
 from collections.abc import Iterator
+from typing import Any
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.json as arrow_json
 
-from coengage.core.errors import InvalidEventError
-from coengage.events.read_options import ReadOptions
-from coengage.events.readers.base import COLUMN_OPTIONS, TEXT_BLOCK_BYTES, FileReader, match_columns, normalize_name
-from coengage.events.readers.memory import RecordReader, convert_records
+from coengage.core.errors import InvalidInputError
+from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
+from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.records import RecordConverter, read_records
+from coengage.events.schema import ID_FIELDS
+
+_VALUE_START = re.compile(r"[^\s,]")
+_DECODER = json.JSONDecoder()
 
 
-def decode_json_lines(block: str) -> list[object]:
-    records: list[object] = []
+def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
+    """Return the values by their position, and the position of an incomplete last value or else the block's end.
+
+    A malformed line gives a ValueError as its value. Unlike msgspec, `json` reports positions and accepts NaN.
+    """
+    values, position = {}, 0
+    while match := _VALUE_START.search(block, position):
+        start = match.start()
+        try:
+            values[start], position = _DECODER.raw_decode(block, start)
+        except (ValueError, RecursionError) as error:
+            if not is_final and getattr(error, "pos", 0) >= len(block):
+                return values, start
+            values[start] = ValueError(f"JSON is malformed: {getattr(error, 'msg', error)}")
+            position = block.find("\n", start) + 1 or len(block)
+    return values, len(block)
+
+
+def locate_value(block: str, first_line: int, first_row: int, row: int) -> str:
+    position = list(scan_values(block, is_final=True)[0])[row - first_row]
+    line = first_line + block.count("\n", 0, position)
+    return f"line {line}"
+
+
+def infer_schema(records: list[Any]) -> pa.Schema | None:
+    """Arrow's own inference would turn text that looks like a date into a date, and large integers into floats."""
     try:
-        records.extend(map(msgspec.json.Decoder().decode, filter(str.strip, block.split("\n"))))
-    except (ValueError, RecursionError) as error:
-        raise InvalidEventError(len(records), "", str(error)) from error
-    return records
+        return pa.schema(pa.infer_type(records))
+    except (ValueError, TypeError, pa.ArrowException):
+        return None
 
 
-def parse_uniform_json_lines(block: str, schema: pa.Schema, columns: dict[str, str]) -> pa.Table | None:
-    """Parse with Arrow, unless the block has a value or an event field that doesn't fit `schema`."""
+def parse_uniform_block(block: str, schema: pa.Schema, selector: ColumnSelector, first_row: int) -> Chunk | None:
+    """Return None unless all objects fit `schema` and have the same event fields."""
     try:
-        data = block.encode()
-        if absent_fields := COLUMN_OPTIONS.keys() - columns.keys():
-            letters = data.translate(None, f"{string.punctuation} ".encode()).lower()
-            if any(normalize_name(field).encode() in letters for field in absent_fields):
-                return None
-        parse_options = arrow_json.ParseOptions(
-            pa.schema({columns[field.name]: field.type for field in schema}), unexpected_field_behavior="ignore"
-        )
+        names, data = selector.match(schema.names), block.encode()
         read_options = arrow_json.ReadOptions(use_threads=False, block_size=len(data) + 1)
+        parse_options = arrow_json.ParseOptions(schema, unexpected_field_behavior="error")
         table = arrow_json.read_json(pa.BufferReader(data), read_options, parse_options)
-    except (pa.ArrowInvalid, UnicodeError):
+    except (ValueError, pa.ArrowException):
         return None
-    if len(table) != data.count(b"\n", 0, -1) + 1:  # Arrow also accepts several objects on one line.
+    columns = {field: selector.get_column(table, name) for field, name in names.items()}
+    has_exact_ids = all(field in columns and columns[field].type in (pa.string(), pa.int64()) for field in ID_FIELDS)
+    if not has_exact_ids or any(column.null_count for column in columns.values()):
         return None
-    return table.select(list(columns.values())).rename_columns(list(columns))
+    return Chunk(columns, np.arange(first_row, first_row + len(table)))
 
 
-class JsonLinesReader(FileReader):
-    """Arrow is twice as fast and releases the GIL, but needs one type per key. The previous block supplies them."""
+def read_json_objects(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
+    """Arrow is twice as fast and releases the GIL, but needs one type per key. An earlier block supplies the types."""
+    converter, schema, first_line, remainder = RecordConverter(selector), None, 1, ""
+    with file.open_text(newline=None) as text:
+        while block := remainder + (new_text := text.read(max(TEXT_BLOCK_SIZE, len(remainder))) + text.readline()):
+            first_row, end = converter.row_count, len(block)
+            if schema and (chunk := parse_uniform_block(block, schema, selector, first_row)):
+                converter.row_count += len(chunk.rows)
+            else:
+                try:
+                    records = msgspec.json.Decoder().decode_lines(block)
+                except (ValueError, RecursionError):
+                    values, end = scan_values(block, is_final=not new_text)
+                    records = list(values.values())
+                chunk = converter.create_chunk(records)
+                schema = infer_schema(records) if len(new_text) >= TEXT_BLOCK_SIZE and not selector.parents else None
+            chunk.locate_row = functools.partial(locate_value, block, first_line, first_row)
+            yield chunk
+            first_line, remainder = first_line + block.count("\n", 0, end), block[end:]
 
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        names: set[str] = set()
-        table = None
-        with self._file.open() as stream, self._file.decode(stream) as text:
-            while block := text.read(TEXT_BLOCK_BYTES) + text.readline():
-                self._file.position = stream.tell()
-                if table is not None:
-                    table = parse_uniform_json_lines(block, table.schema, match_columns(list(names), options))
-                if table is None and (records := decode_json_lines(block)):
-                    table = convert_records(records, names, options)
-                if table is not None:
-                    yield table
 
-    def locate_row(self, row_index: int) -> str:
-        with self._file.open_text() as text:
-            line_numbers = (number for number, line in enumerate(text, 1) if not line.isspace())
-            return f"line {next(itertools.islice(line_numbers, row_index, None))}"
-
-
-class JsonArrayReader(FileReader):
-    def read_chunks(self, options: ReadOptions) -> Iterator[pa.Table]:
-        with self._file.open_text() as text:
-            return RecordReader(msgspec.json.decode(text.read())).read_chunks(options)
+def read_json_array(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
+    with file.open_text(newline=None) as text:
+        try:
+            return read_records(json.load(text), selector)
+        except (ValueError, RecursionError) as error:
+            raise InvalidInputError(f"JSON is malformed: {error}") from error

@@ -1,92 +1,81 @@
 """Expansion of paths, directories, glob patterns and S3 URLs to files."""
 
+import contextlib
 import glob
-import io
-import json
 import os
 import re
-from dataclasses import dataclass
-from functools import cached_property
-from pathlib import Path, PurePosixPath
-from urllib.parse import quote
+import warnings
+from collections.abc import Iterable
+from pathlib import Path
+from urllib.parse import unquote
 
-import pyarrow as pa
 from fsspec.implementations.arrow import ArrowFSWrapper
 from pyarrow import fs
 
 from coengage.core.errors import InvalidInputError
+from coengage.events.readers.input_file import InputFile
 
-COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
-EVENT_FILE_SUFFIXES = (".parquet", ".csv", ".tsv", ".jsonl", ".ndjson", ".json")
-SAMPLE_BYTES = 1 << 16
-
-
-@dataclass
-class InputFile:
-    filesystem: fs.FileSystem
-    path: str
-    size: int
-    position: int = 0  # Bytes read so far, for progress reports.
-
-    def open(self) -> pa.NativeFile:
-        return self.filesystem.open_input_file(self.path)
-
-    def decompress(self, stream: pa.NativeFile) -> pa.NativeFile:
-        compression = COMPRESSIONS.get(PurePosixPath(self.path).suffix.lower())
-        # The buffer keeps reads from S3 large.
-        return pa.input_stream(stream, compression, buffer_size=1 << 22)
-
-    def decode(self, stream: pa.NativeFile) -> io.TextIOWrapper:
-        """Invalid bytes become surrogates, so that the parser reports them with their line."""
-        return io.TextIOWrapper(self.decompress(stream), self.encoding, "surrogateescape")
-
-    def open_text(self) -> io.TextIOWrapper:
-        return self.decode(self.open())
-
-    @cached_property
-    def sample(self) -> bytes:
-        with self.decompress(self.open()) as stream:
-            return stream.read(SAMPLE_BYTES)
-
-    @property
-    def encoding(self) -> str:
-        """UTF-8, UTF-16 or UTF-32, with or without a byte order mark."""
-        return json.detect_encoding(self.sample)
-
-
-def is_event_file(relative_path: PurePosixPath) -> bool:
-    """Skip documents, and the metadata that Spark and Hive write, such as `_SUCCESS` and `_temporary/`."""
-    name = PurePosixPath(relative_path.name.lower())
-    suffix = (name.with_suffix("") if name.suffix in COMPRESSIONS else name).suffix
-    return suffix in EVENT_FILE_SUFFIXES and not any(part.startswith(("_", ".")) for part in relative_path.parts)
-
-
-def list_directory(filesystem: fs.FileSystem, directory: str) -> list[fs.FileInfo]:
-    entries = filesystem.get_file_info(fs.FileSelector(directory, recursive=True))
-    return [
-        entry for entry in entries if entry.is_file and is_event_file(PurePosixPath(entry.path).relative_to(directory))
-    ]
+# Athena, Hive, Redshift and Firehose write files without an extension. README and Makefile are not such files.
+_EVENT_FILE_NAME = re.compile(
+    r"(.*\.(?i:parquet|csv|tsv|jsonl?|ndjson|xlsx)|(?![A-Z][A-Za-z]*$)[^.]+)(?i:\.(gz|bz2|zst|lz4|xz|zip))?"
+)
+_TABLE_LOG = re.compile(r"/(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json)$")
+_S3_URL = re.compile(r"(s3://[^/?]*)(.*?)(\?(?:region|scheme|endpoint_override|allow_\w+|tls_\w+)=.*)?", re.DOTALL)
 
 
 def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
-    location = os.fspath(location)
-    if location.startswith("s3://"):
-        filesystem, path = fs.FileSystem.from_uri(quote(location, safe=":/?&=@%"))
-    elif not location or re.match(r"\w+://", location):
-        raise InvalidInputError("expected a local path or an s3:// URL")
-    else:
-        filesystem, path = fs.LocalFileSystem(), str(Path(location).expanduser().absolute())
+    filesystem, path = resolve_location(os.fspath(location))
     matches = [filesystem.get_file_info(path)]
+    is_single_file = matches[0].is_file
     if matches[0].type == fs.FileType.NotFound:
         matches = filesystem.get_file_info(ArrowFSWrapper(filesystem).glob(path)) if glob.has_magic(path) else []
-        matches = [match for match in matches if not match.base_name.startswith(("_", "."))]
+        matches = [match for match in matches if not is_hidden(match.path, path)]
     if not matches:
         raise InvalidInputError("no such file or directory")
-    entries = [match for match in matches if match.is_file]
-    for match in matches:
-        if match.type == fs.FileType.Directory:
-            entries += list_directory(filesystem, match.path)
-    if not entries:
-        raise InvalidInputError(f"expected a regular file, or a directory of {', '.join(EVENT_FILE_SUFFIXES)} files")
-    sizes = {entry.path: entry.size for entry in entries}
-    return [InputFile(filesystem, path, size) for path, size in sorted(sizes.items())]
+    directories = [match.path for match in matches if match.type == fs.FileType.Directory]
+    children = [
+        child for name in directories for child in filesystem.get_file_info(fs.FileSelector(name, recursive=True))
+    ]
+    visible = [child for child in children if child.is_file and not is_hidden(child.path, path)]
+    entries = [*matches, *(child for child in visible if _EVENT_FILE_NAME.fullmatch(child.base_name))]
+    sizes = {entry.path: entry.size for entry in entries if entry.is_file}
+    for entry in [*children, *list_table_logs(filesystem, sizes)]:
+        if entry.type != fs.FileType.NotFound and _TABLE_LOG.search(entry.path):
+            cause = f"{entry.path} marks a Delta Lake, Iceberg or Hudi table, whose files also hold deleted rows"
+            if not is_single_file:  # The caller may have taken single files from the table's log.
+                raise InvalidInputError(f"{cause}; export the table to Parquet, or pass it as an Arrow table in Python")
+            warnings.warn(f"{cause}; pass only its current files", stacklevel=1)
+    if not sizes:
+        raise InvalidInputError("expected a regular file, or a directory of Parquet, CSV, TSV, JSON or .xlsx files")
+    if skipped_names := [child.base_name for child in visible if child.path not in sizes]:
+        warnings.warn(f"{path}: skipped the files {skipped_names!s:.300}; pass them by name to read them", stacklevel=1)
+    return [InputFile(filesystem, name, size) for name, size in sorted(sizes.items())]
+
+
+def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
+    if url := _S3_URL.fullmatch(location):  # `from_uri` would decode each % of the key, and split it at a ?.
+        filesystem, bucket = fs.FileSystem.from_uri(url[1] + (url[3] or ""))
+        path = bucket + url[2].rstrip("/")
+        is_encoded = (
+            "%" in path and not glob.has_magic(path) and filesystem.get_file_info(path).type == fs.FileType.NotFound
+        )
+        return filesystem, unquote(path) if is_encoded else path
+    if not location or re.match(r"\w+://", location):
+        raise InvalidInputError("expected a local path or an s3:// URL")
+    return fs.LocalFileSystem(), str(Path(location).expanduser().absolute())
+
+
+def is_hidden(path: str, requested_path: str) -> bool:
+    """Recognize metadata and uncommitted output, such as `_SUCCESS` and `_temporary/`, unless the caller named it."""
+    return any(part.startswith(("_", ".")) for part in set(path.split("/")) - set(requested_path.split("/")))
+
+
+def list_table_logs(filesystem: fs.FileSystem, paths: Iterable[str]) -> list[fs.FileInfo]:
+    """Look for a transaction log above Parquet files, since a pattern or a partition's directory doesn't list it."""
+    entries = []
+    for root in {re.sub(r"(/[^/]+=[^/]*)*/[^/]*$", "", path) for path in paths if path.endswith(".parquet")}:
+        with contextlib.suppress(OSError):  # The caller may lack the permission to list `root`.
+            entries += filesystem.get_file_info([f"{root}/_delta_log", f"{root}/.hoodie"])
+            if root.endswith("/data"):
+                entries += filesystem.get_file_info(fs.FileSelector(f"{root.removesuffix('/data')}/metadata"))
+    return entries

@@ -1,20 +1,17 @@
 """The routes that append to the event log."""
 
 import asyncio
-import datetime
 from concurrent.futures import ThreadPoolExecutor
-from typing import Annotated, Any, Literal
+from typing import Annotated
 
-import msgspec
 import pyarrow as pa
 from msgspec import Meta, Struct
 from prometheus_client import Counter, Histogram
 
 from coengage.core.clock import read_clock
 from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
-from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, decode_events
-from coengage.events.schema import DEFAULT_EVENT_TYPE, MAX_BATCH_ROWS, MAX_BODY_BYTES, UNKNOWN_TIMESTAMP
-from coengage.events.timestamps import MAX_TIMESTAMP, MIN_TIMESTAMP
+from coengage.events.decoding import JSON_MEDIA_TYPE, decode_events
+from coengage.events.schema import MAX_BODY_BYTES, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parameters import NodeId
@@ -28,7 +25,6 @@ INGEST_FAILURES = Counter("coengage_ingest_failures", "Valid batches that this s
 INGEST_DURATION = Histogram("coengage_ingest_duration_seconds", "Time to save a validated batch.")
 
 DirectiveIds = Annotated[list[NodeId], Meta(min_length=1, max_length=MAX_DIRECTIVE_IDS)]
-Timestamp = Annotated[float, Meta(ge=MIN_TIMESTAMP, le=MAX_TIMESTAMP)] | Annotated[datetime.datetime, Meta(tz=True)]
 
 
 class EventsQuery(Struct, forbid_unknown_fields=True):
@@ -41,19 +37,6 @@ class ItemIds(Struct, forbid_unknown_fields=True):
 
 class UserIds(Struct, forbid_unknown_fields=True):
     user_ids: DirectiveIds
-
-
-def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
-    description = "RFC 3339 or Unix milliseconds. Defaults to now, or to unknown for backfill. Retries need it."
-    fields: list[Any] = [
-        ("user_id", NodeId),
-        ("item_id", NodeId),
-        ("event_type", Literal[event_types] | None, DEFAULT_EVENT_TYPE),
-        ("timestamp", Annotated[Timestamp | None, Meta(description=description)], None),
-    ]
-    event: Any = msgspec.defstruct("Event", fields)
-    events = Annotated[list[event], Meta(max_length=MAX_BATCH_ROWS)]
-    return {JSON_MEDIA_TYPE: events, NDJSON_MEDIA_TYPE: event, ARROW_MEDIA_TYPE: bytes}
 
 
 def load_event_decoder() -> None:

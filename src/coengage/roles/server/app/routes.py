@@ -1,7 +1,7 @@
 """Every route of the public port. To add one, write its handler, list it here, and describe it in docs/api.md."""
 
 from coengage.core.results import RecommendationBatch, Recommendations
-from coengage.events.decoding import JSON_MEDIA_TYPE
+from coengage.events.decoding import JSON_MEDIA_TYPE, describe_event_bodies
 from coengage.events.schema import MAX_BODY_BYTES
 from coengage.roles.server.app import event_routes as events
 from coengage.roles.server.app import monitoring_routes as monitoring
@@ -39,7 +39,7 @@ ROUTES = (
         events.send_events,
         body_limit=MAX_BODY_BYTES,
         error_statuses=(413, 415),
-        get_body_types=events.describe_event_bodies,
+        get_body_types=describe_event_bodies,
     ),
     Route("POST", "/v1/items/hide", WRITE, events.hide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/items/unhide", WRITE, events.unhide_items, body_limit=_ID_LIST_BYTES),

@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.core.errors import InvalidEventError
-from coengage.events.readers.timestamps import TimestampParser
+from coengage.events.timestamp_parser import TimestampParser
 
 EXPECTED = 1_710_534_030_000  # 2024-03-15T20:20:30Z
 SPELLINGS = [
@@ -27,6 +27,19 @@ SPELLINGS = [
     "15-MAR-2024 20:20:30",
     "March 15, 2024, 8:20:30 pm",
     "Fri, 15 Mar 2024 20:20:30 GMT",
+    "1.71053403E9",
+    "20240315202030",
+    "20240315202030000",
+    "2024-03-15 20:20:30.000000001 +0000 UTC",
+    "2024-03-15 21:20:30 +0100 CET m=+0.000012",
+    "2024-03-15 23:20:30 +0300 +03",
+    "2024-03-15T21:20:30+01:00[Europe/Paris]",
+    "2024-03-15T20:20:30Z[UTC]",
+    "Fri Mar 15 2024 21:20:30 GMT+0100 (Central European Standard Time)",
+    "Fri Mar 15 20:20:30 UTC 2024",
+    "Fri Mar 15 20:20:30 +0000 2024",
+    "15/Mar/2024:20:20:30 +0000",
+    "3/15/2024, 8:20:30\u202fPM",
 ]
 
 
@@ -54,6 +67,7 @@ def test_small_numbers_are_milliseconds():
         ("01/02/2024", "%m/%d/%Y", datetime(2024, 1, 2, tzinfo=UTC)),
         ("15/03/24 01:00 +0100", "%d/%m/%y %H:%M %z", datetime(2024, 3, 15, tzinfo=UTC)),
         ("45366.5", "excel", datetime(2024, 3, 15, 12, tzinfo=UTC)),
+        ("2098031520", "%Y%m%d%H", datetime(2098, 3, 15, 20, tzinfo=UTC)),
         ("36000", "s", datetime(1970, 1, 1, 10, tzinfo=UTC)),
     ],
 )
@@ -71,7 +85,9 @@ def test_first_chunk_decides_the_order_of_day_and_month():
         parser.parse(pa.array(["02/13/2024"]))
 
 
-@pytest.mark.parametrize("value", ["2024-02-30", "2024-03-15 25:00", "2024-03-15 10:00 PST", "1.71E+12", "9" * 30])
+@pytest.mark.parametrize(
+    "value", ["2024-02-30", "2024-03-15 25:00", "2024-03-15 10:00 PST", "1.71E+12", "1e999", "9" * 30]
+)
 def test_invalid_value_names_its_row(value):
     with pytest.raises(InvalidEventError, match="row 1, field timestamp"):
         parse_values(["2024-03-15", value])

@@ -5,36 +5,51 @@ import contextlib
 import re
 from collections.abc import Callable
 from datetime import UTC, datetime
-from typing import NoReturn
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from coengage.core.errors import InvalidEventError
-from coengage.events.read_options import describe_option
+from coengage.core.errors import InvalidEventError, describe_option
+from coengage.events.invalid_rows import reject_rows
+from coengage.events.schema import MAX_UNIX_NUMBER
 
 Times = NDArray[np.float64]  # Unix milliseconds; NaN where a value can't be parsed.
 
 NANOSECONDS_PER_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
-# A number has the unit that puts it between the years 1973 and 5138. Smaller numbers are milliseconds, as in HTTP.
+# A number has the unit that puts it between the years 1973 and 5138. Smaller numbers are milliseconds.
 UNIT_THRESHOLDS = np.array([10**8, 10**11, 10**14, 10**17])
 INFERRED_UNITS = np.array([NANOSECONDS_PER_UNIT[unit] for unit in ("ms", "s", "ms", "us", "ns")])
 SPREADSHEET_EPOCH_DAY = 25569  # The serial number of 1970-01-01.
 MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
-NUMBER_PATTERN = r"^-?\d+(\.\d*)?$"
+# By digit count.
+CALENDAR_FORMATS = {8: "%Y%m%d", 10: "%Y%m%d%H", 12: "%Y%m%d%H%M", 14: "%Y%m%d%H%M%S", 17: "%Y%m%d%H%M%S%f"}
+CALENDAR_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])"
+UNAMBIGUOUS_MILLISECONDS = range(10**12, 10**13)  # The years 2001 to 2286.
+NUMBER_PATTERN = r"^-?\d+(\.\d*)?([eE][+-]?\d{1,3})?$"
+ROUNDED_NUMBER_PATTERN = r"^\d(\.\d{1,5})?E\+\d+$"  # As spreadsheets abbreviate a long number.
+SERIAL_NUMBER_PATTERN = r"^[345]\d{4}([.,]\d+)?$"
 DATE_TIME_PATTERN = (
-    r"(?i)^(?P<date>[^:]*\d)(?:(?:T|,? +)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)"
-    r"(?::(?P<second>[0-5]\d|60)(?:[.,](?P<fraction>\d{1,3})\d*)?)? ?(?P<meridiem>[AP]M)?"
-    r" ?(?:Z|UTC|GMT)?(?P<offset>[+-](?:[01]\d|2[0-3])(?::?[0-5]\d)?)?)?$"
+    r"(?i)^(?P<date>[^:]*?\d)(?:(?:[T:]|,? +)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)"
+    r"(?::(?P<second>[0-5]\d|60)(?:[.,](?P<fraction>\d{1,3})\d*)?)?\pZ?(?P<meridiem>[AP]M)?"
+    r" ?(?:Z(?:\[[\w/]+\])?|UTC|GMT)?(?:(?P<offset>[+-](?:[01]\d|2[0-3])(?::?[0-5]\d)?)"
+    r"(?: ?\[.+\]| \(.+\)| (?:[a-z][\w/]{2,}|[+-]\d+)(?: m=\S+)?)?)?"  # The zone names of Java, JavaScript and Go.
+    r"(?P<year> \d{4})?)?$"
 )
+FORMAT_ADVICE = f"use RFC 3339, or set {describe_option('timestamp_format')}, such as"
 
 
-def reject_value(values: pa.Array, is_invalid: NDArray[np.bool_], cause: str, example: str) -> NoReturn:
-    index = int(is_invalid.argmax())
-    advice = f"set {describe_option('timestamp_format')}, such as {example}"
-    raise InvalidEventError(index, "timestamp", f"{values[index].as_py()!r:.100} {cause}; {advice}")
+def reject_ambiguous(values: pa.Array, is_ambiguous: NDArray[np.bool_], cause: str, example: str) -> None:
+    """Raise an error that `skip_invalid_rows` doesn't skip, because the rows are valid in some format."""
+    if is_ambiguous.any():
+        row = int(is_ambiguous.argmax())
+        raise InvalidEventError(row, "timestamp", f"{values[row].as_py()!r:.100} {cause}; {FORMAT_ADVICE} {example}")
+
+
+def match_pattern(texts: pa.Array, pattern: str) -> NDArray[np.bool_]:
+    return pc.match_substring_regex(texts, pattern).fill_null(False).to_numpy(zero_copy_only=False)
 
 
 def map_distinct(texts: pa.Array, parse: Callable[[str], float]) -> Times:
@@ -47,9 +62,12 @@ def map_distinct(texts: pa.Array, parse: Callable[[str], float]) -> Times:
     return results[encoded.indices.fill_null(-1).to_numpy()]
 
 
-def parse_with_format(text: str, timestamp_format: str) -> float:
-    time = datetime.strptime(text, timestamp_format)
-    return calendar.timegm(time.utctimetuple()) * 1000 + time.microsecond // 1000
+def parse_with_format(values: pa.Array, timestamp_format: str) -> Times:
+    def parse_text(text: str) -> float:
+        time = datetime.strptime(re.sub(r"(?<=:\d\d[.,]\d{6})\d+", "", text), timestamp_format)  # %f has 6 digits.
+        return calendar.timegm(time.utctimetuple()) * 1000 + time.microsecond // 1000
+
+    return map_distinct(values.cast(pa.string()), parse_text)
 
 
 def parse_date(text: str, is_day_first: bool) -> float:
@@ -82,47 +100,55 @@ def parse_times_of_day(parts: dict[str, pa.Array]) -> Times:
     return (minutes * 60 + seconds) * 1000 + map_distinct(parts["fraction"], lambda text: int(text.ljust(3, "0")))
 
 
+def replace_calendar_numbers(numbers: NDArray[Any], times: Times) -> Times:
+    """Read the numbers of one length as dates, such as 20240315 or 202403152020, if most of them start with one."""
+    smallest, largest = float(np.fmin.reduce(numbers)), float(np.fmax.reduce(numbers))
+    for digit_count, calendar_format in CALENDAR_FORMATS.items():
+        scale = 10 ** (digit_count - 8)
+        if largest < 19_000_000 * scale or smallest >= 21_000_000 * scale:
+            continue
+        has_length = (numbers >= 10 ** (digit_count - 1)) & (numbers < 10**digit_count)
+        integers = numbers[has_length].astype(np.int64)
+        if integers.size and match_pattern(pa.array(integers).cast(pa.string()), CALENDAR_PATTERN).mean() > 0.5:
+            if digit_count == 10:  # The Unix seconds of 2030 to 2036 look the same, and win once their year has come.
+                is_future = has_length & (numbers > datetime.now(UTC).timestamp() + 366 * 86_400)
+                reject_ambiguous(
+                    pa.array(numbers), is_future, "may be a date with an hour", f"'{calendar_format}' or s"
+                )
+            else:
+                times[has_length] = parse_with_format(pa.array(integers), calendar_format)
+    return times
+
+
 class TimestampParser:
     """Parses one input's chunks in order. The first chunk that tells day from month decides for the later ones."""
 
-    def __init__(self, timestamp_format: str | None) -> None:
+    def __init__(self, timestamp_format: str | None = None) -> None:
         self._format = timestamp_format
         self._is_day_first: bool | None = None
-        self._is_first_chunk = True
+        self._is_first_text = True
 
     def parse(self, values: pa.Array) -> pa.Array:
         """Return Unix milliseconds or Arrow timestamps. Nulls stay null."""
+        if pa.types.is_decimal(values.type):
+            values = values.cast(pa.string())
         is_text = pa.types.is_string(values.type)
         is_number = pa.types.is_integer(values.type) or pa.types.is_floating(values.type)
         if not (is_text or is_number) or values.null_count == len(values):
             return values
-        if self._format is None and self._is_first_chunk:
-            self._detect_calendar_numbers(values)
-            self._is_first_chunk = False
-        if self._format not in (None, "excel", *NANOSECONDS_PER_UNIT):
-            times = map_distinct(values.cast(pa.string()), lambda text: parse_with_format(text, str(self._format)))
+        if self._format is None and values.type == pa.int64() and not values.null_count:
+            numbers = values.to_numpy()
+            if all(int(numbers[index]) in UNAMBIGUOUS_MILLISECONDS for index in (numbers.argmin(), numbers.argmax())):
+                return values
+        if self._format and self._format not in ("excel", *NANOSECONDS_PER_UNIT):
+            times = parse_with_format(values, self._format)
         else:
             times = self._parse_texts(values) if is_text else self._parse_numbers(values)
-        is_null = values.is_null().to_numpy(zero_copy_only=False)
+        is_null = values.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
+        cause = f"expected the format {self._format!r}" if self._format else "expected a date or a Unix time"
         is_invalid = ~(is_null | (np.abs(times) < 2**53))
-        if is_invalid.any():
-            cause = f"does not match the format {self._format!r}" if self._format else "is not a valid timestamp"
-            reject_value(values, is_invalid, cause, "'%d/%m/%y %H:%M', if it has another format")
+        reject_rows(is_invalid, "timestamp", cause, values, f"{FORMAT_ADVICE} '%d/%m/%y %H:%M'")
         return pa.array(np.where(is_null, 0, times).astype(np.int64), mask=is_null)
-
-    def _detect_calendar_numbers(self, values: pa.Array) -> None:
-        """Recognize numbers that are not Unix times: 20240315, 20240315102030 and spreadsheet serial numbers."""
-        if not re.match(r"[1-5]\d{4}(\d{3}|\d{9})?(\.|$)", str(values.drop_null()[0])):
-            return
-        texts = values.cast(pa.string())
-        date_pattern = r"(19|20)\d\d(0[1-9]|1[0-2])[0-3]\d"
-        if pc.all(pc.match_substring_regex(texts, rf"^{date_pattern}$")).as_py():
-            self._format = "%Y%m%d"
-        elif pc.all(pc.match_substring_regex(texts, rf"^{date_pattern}\d{{6}}$")).as_py():
-            self._format = "%Y%m%d%H%M%S"
-        elif values.type == pa.string() and pc.all(pc.match_substring_regex(texts, r"^[345]\d{4}(\.\d+)?$")).as_py():
-            is_valid = values.is_valid().to_numpy(zero_copy_only=False)
-            reject_value(values, is_valid, "may be a spreadsheet serial number", "excel, s or ms")
 
     def _parse_numbers(self, values: pa.Array) -> Times:
         numbers = values.fill_null(0).to_numpy()
@@ -132,21 +158,31 @@ class TimestampParser:
             units = np.array(NANOSECONDS_PER_UNIT[self._format])
         else:
             units = INFERRED_UNITS[np.searchsorted(UNIT_THRESHOLDS, numbers, side="right")]
-        if (units >= 10**6).all():
-            return np.round(numbers * (units / 10**6))
-        # Integer division, because float64 can't hold nanoseconds.
-        return np.where(units < 10**6, numbers // np.maximum(10**6 // units, 1), np.round(numbers * (units / 10**6)))
+        times = np.round(numbers * (units / 10**6))
+        if (units < 10**6).any():  # Integer division, because float64 can't hold nanoseconds.
+            times = np.where(units < 10**6, numbers // np.maximum(10**6 // units, 1), times)
+            times[numbers > MAX_UNIX_NUMBER] = np.nan
+        return times if self._format else replace_calendar_numbers(numbers, times)
 
     def _parse_texts(self, texts: pa.Array) -> Times:
+        if self._is_first_text and not self._format and match_pattern(texts.drop_null(), SERIAL_NUMBER_PATTERN).all():
+            is_serial = match_pattern(texts, SERIAL_NUMBER_PATTERN)
+            reject_ambiguous(texts, is_serial, "may be a spreadsheet serial number", "excel, s or ms")
+        self._is_first_text = False
         # Arrow's casts are ten times faster than the patterns, but need one spelling in the whole chunk.
         for arrow_type in (pa.int64(), pa.timestamp("us", "UTC"), pa.timestamp("us")):
             with contextlib.suppress(pa.ArrowInvalid):
                 texts[:16].cast(arrow_type)  # A failing cast is slow, so try a sample first.
                 numbers = texts.cast(arrow_type).cast(pa.int64()).fill_null(0)
                 return self._parse_numbers(numbers) if arrow_type == pa.int64() else numbers.to_numpy() // 1000.0
-        is_number = pc.match_substring_regex(texts, NUMBER_PATTERN).fill_null(False)
+        if self._format == "excel":
+            texts = pc.replace_substring(texts, ",", ".")
+        elif not self._format:
+            is_rounded = match_pattern(texts, ROUNDED_NUMBER_PATTERN)
+            reject_ambiguous(texts, is_rounded, "is in scientific notation, and may be rounded", "s or ms")
+        is_number = match_pattern(texts, NUMBER_PATTERN)
         return np.where(
-            is_number.to_numpy(zero_copy_only=False),
+            is_number,
             self._parse_numbers(pc.if_else(is_number, texts, None).cast(pa.float64())),
             self._parse_dates(pc.if_else(is_number, None, texts)),
         )
@@ -154,6 +190,7 @@ class TimestampParser:
     def _parse_dates(self, texts: pa.Array) -> Times:
         matches = pc.extract_regex(pc.ascii_trim_whitespace(texts), DATE_TIME_PATTERN)
         parts = dict(zip(matches.type.names, matches.flatten(), strict=True))
+        parts["date"] = pc.binary_join_element_wise(parts["date"], parts["year"], "")
         day_first = map_distinct(parts["date"], lambda text: parse_date(text, is_day_first=True))
         month_first = map_distinct(parts["date"], lambda text: parse_date(text, is_day_first=False))
         if self._is_day_first is None:
@@ -161,7 +198,7 @@ class TimestampParser:
             is_ambiguous = np.abs(day_first - month_first) > 0
             if is_decisive.any():
                 self._is_day_first = bool(np.isnan(month_first[is_decisive.argmax()]))
-            elif is_ambiguous.any():
+            else:
                 cause = "is ambiguous: the day or the month may be first"
-                reject_value(texts, is_ambiguous, cause, "'%d/%m/%Y' or '%m/%d/%Y %H:%M:%S'")
+                reject_ambiguous(texts, is_ambiguous, cause, "'%d/%m/%Y' or '%m/%d/%Y %H:%M:%S'")
         return (day_first if self._is_day_first else month_first) + parse_times_of_day(parts)

@@ -1,8 +1,10 @@
+import bz2
 import codecs
 import decimal
 import gzip
 import io
 import json
+import lzma
 import re
 import uuid
 from unittest import mock
@@ -21,28 +23,18 @@ from pyarrow import fs
 from coengage import InvalidInputError
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import CHUNK_ROWS
-from coengage.events.schema import EVENT_SCHEMA
 from coengage.events.tables import read_event_table
+from tests.support.event_files import read_rows, write_file
 
 EVENTS = [
     {"user_id": "007", "item_id": "9007199254740993", "event_type": "click", "timestamp": 1_710_498_030_000},
-    {"user_id": "Zoë 商品", "item_id": "NA", "event_type": "like", "timestamp": 1_710_498_031_500},
+    {"user_id": "Zoë 商品", "item_id": "1e5", "event_type": "like", "timestamp": 1_710_498_031_500},
 ]
-CSV = "user_id,item_id,event_type,timestamp\n007,9007199254740993,click,1710498030000\nZoë 商品,NA,like,1710498031500\n"
+CSV = (
+    "user_id,item_id,event_type,timestamp\n007,9007199254740993,click,1710498030000\nZoë 商品,1e5,like,1710498031500\n"
+)
 JSON_LINES = "".join(json.dumps(event, ensure_ascii=False) + "\n" for event in EVENTS)
 QUOTED_CSV = re.sub(r"[^,\n]+", r'"\g<0>"', CSV)
-
-
-def read_rows(events, **options):
-    table = read_event_table(events, ReadOptions(**options), event_types=["click", "like"])
-    assert table.schema == EVENT_SCHEMA
-    return table.to_pylist()
-
-
-def write_file(path, content):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(content.encode() if isinstance(content, str) else content)
-    return path
 
 
 EQUIVALENT_FILES = {
@@ -63,6 +55,22 @@ EQUIVALENT_FILES = {
     "title-crlf.csv": ("\nReport\n\n" + CSV).replace("\n", "\r\n"),
     "no-final-newline.csv": CSV.rstrip(),
     "compressed.csv.GZ": gzip.compress(CSV[:50].encode()) + gzip.compress(CSV[50:].encode()),
+    "double-colons.dat": CSV.replace(",", "::"),
+    "mixed-line-ends.csv": CSV.replace("\n", "\r\n", 1),
+    "rule.csv": CSV.replace("\n", "\n-------,-------,---,---\n", 1),
+    "types.csv": CSV.replace("\n", "\nString,Nullable(UInt64),LowCardinality(String),DateTime\n", 1),
+    "psql.txt": CSV.replace(",", "  | ").replace("\n", "\n---+---+---+---\n", 1) + "(2 rows)\n",
+    "concatenated.csv": CSV.replace("Zoë", "\ufeffuser_id,item_id,event_type,timestamp\nZoë"),
+    "aliases.csv": CSV.replace("event_type,timestamp", "action,createdAt"),
+    "typed-names.inter": CSV.replace("_id", "_id:token").replace("timestamp", "timestamp:float"),
+    "gzip-without-suffix": gzip.compress(CSV.encode()),
+    "plain.csv.gz": CSV,
+    "compressed.csv.xz": lzma.compress(CSV.encode()),
+    "compressed.csv.bz2": bz2.compress(CSV.encode()),
+    "compressed.csv.zst": pa.compress(CSV.encode(), "zstd", asbytes=True),
+    "concatenated.json": JSON_LINES.replace("\n", ""),
+    "indented.json": "\n".join(json.dumps(event, indent=2) for event in EVENTS),
+    "nan.jsonl": JSON_LINES.replace("}", ', "price": NaN}'),
     "clean.jsonl": JSON_LINES,
     "bom-and-empty-lines.ndjson": codecs.BOM_UTF8 + JSON_LINES.replace("\n", "\r\n \r\n").encode(),
     "compressed.jsonl.gz": gzip.compress(JSON_LINES.encode()),
@@ -111,7 +119,9 @@ def test_other_id_types_become_their_text(node_id):
         assert [(row["user_id"], row["item_id"]) for row in read_rows(events)] == [(str(node_id), "7")]
 
 
-@pytest.mark.parametrize("node_id", [None, "", 1.5, float(2**53), float("nan"), True, ["a"], "\ud800", "x" * 257])
+@pytest.mark.parametrize(
+    "node_id", [None, "", 1.5, float(2**53), float("nan"), True, {"a": 1}, decimal.Decimal("1.5"), "\ud800", "x" * 257]
+)
 def test_invalid_id_names_its_row_and_field(node_id):
     with pytest.raises(InvalidInputError, match="row 1, field item_id"):
         read_rows([{"user_id": "a", "item_id": "b"}, {"user_id": "a", "item_id": node_id}])
@@ -147,19 +157,21 @@ def test_options_map_columns_and_event_types(tmp_path):
         ('Title\nuser_id,item_id\n\n"a\nb",c\n,\nd,\n', "line 7, field item_id: a value is required"),
         ("user_id,item_id\na,b\n\nc,d,e\n", "line 4: expected 2 columns, got 3"),
         ("user_id,item_id\n" + "a,b\n" * 1_500_000 + ",b\n", "line 1500002, field user_id"),
-        (b"user_id,item_id\n,\na,b\nZo\xeb,c\n", "line 4, field user_id: .* is not UTF-8"),
-        ('user_id,item_id,note\na,b,"open\nc,d,e\n', "line 2: .*quot"),
+        (b"user_id,item_id\n,\na,b\nZo\xeb,c\n", "line 4, field user_id: expected valid UTF-8"),
+        ('user_id,item_id\na,"open\nc,d\n', "line 2: .*quot"),
         ("user_id,item_id,event_type\na,b,\na,b,VIEW\na,b,buy\n", r"line 3, field event_type: .*\['VIEW', 'buy'\]"),
-        ("user_id,item_id,timestamp\na,b,1\na,b,soon\n", "line 3, field timestamp: 'soon'"),
+        ("user_id,item_id,timestamp\na,b,1\na,b,soon\n", "line 3, field timestamp: .*'soon'"),
         ("Title of a report\nuserId,movieId,rating\n1,2,3\n", "no column 'item_id' among .*movieId.*--item-column"),
-        ("user_id,item_id\nuser_id,b\n\nuser_id,item_id\nc,d\n", "line 4: the header is repeated"),
-        ("user_id,item_id,item_id\n1,2,3\n", "columns .* all match item_id"),
+        ("user_id,item_id\nuser_id,b\n\nitem_id,user_id\nc,d\n", "line 4: a second header"),
+        ("user_id,item_id,item_id\n1,2,3\n", "field item_id: the columns .* all match"),
         ('{"user_id":1,"item_id":2}\n\n{"user_id":1,}\n', "line 3: JSON is malformed"),
         ('{"user_id":1,"item_id":2}\n' * CHUNK_ROWS + '{"user_id":1}', f"line {CHUNK_ROWS + 1}, field item_id"),
         ('{"user_id":1,"item_id":2}\n[1]\n', "line 2: expected a mapping"),
-        (b'{"user_id":1,"item_id":2}\n{"user_id":"\xeb","item_id":2}', "line 2: .*utf-8"),
+        (b'{"user_id":1,"item_id":2}\n{"user_id":"\xeb","item_id":2}', "line 2, field user_id: .*UTF-8"),
         (b"PAR1 truncated", ".*Parquet"),
-        (b"PK\x03\x04\x14\x00\x06\x00", "unsupported binary format"),
+        (b"PK\x03\x04\x14\x00\x06\x00" + bytes(100), "the ZIP archive or workbook is truncated"),
+        (b"ARROW1\0\0", "unsupported binary format"),
+        ("'user_id','item_id'\n'a','b'\n", "line 1 has single quotes"),
     ],
     ids=lambda value: repr(value[:30]),
 )
@@ -181,7 +193,7 @@ def test_invalid_file_names_the_line_and_cause(tmp_path, content, expected):
 )
 def test_json_blocks_agree_with_dicts(tmp_path_factory, records):
     path = write_file(tmp_path_factory.getbasetemp() / "blocks.jsonl", "\n".join(map(json.dumps, records)))
-    with mock.patch("coengage.events.readers.json_files.TEXT_BLOCK_BYTES", 1):
+    with mock.patch("coengage.events.readers.json_files.TEXT_BLOCK_SIZE", 1):
         assert read_rows(path) == read_rows(records)
 
 
@@ -196,6 +208,7 @@ def test_file_without_rows_has_no_events(tmp_path, content):
     assert read_rows(write_file(tmp_path / "a.csv", content)) == []
 
 
+@pytest.mark.filterwarnings("ignore:.*skipped the files")
 def test_directories_and_patterns_are_expanded_in_order(tmp_path, monkeypatch):
     for name in ("b.csv", "day=1/a.csv", "a[1].tsv", "README.md", "_temporary/c.csv", ".d.csv", "_SUCCESS"):
         write_file(tmp_path / name, f"user_id,item_id\n{name},x\n")
@@ -219,6 +232,11 @@ def test_s3_objects_prefixes_and_patterns_are_read(get_s3_url):
         stream.write(CSV.encode())
     for key, file_count in {"events/": 2, "events/a.parquet": 1, "events/März 1": 1, "ev*/**/[bc].csv.gz": 1}.items():
         assert read_rows(get_s3_url(key)) == EVENTS * file_count
+    for key in ("day=2024-01-01 10%3A00/a.csv", "a?.csv"):
+        with filesystem.open_output_stream(f"{directory}-2/{key}") as stream:
+            stream.write(CSV.encode())
+    for key in ("events-2/day=2024-01-01 10%3A00", "events-2/a?.csv", "events/M%C3%A4rz%201"):
+        assert read_rows(get_s3_url(key)) == EVENTS
     with pytest.raises(InvalidInputError, match="no such file"):
         read_rows(get_s3_url("missing.csv"))
 
@@ -242,7 +260,9 @@ def test_open_file_is_refused():
         read_rows(io.StringIO(CSV))
 
 
-@pytest.mark.parametrize(("content", "expected"), [("", "is empty"), ("user_id,item_id\n1,2.0", "item_id looks like")])
+@pytest.mark.parametrize(
+    ("content", "expected"), [("", "is empty"), ("user_id,item_id\n1,2.0", "item_id holds floats")]
+)
 def test_suspicious_file_gives_a_warning(tmp_path, content, expected):
     with pytest.warns(UserWarning, match=expected):
         read_rows(write_file(tmp_path / "a.csv", content))

@@ -21,7 +21,9 @@ from coengage.events.decoding import (
     decode_events,
     encode_events,
 )
+from coengage.events.read_options import ReadOptions
 from coengage.events.schema import EVENT_SCHEMA, MAX_BATCH_ROWS, MAX_BODY_BYTES
+from coengage.events.tables import read_event_table
 from coengage.events.validation import normalize_events
 
 EVENT_TYPES = ("click", "like")
@@ -31,7 +33,10 @@ VALID_RECORD = {"user_id": "u", "item_id": "i"}
 ids = st.text(min_size=1, max_size=20) | st.integers(-(2**63), 2**64 - 1)
 records = st.fixed_dictionaries(
     {"user_id": ids, "item_id": ids},
-    optional={"event_type": st.sampled_from(EVENT_TYPES), "timestamp": st.integers(-(10**12), 10**14)},
+    optional={
+        "event_type": st.sampled_from(EVENT_TYPES),
+        "timestamp": st.integers(-(10**12), 10**7) | st.integers(10**12, 10**13),
+    },
 )
 json_values = st.recursive(
     st.none() | st.booleans() | st.integers() | st.floats() | st.text(st.characters(exclude_categories=())),
@@ -93,7 +98,7 @@ def test_all_formats_agree_with_the_reference(rows):
         *(("user_id", value) for value in (None, "", "é" * 129, 1.0, True, 2**64, -(2**63) - 1, ["u"])),
         ("item_id", None),
         *(("event_type", value) for value in ("view", "", 3)),
-        *(("timestamp", value) for value in ("yesterday", "2024-01-01T00:00:00", 17 * 10**14, 10**30, True)),
+        *(("timestamp", value) for value in ("yesterday", "01/02/2024", -(10**15), 10**30, True)),
     ],
 )
 def test_invalid_value_names_its_row_and_field(convert, field, value):
@@ -149,7 +154,10 @@ def test_invalid_arrow_ids(column, row):
         "2023-11-14T22:13:20.123Z",
         "2023-11-14t22:13:20.123999999z",
         "2023-11-15 00:13:20.123+02:00",
-        1_700_000_000_123.9,
+        1_700_000_000_123.4,
+        1_700_000_000.123,
+        "1700000000123456",
+        "2023-11-14 22:13:20.123",
         np.int64(1_700_000_000_123),
         datetime(2023, 11, 14, 22, 13, 20, 123999),
         datetime(2023, 11, 14, 23, 13, 20, 123000, timezone(timedelta(hours=1))),
@@ -161,6 +169,41 @@ def test_timestamp_spellings(value):
     if isinstance(value, str | float):
         assert decode_json([VALID_RECORD | {"timestamp": value}, VALID_RECORD])["timestamp"].to_pylist() == expected
     assert decode_columns(timestamp=[value, None])["timestamp"].to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"eventType": "like", "timestamp": 1_710_534_000},
+        {"event": "like", "created_at": "2024-03-15 20:20:00", "watch_time": 5},
+        {"Action": "like", "ts": 202403152020},
+        {"event_type": "like", "type": "track", "Timestamp": "1710534000000000", "date": "today"},
+    ],
+)
+def test_event_means_the_same_in_every_entry_point(fields, tmp_path):
+    rows, path = [VALID_RECORD | fields], tmp_path / "events.csv"
+    pd.DataFrame(rows).to_csv(path)
+    tables = [
+        decode_json(rows),
+        decode_ndjson(rows),
+        decode(write_stream(pa.Table.from_pylist(rows)), ARROW_MEDIA_TYPE),
+    ]
+    expected = VALID_RECORD | {"event_type": "like", "timestamp": 1_710_534_000_000}
+    for table in (*tables, *map(read_event_table, (rows, pd.DataFrame(rows), path))):
+        assert table.to_pylist() == [expected]
+    for convert in (decode_json, read_event_table):  # The other events of a batch don't change the meaning.
+        assert convert([expected, *rows]).to_pylist() == [expected] * 2
+
+
+@pytest.mark.parametrize("fields", [{"created_at": 1, "event_time": 2}, {"ts": [1]}, {"time": "noon"}])
+def test_ambiguous_or_invalid_alias_names_its_row(fields):
+    with pytest.raises(InvalidEventError, match="row 1, field timestamp"):
+        decode_json([VALID_RECORD, VALID_RECORD | fields])
+
+
+def test_server_keeps_the_unit_that_the_client_chose():
+    events = read_event_table([VALID_RECORD | {"timestamp": 10**9}], ReadOptions(timestamp_format="ms"))
+    assert decode(encode_events(events), ARROW_MEDIA_TYPE)["timestamp"].to_pylist() == [10**9]
 
 
 def test_timestamp_units_and_overflow():

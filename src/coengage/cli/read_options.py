@@ -1,0 +1,99 @@
+"""The options of the commands that read event files."""
+
+import functools
+import warnings
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import click
+
+from coengage.cli.options import Callback
+from coengage.cli.output import format_cell
+from coengage.events.read_options import OPTION_CHOICES, OPTION_NAMES, ReadOptions
+from coengage.events.schema import EVENT_FIELDS
+
+
+def parse_event_type_map(_context: click.Context, _option: click.Parameter, pairs: tuple[str, ...]) -> dict[str, str]:
+    event_type_map = {}
+    for pair in pairs:
+        source, _, target = pair.rpartition("=")
+        if not source or not target:
+            raise click.BadParameter(f"expected SOURCE=TYPE, such as VIEW=click, got {pair!r}")
+        event_type_map[source] = target
+    return event_type_map
+
+
+_OPTIONS = [
+    *(
+        click.option(
+            f"--{field.column_option.replace('_', '-')}",
+            metavar="NAME",
+            help=f"The column of {field.name}{'' if field.is_required else ', or - for none'}.",
+        )
+        for field in EVENT_FIELDS
+    ),
+    click.option(
+        "--event-type",
+        "event_type_map",
+        metavar="SOURCE=TYPE",
+        multiple=True,
+        callback=parse_event_type_map,
+        help="Rename an event type, such as VIEW=click. Repeatable.",
+    ),
+    click.option(
+        "--timestamp-format",
+        metavar="FORMAT",
+        help="s, ms, us, ns or excel for numbers, or a strptime format such as '%d/%m/%Y %H:%M'.  [default: inferred]",
+    ),
+    click.option("--skip-invalid-rows", is_flag=True, help="Read the valid rows, and count the others by cause."),
+    click.option(
+        "--columns", metavar="NAMES", help="The columns of a file without a header: user_id,item_id,-,timestamp."
+    ),
+    click.option(
+        "--separator", metavar="TEXT", help="The text between values, such as :: or \\t.  [default: inferred]"
+    ),
+    click.option(
+        "--quoting",
+        type=click.Choice(OPTION_CHOICES["quoting"]),
+        help=r"""double: "a""b". backslash: "a\"b". escaped: a\tb, without quotes. none: all text is literal.""",
+    ),
+    click.option(
+        "--null-markers",
+        metavar="TEXTS",
+        help=r"Unquoted texts for a missing value, or '' for none.  [default: NA,NULL,\N,...]",
+    ),
+    click.option(
+        "--id-format",
+        type=click.Choice(OPTION_CHOICES["id_format"]),
+        help="text keeps IDs as written. number reads 12.0 and 1.2E+1 as 12.  [default: inferred]",
+    ),
+    click.option("--table", metavar="NAME", help="The sheet of a workbook, or the file in a ZIP archive."),
+]
+
+
+def pass_read_options(callback: Callback) -> Callback:
+    """Add the column and value options, and pass `callback` a `read_options`."""
+
+    @functools.wraps(callback)
+    def call_with_read_options(**parameters: Any) -> None:
+        warnings.showwarning = lambda message, *_: click.echo(f"Warning: {format_cell(message)}", err=True)
+        values = {name: parameters.pop(name) for name in OPTION_NAMES}
+        callback(read_options=ReadOptions(**values), **parameters)
+
+    for add_option in reversed(_OPTIONS):
+        add_option(call_with_read_options)
+    return call_with_read_options
+
+
+def print_columns(column_sets: Iterable[Mapping[str, str]]) -> None:
+    for columns in column_sets:
+        parts = [
+            f"{field.name} from {columns[field.name]!r}" if field.name in columns else f"no {field.name}"
+            for field in EVENT_FIELDS
+        ]
+        click.echo(f"Columns: {', '.join(parts)}", err=True)
+
+
+def print_skipped_rows(skipped_counts: Mapping[str, int]) -> None:
+    for cause, row_count in skipped_counts.items():
+        click.echo(f"Skipped {row_count:,} rows: {cause}", err=True)

@@ -1,0 +1,101 @@
+"""Finding the header and the separator of delimited text."""
+
+import csv
+import itertools
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from coengage.core.errors import InvalidInputError, describe_option
+from coengage.events.columns import normalize_name
+from coengage.events.read_options import IGNORED_COLUMN
+from coengage.events.readers.base import TIME_INDEX_NAME, ColumnSelector
+from coengage.events.schema import EVENT_FIELDS, EVENT_SCHEMA, ID_FIELDS
+
+MAX_TITLE_LINES = 50
+SEPARATORS = (",", "\t", ";", "|", "::", "\x01", " ")
+SUBSTITUTE_SEPARATOR = "\x1f"  # CSV parsers take one character, so this replaces a longer separator.
+_COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')}, such as user_id,item_id,-,timestamp"
+# A cell of a second header row: a rule, a unit in brackets, or a type of ClickHouse, SQL, pandas or Polars.
+_ANNOTATION = re.compile(
+    r"(?i):?[-=]{2,}:?|[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger)?\d*|[iuf](32|64)|long|float\d*|double|decimal"
+    r"|number|numeric|(fixed)?str(ing)?|utf8|text|n?(var)?char2?|character( varying)?|chr|dbl|object|category|uuid"
+    r"|nullable|lowcardinality|array|enum\d*)(\(.*\))?>?"
+)
+_ID_COLUMN_NAME = re.compile(r"(?i:(user|item|[a-z]+[_ ])id)|[A-Za-z]+[a-z]I[dD]")
+
+
+class Header(NamedTuple):
+    line_count: int  # The lines before the first row.
+    separator: str
+    names: list[str]
+    columns: dict[str, str]  # By event field.
+
+
+def split_line(line: str, separator: str) -> list[str]:
+    line = line[: csv.field_size_limit()].replace(separator, SUBSTITUTE_SEPARATOR)
+    return [cell.strip() for cell in next(csv.reader([line], delimiter=SUBSTITUTE_SEPARATOR, skipinitialspace=True))]
+
+
+def count_id_columns(names: Sequence[object], selector: ColumnSelector) -> int:
+    return sum(bool(selector.find_candidates(names, field)) for field in EVENT_FIELDS if field.is_required)
+
+
+def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector) -> Header:
+    """Choose the first line and separator that give both ID columns, or else the most columns."""
+    best_score = (-1, 0)
+    for (index, line), candidate in itertools.product(enumerate(lines or [""]), separators):
+        cells = split_line(line, candidate)
+        score = (count_id_columns(cells, selector), 0 if candidate == " " else sum(map(bool, cells)))
+        if score > best_score:
+            best_score, line_count, separator, names = score, index + 1, candidate, cells
+        if score[0] == len(ID_FIELDS):
+            break
+    rows = [dict(zip(names, split_line(line, separator), strict=False)) for line in lines[line_count:]]
+    if rows and names[:1] == [""] and re.match(r"\d{4}-\d\d-\d\d", rows[0].get("", "")):
+        names[0] = TIME_INDEX_NAME
+    advice = f" or {describe_option('separator')}" if len(names) < 2 else ""
+    columns = selector.select(names, f"{advice}; {_COLUMNS_ADVICE}")
+    id_names = [columns[field] for field in ID_FIELDS]
+    if all(name.startswith("'") for name in id_names):
+        raise InvalidInputError(f"line {line_count} has single quotes; export the file with double quotes or none")
+    if is_data_row(names, id_names, rows):
+        raise InvalidInputError(f"line {line_count} holds values, not names: {names!s:.300}; {_COLUMNS_ADVICE}")
+    for row in rows:
+        cells = [row.get(name, "") for name in id_names]
+        repeats_names = list(map(normalize_name, cells)) == list(map(normalize_name, id_names))
+        if any(row.values()) and not repeats_names and not all(map(_ANNOTATION.fullmatch, cells)):
+            break
+        line_count += 1
+    return Header(line_count, separator, names, columns)
+
+
+def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]]) -> bool:
+    """Recognize a first row whose values the caller passed as column names, which would drop that row."""
+    labels = list(filter(None, names))
+    if any(map(_ID_COLUMN_NAME.match, id_names)) or labels == list(
+        map(str, range(len(labels)))
+    ):  # As pandas numbers them.
+        return False
+    has_number = any(re.fullmatch(r"-?\d[-\d.:/ TZ+]*", name) for name in id_names)
+    has_timestamp = any(re.match(r"\d{9}|[-\d/.]{8,10}[ T]\d+:\d\d", name) for name in names)
+    repeats_id = any(sum(row.get(name) == name for name in id_names) == 1 for row in rows)
+    return has_number or has_timestamp or repeats_id
+
+
+def create_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector, names: list[str]) -> Header:
+    """Choose the separator for the `names` that the caller gave. They replace a header that names both ID columns."""
+    columns = selector.select(names, "")
+    if unknown_names := [name for name in names if name not in (IGNORED_COLUMN, *columns.values())]:
+        expected = f"{', '.join(EVENT_SCHEMA.names)}, or {IGNORED_COLUMN} to ignore a column"
+        raise InvalidInputError(f"{describe_option('columns')} has the unknown names {unknown_names}; use {expected}")
+    for (index, line), separator in itertools.product(enumerate(lines), separators):
+        cells = split_line(line, separator)
+        # A space separates only lines without another separator: it also occurs inside timestamps and titles.
+        if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
+            id_cells = [cells[names.index(columns[field])] for field in ID_FIELDS if columns[field] in names]
+            return Header(index + 1 if all(map(_ID_COLUMN_NAME.fullmatch, id_cells)) else 0, separator, names, columns)
+    raise InvalidInputError(
+        f"expected {len(names)} columns, got the line {''.join(lines[:1])!r:.200}; "
+        f"name every column in {describe_option('columns')}, or set {describe_option('separator')}"
+    )

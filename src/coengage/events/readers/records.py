@@ -1,0 +1,75 @@
+"""The reader of dicts, which may be nested."""
+
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
+from operator import itemgetter
+from typing import Any
+
+import numpy as np
+
+from coengage.events.readers.base import CHUNK_ROWS, Chunk, ColumnSelector
+from coengage.events.schema import ID_FIELDS
+
+LIST_TYPES = (list, tuple, set, np.ndarray)
+
+
+def read_records(records: Iterable[Any], selector: ColumnSelector) -> Iterator[Chunk]:
+    iterator, converter = iter(records), RecordConverter(selector)
+    while batch := list(itertools.islice(iterator, CHUNK_ROWS)):
+        yield converter.create_chunk(batch)
+
+
+def flatten_record(record: Mapping[str, Any], parents: set[str]) -> list[Mapping[str, Any]]:
+    """Replace each of `parents` by its fields, named `parent.child`. A list gives one record per element."""
+    for parent in sorted(parents.intersection(record)):
+        value = record[parent]
+        if isinstance(value, LIST_TYPES):
+            return [flat for element in value for flat in flatten_record({**record, parent: element}, parents)]
+        if isinstance(value, Mapping):
+            others = {key: other for key, other in record.items() if key != parent}
+            return flatten_record(others | {f"{parent}.{key}": child for key, child in value.items()}, parents)
+    return [record]
+
+
+class RecordConverter:
+    """Converts one input's records, in order. Each record's own keys are matched to the fields, as over HTTP."""
+
+    def __init__(self, selector: ColumnSelector) -> None:
+        self._selector = selector
+        self._are_columns_checked = False
+        self.row_count = 0
+
+    def create_chunk(self, records: list[Any]) -> Chunk:
+        """A ValueError among `records` stands for a row that could not be parsed."""
+        rows = np.arange(self.row_count, self.row_count + len(records))
+        self.row_count += len(records)
+        malformed_rows = {}
+        if set(map(type, records)) != {dict}:
+            for row, record in zip(rows.tolist(), records, strict=True):
+                if not isinstance(record, Mapping):
+                    cause = f"expected a mapping of fields, got {type(record).__name__}"
+                    malformed_rows[row] = str(record) if isinstance(record, ValueError) else cause
+            rows = rows[~np.isin(rows, list(malformed_rows))]
+            records = [record for record in records if isinstance(record, Mapping)]
+        if self._selector.parents:
+            groups = [flatten_record(record, self._selector.parents) for record in records]
+            rows, records = rows.repeat(list(map(len, groups))), list(itertools.chain.from_iterable(groups))
+        return Chunk(self._extract_columns(records), rows, malformed_rows=malformed_rows)
+
+    def _extract_columns(self, records: list[Any]) -> dict[str, Any]:
+        matches = {keys: self._selector.match(keys) for keys in dict.fromkeys(map(tuple, records))}
+        names = {field: name for match in matches.values() for field, name in match.items()}
+        if records and not self._are_columns_checked:
+            self._selector.check_columns(names, list(dict.fromkeys(itertools.chain.from_iterable(matches))))
+            self._are_columns_checked = True
+        columns, partitions = {}, self._selector.partitions
+        for field in dict.fromkeys([*ID_FIELDS, *names]):
+            name = names.get(field, field)
+            if all(match.get(field) == name and name in keys for keys, match in matches.items()):
+                columns[field] = list(map(itemgetter(name), records))
+            else:
+                keys: list[Any] = [matches[tuple(record)].get(field) for record in records]
+                columns[field] = [
+                    record.get(key, partitions.get(key)) for record, key in zip(records, keys, strict=True)
+                ]
+        return columns
