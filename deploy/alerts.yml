@@ -9,6 +9,14 @@ groups:
         labels: { severity: critical, promise: "1" }
         annotations:
           summary: Events are being refused. Check for a storage majority, free disk space and overload.
+      - alert: CoengageWritesRejected
+        expr: >-
+          sum by (job, route) (rate(coengage_route_responses_total{route=~"POST .*", status=~"4.."}[5m]))
+          / sum by (job, route) (rate(coengage_route_responses_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: warning, promise: "1" }
+        annotations:
+          summary: "Over 1% of {{ $labels.route }} requests are invalid or unauthorized. The servers log the causes."
       - alert: CoengageLogUnderReplicated
         expr: >-
           max by (job) (coengage_log_missing_copies) > 0

@@ -157,6 +157,18 @@ def test_metrics_count_requests_and_events(cluster):
     assert after["coengage_nodes", "server", "up"] == 4
 
 
+def test_rejected_write_is_counted_and_logged_with_its_request_id(cluster):
+    key, headers = ("coengage_route_responses_total", "POST /v1/items/unhide", "400"), {"X-Request-ID": "trace-7"}
+    expected_count = read_metrics(cluster.url).get(key, 0) + 1
+    response = httpx.post(f"{cluster.url}/v1/items/unhide", json={"items": []}, headers=headers, trust_env=False)
+    assert (response.status_code, response.headers["X-Request-ID"]) == (400, "trace-7")
+    metrics = read_metrics(cluster.url)
+    assert metrics[key] == expected_count and metrics["coengage_process_cpu_seconds_total", "request-0"] > 0
+    lines = (cluster.data_directory / "logs" / "server-0.log").read_text().splitlines()
+    (record,) = (json.loads(line) for line in lines if "trace-7" in line)
+    assert record["route"] == "/v1/items/unhide" and "`items`" in record["cause"]
+
+
 def test_alert_rules_use_existing_metrics_and_cover_each_promise(cluster):
     rules = (ROOT_DIRECTORY / "deploy" / "alerts.yml").read_text()
     assert set(re.findall(r'promise: "(\d)"', rules)) == set("12345")

@@ -10,7 +10,7 @@ from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient
 from coengage.log.write.writer import LogWriter
 from coengage.roles.server.http.route import Route
-from coengage.roles.server.metrics import RequestMetrics, SharedMetrics
+from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.retriever import Retriever
 from coengage.transport.files.client import FileClient
 
@@ -57,7 +57,3 @@ class ServerContext:
         if self.is_leaving:
             raise UnavailableError("this server is shutting down")
         (await self.retriever.confirm_snapshot(None)).check_staleness()
-
-    def read_metrics(self) -> RequestMetrics:
-        """Return the totals of this server's request processes."""
-        return self.metrics.read_totals()

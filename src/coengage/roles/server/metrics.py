@@ -1,5 +1,7 @@
 """Request counters in shared memory. Each request process writes its own row, and the main process sums the rows."""
 
+import collections
+import os
 import struct
 import time
 from enum import StrEnum
@@ -26,16 +28,21 @@ class Counter(StrEnum):
     CONNECTIONS = "Accepted client connections."
 
 
-_STATUSES = (200, 400, 401, 403, 404, 405, 408, 413, 414, 415, 431, 500, 503)
-_COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*_STATUSES, *Counter))}
-_LATENCY_SUM_COLUMN = len(_COLUMNS)  # In microseconds.
+MAX_ROUTE_COUNT = 64
+UNKNOWN_ROUTE = MAX_ROUTE_COUNT - 1  # The index of the requests that match no route.
+_STATUS_LIMIT = 600
+# A row starts with the responses of the retrieval routes, in the column of their status.
+_COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*range(_STATUS_LIMIT), *Counter))}
+_PROCESS_ID_COLUMN = len(_COLUMNS)
+_LATENCY_SUM_COLUMN = _PROCESS_ID_COLUMN + 1  # In microseconds.
 _FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1
-_COLUMN_COUNT = _FIRST_BUCKET_COLUMN + len(LATENCY_BOUNDS) + 1
+_FIRST_ROUTE_COLUMN = _FIRST_BUCKET_COLUMN + len(LATENCY_BOUNDS) + 1
+_COLUMN_COUNT = _FIRST_ROUTE_COLUMN + MAX_ROUTE_COUNT * _STATUS_LIMIT
 METRICS_ROW_BYTES = 8 * _COLUMN_COUNT
 
 
 class RequestMetrics(NamedTuple):
-    responses: dict[int, int]  # By HTTP status.
+    responses: collections.Counter[int]  # Of the retrieval routes, by HTTP status.
     latency_counts: list[int]  # Per bucket of LATENCY_BOUNDS, then the overflow bucket.
     latency_sum: float
     counters: dict[Counter, int]
@@ -54,12 +61,19 @@ def _add_latencies(row_address: int, arrival_times: int, count: int, stride: int
 
 class SharedMetrics:
     def __init__(self, path: Path, row: int) -> None:
-        self._table = map_shared_file(path).cast("q")
-        self._row = self._table[row * _COLUMN_COUNT : (row + 1) * _COLUMN_COUNT]
+        self._table = np.frombuffer(map_shared_file(path), np.int64).reshape(-1, _COLUMN_COUNT)
+        self._row = self._table[row].data
         self._row_address = np.asarray(self._row).ctypes.data
 
     def increment(self, status_or_counter: int | Counter, amount: int = 1) -> None:
         self._row[_COLUMNS[status_or_counter]] += amount
+
+    def count_route_response(self, route_index: int, status: int) -> None:
+        """Count a response of a route other than the retrieval routes."""
+        self._row[_FIRST_ROUTE_COLUMN + _STATUS_LIMIT * route_index + status] += 1
+
+    def register_process(self) -> None:
+        self._row[_PROCESS_ID_COLUMN] = os.getpid()
 
     def record_latencies(self, arrival_times: int, count: int, stride: int) -> None:
         """Record `count` requests that are answered now. `arrival_times` is the address of their monotonic times."""
@@ -70,10 +84,21 @@ class SharedMetrics:
         self.record_latencies(get_address(encoded_time), 1, 0)
 
     def read_totals(self) -> RequestMetrics:
-        totals = [sum(self._table[column::_COLUMN_COUNT]) for column in range(_COLUMN_COUNT)]
+        totals = self._table[:, :_FIRST_ROUTE_COLUMN].sum(axis=0).tolist()
         return RequestMetrics(
-            responses={status: totals[_COLUMNS[status]] for status in _STATUSES},
+            responses=collections.Counter(
+                {status: totals[status] for status in range(_STATUS_LIMIT) if totals[status]}
+            ),
             latency_counts=totals[_FIRST_BUCKET_COLUMN:],
             latency_sum=totals[_LATENCY_SUM_COLUMN] / 1e6,
             counters={counter: totals[_COLUMNS[counter]] for counter in Counter},
         )
+
+    def read_route_responses(self) -> list[tuple[int, int, int]]:
+        """Return the route index, status and total of each nonzero `count_route_response` counter."""
+        totals = self._table[:, _FIRST_ROUTE_COLUMN:].sum(axis=0)
+        return [(*divmod(column, _STATUS_LIMIT), int(totals[column])) for column in np.flatnonzero(totals).tolist()]
+
+    def list_process_ids(self) -> list[int]:
+        """Return the process ID of each row, or 0 before its `register_process`."""
+        return self._table[:, _PROCESS_ID_COLUMN].tolist()

@@ -106,6 +106,7 @@ class RequestProcess:
         config = self._config = settings.config
         configure_logging(config.node.name)
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
+        metrics.register_process()
         self._shards = ShardClient(config, metrics)
         self._shard_service = ShardService(self._shards.streams)
         retriever = Retriever(config.serving, settings.node_state, self._versions, self._shards, self._confirm_version)

@@ -12,11 +12,12 @@ from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.responses import HttpError
+from coengage.roles.server.http.responses import HttpError, decode_status
 from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
 from coengage.roles.server.main_requests import MainProcessClient
-from coengage.roles.server.metrics import Counter, SharedMetrics
+from coengage.roles.server.metrics import UNKNOWN_ROUTE, Counter, SharedMetrics
 from coengage.roles.server.reads import ReadRunner
+from coengage.roles.server.request_log import SLOW_SECONDS, log_response
 from coengage.roles.server.retriever import Retriever
 
 _IGNORED_BODY = Admission(body_limit=32 << 10, is_read=True)
@@ -53,10 +54,19 @@ class Router:
             connection.stream_response(sequence, request, self._answer_in_main_process(route, request, connection))
 
     def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:
-        route = request and self.routes.find_route(request)
-        if not route or route.runner != "main":
-            self.metrics.increment(error.status)
+        route = self.routes.find_route(request) if request else None
+        self._record_response(route, request, error.status, str(error))
         self.metrics.increment(Counter.SHED_REQUESTS, isinstance(error, OverloadError))
+
+    def _record_response(self, route: Route | None, request: HttpRequest | None, status: int, cause: str) -> None:
+        if route and route.runner != "main":
+            self.metrics.increment(status)
+        else:
+            self.metrics.count_route_response(self.routes.indexes[route] if route else UNKNOWN_ROUTE, status)
+        if status >= 400 and (route is None or route.scopes):  # A failing /readyz is no refusal.
+            log_response(
+                route.path if route else "unknown", status, request.get_request_id() if request else b"", cause=cause
+            )
 
     async def _answer_read(self, route: Route, request: HttpRequest) -> AsyncGenerator[bytes, None]:
         arrival_time = time.monotonic()
@@ -64,6 +74,8 @@ class Router:
             first_chunk, chunks = await self._start_read(route, request)
         finally:
             self.metrics.record_latency(arrival_time)
+        if (seconds := time.monotonic() - arrival_time) > SLOW_SECONDS and (request_id := request.get_request_id()):
+            log_response(route.path, 200, request_id, seconds)
         async with contextlib.aclosing(chunks):
             self.metrics.increment(200)
             self.metrics.increment(Counter.STALE_RESPONSES, b'"stale":true' in first_chunk[:_FLAG_SEARCH_BYTES])
@@ -93,5 +105,8 @@ class Router:
         if route.is_write() and connection.has_client_closed():
             raise HttpError(400, "a write's connection must stay open until its response")
         async with contextlib.aclosing(self.main_process.send_request(request)) as chunks:
+            first_chunk = await anext(chunks)
+            self._record_response(route, request, *decode_status(first_chunk))
+            yield first_chunk
             async for chunk in chunks:
                 yield chunk

@@ -1,10 +1,13 @@
 """Prometheus metrics. deploy/alerts.yml has the alert rules for them."""
 
+import contextlib
 import itertools
+import os
 from collections import Counter
 from collections.abc import Iterator
 from typing import get_args
 
+import psutil
 from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -30,6 +33,7 @@ class ServerCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_request_metrics()
+        yield from self._collect_process_metrics()
         yield from self._collect_serving_metrics()
         yield create_gauge("etcd_up", "1 if this server reaches an etcd majority.", self._status is not None)
         if self._status:
@@ -38,10 +42,16 @@ class ServerCollector(Collector):
             yield from collect_log_metrics(self._status.log)
 
     def _collect_request_metrics(self) -> Iterator[Metric]:
-        metrics = self._context.read_metrics()
+        metrics = self._context.metrics.read_totals()
         responses = CounterMetricFamily("coengage_responses", "Responses of the retrieval routes.", labels=["status"])
-        for status, count in sorted(({200: 0, 503: 0} | metrics.responses).items()):
+        for status, count in sorted({200: 0, 503: 0, **metrics.responses}.items()):
             responses.add_metric([str(status)], count)
+        yield responses
+        description = "Responses of the routes other than the retrieval routes."
+        responses = CounterMetricFamily("coengage_route_responses", description, labels=["route", "status"])
+        names = {index: f"{route.method} {route.path}" for index, route in enumerate(self._context.routes)}
+        for route_index, status, count in self._context.metrics.read_route_responses():
+            responses.add_metric([names.get(route_index, "unknown"), str(status)], count)
         yield responses
         bounds = [*map(str, LATENCY_BOUNDS), "+Inf"]
         buckets = list(zip(bounds, itertools.accumulate(metrics.latency_counts), strict=True))
@@ -50,6 +60,19 @@ class ServerCollector(Collector):
         )
         for counter, count in metrics.counters.items():
             yield CounterMetricFamily(f"coengage_{counter.name.lower()}", counter.value, count)
+
+    def _collect_process_metrics(self) -> Iterator[Metric]:
+        cpu_seconds = CounterMetricFamily("coengage_process_cpu_seconds", "User and system time.", labels=["process"])
+        descriptors = GaugeMetricFamily("coengage_process_open_fds", "Open file descriptors.", labels=["process"])
+        process_ids = {
+            f"request-{index}": value for index, value in enumerate(self._context.metrics.list_process_ids()) if value
+        }
+        for name, process_id in {"main": os.getpid(), **process_ids}.items():
+            with contextlib.suppress(psutil.Error):  # The process is restarting.
+                times = (process := psutil.Process(process_id)).cpu_times()
+                cpu_seconds.add_metric([name], times.user + times.system)
+                descriptors.add_metric([name], process.num_fds())
+        yield from (cpu_seconds, descriptors)
 
     def _collect_serving_metrics(self) -> Iterator[Metric]:
         serving = self._context.get_serving_status()

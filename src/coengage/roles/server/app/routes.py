@@ -8,6 +8,7 @@ from coengage.roles.server.app import monitoring_routes as monitoring
 from coengage.roles.server.app import retrieval_routes as retrieval
 from coengage.roles.server.app import version_routes as versions
 from coengage.roles.server.http.route import ADMIN, ANY_KEY, PUBLIC, READ, WRITE, Route
+from coengage.roles.server.metrics import UNKNOWN_ROUTE
 
 _RECOMMENDATIONS = {JSON_MEDIA_TYPE: Recommendations}
 _ID_LIST_BYTES = 8 << 20  # MAX_DIRECTIVE_IDS of the longest IDs, with every non-ASCII character escaped.
@@ -65,3 +66,4 @@ ROUTES = (
     Route("GET", "/openapi.json", PUBLIC, monitoring.get_openapi_document, is_documented=False),
     Route("GET", "/", PUBLIC, monitoring.get_status_page, is_documented=False),
 )
+assert len(ROUTES) <= UNKNOWN_ROUTE

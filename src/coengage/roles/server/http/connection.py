@@ -181,6 +181,10 @@ class HttpConnection(asyncio.Protocol):
             self._update_reading()
 
     def get_reply_address(self, sequence: int) -> ReplyAddress:
+        """The holder of the address must add the request ID to the response, which a kernel may send."""
+        edit = self._edits.get(sequence)
+        if edit and edit == ResponseEdit(edit.request_id):
+            del self._edits[sequence]
         return ReplyAddress(self._id, self._descriptor, sequence)
 
     def learn_template(self, http_request: HttpRequest, request: Request, min_version: int | None) -> None:
@@ -339,9 +343,9 @@ class HttpConnection(asyncio.Protocol):
         return encode_error_response(refusal)
 
     def _edit_response(self, request: HttpRequest | None, sequence: int) -> None:
-        is_last, is_head = self._parser is None, request is not None and request.method == "HEAD"
-        if is_last or is_head:
-            self._edits[sequence] = ResponseEdit(b"connection: close\r\n" if is_last else b"", omits_body=is_head)
+        request_id, is_head = (request.get_request_id(), request.method == "HEAD") if request else (b"", False)
+        if request_id or is_head or self._parser is None:
+            self._edits[sequence] = ResponseEdit(request_id, closes_connection=self._parser is None, omits_body=is_head)
 
     def _check_body_size(self, size: int) -> None:
         if size > self._body_limit:

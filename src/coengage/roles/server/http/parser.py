@@ -1,5 +1,6 @@
 """Turns a connection's bytes into requests, within limits on the size of their heads."""
 
+import re
 import zlib
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -11,6 +12,8 @@ from coengage.roles.server.http.responses import HttpError
 
 MAX_URL_BYTES = 8 << 10
 MAX_HEADER_BYTES = 32 << 10
+MAX_REQUEST_ID_BYTES = 128
+_REQUEST_ID_PATTERN = re.compile(rb"[ -~]{1,%d}" % MAX_REQUEST_ID_BYTES)
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 
 
@@ -24,6 +27,11 @@ class HttpRequest:
     keep_alive: bool
     body: bytearray = field(default_factory=bytearray)  # As received.
     received_at: float = 0.0  # The `read_clock` time at which the client was last known to wait for the response.
+
+    def get_request_id(self) -> bytes:
+        """Return the X-Request-ID header, or nothing unless it is short and printable."""
+        request_id = self.headers.get(b"x-request-id")
+        return request_id if request_id and _REQUEST_ID_PATTERN.fullmatch(request_id) else b""
 
     def is_compressed(self) -> bool:
         encoding = self.headers.get(b"content-encoding", b"").strip().lower()

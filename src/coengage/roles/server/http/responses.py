@@ -16,6 +16,7 @@ from coengage.events.decoding import JSON_MEDIA_TYPE
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 CHUNK_SIZE = 1 << 20  # Copying this much delays other requests by under a millisecond.
 
+_STATUS_LINE_BYTES = len("HTTP/1.1 200")
 _STATUS_HEADERS = {401: "www-authenticate: Bearer\r\n", 503: "retry-after: 1\r\n"}
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _logger = structlog.get_logger(__name__)
@@ -75,13 +76,24 @@ def encode_error_response(error: CoengageError) -> bytes:
     )[0]
 
 
-class ResponseEdit(NamedTuple):
-    """What one request needs changed in its encoded response. `headers` holds complete header lines."""
+def decode_status(response: bytes) -> tuple[int, str]:
+    """Return the status of an encoded response, and its problem's detail if it is an error."""
+    status = int(response[:_STATUS_LINE_BYTES].split()[1])
+    return status, msgspec.json.decode(response.partition(b"\r\n\r\n")[2])["detail"] if status >= 400 else ""
 
-    headers: bytes
+
+class ResponseEdit(NamedTuple):
+    """What one request needs changed in its encoded response."""
+
+    request_id: bytes = b""
+    closes_connection: bool = False
     omits_body: bool = False
 
     def apply_to(self, response: bytes) -> bytes:
         """`response` must contain the whole head."""
         head, _, body = response.partition(b"\r\n\r\n")
-        return b"%b\r\n%b\r\n%b" % (head, self.headers, b"" if self.omits_body else body)
+        if self.request_id:
+            head += b"\r\nx-request-id: " + self.request_id
+        if self.closes_connection:
+            head += b"\r\nconnection: close"
+        return b"%b\r\n\r\n%b" % (head, b"" if self.omits_body else body)

@@ -74,8 +74,9 @@ class Route:
 
 class RouteTable:
     def __init__(self, routes: Iterable[Route]) -> None:
+        self.indexes = {route: index for index, route in enumerate(routes)}
         self._routes: dict[str, dict[str, Route]] = {}  # By path and method.
-        for route in routes:
+        for route in self.indexes:
             methods = ("GET", "HEAD") if route.method == "GET" else (route.method,)
             self._routes.setdefault(route.path, {}).update(dict.fromkeys(methods, route))
         self._prefixes = [path.removesuffix(NAME_PARAMETER) for path in self._routes if path.endswith(NAME_PARAMETER)]
