@@ -171,7 +171,7 @@ def run_local(servers, workers, shards, port, log_file, load_seconds):
         options = {role: ",".join(["127.0.0.1"] * count) for role, count in counts.items()}
         options |= {"output-directory": directory, "data-directory": directory, "config": config_path}
         options |= {"port": port, "internal-port": port + servers}
-        run_cli("init", *(f"--{name}={value}" for name, value in options.items())).check_returncode()
+        run_cli("init", "--no-public-tls", *(f"--{name}={value}" for name, value in options.items())).check_returncode()
         for path in directory.glob("hosts/*/*.toml"):
             command = [*COMMAND, "node", path.stem.partition("-")[0], f"--config={path}", "--supervised"]
             process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log_file, start_new_session=True)

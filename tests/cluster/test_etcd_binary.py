@@ -1,14 +1,19 @@
+import itertools
 from pathlib import Path
 
 import pytest
+import rattler
 
+from coengage.cli.node_files import override_config
 from coengage.config import Config, parse_config
 from coengage.core.errors import InvalidInputError
+from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.roles.storage import etcd_binary
 
 
-def write_fake_etcd(directory, version):
-    path = directory / "etcd"
+def write_fake_etcd(directory, version, name="etcd"):
+    directory.mkdir(exist_ok=True)
+    path = directory / name
     path.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
     path.chmod(0o700)
     return path
@@ -30,3 +35,41 @@ def test_missing_or_unsupported_etcd_path_is_refused(tmp_path):
     for path in (tmp_path / "missing", write_fake_etcd(tmp_path, "3.3.25")):
         with pytest.raises(InvalidInputError, match=r"node\.etcd_path=.* version >=3\.4"):
             etcd_binary.find_etcd(parse_config({"node": {"etcd_path": path}}))
+
+
+def test_downloads_have_the_same_version_rule(monkeypatch):
+    spec = rattler.VersionSpec(etcd_binary._SUPPORTED_VERSIONS)
+    monkeypatch.setattr(etcd_binary, "_read_version", lambda version: version)
+    for version in itertools.product([3], range(3, 9), range(50)):
+        assert spec.matches(rattler.Version(".".join(map(str, version)))) == etcd_binary._is_supported(version)
+
+
+@pytest.fixture
+def cache_directory(tmp_path, monkeypatch):
+    """A cache with an earlier release's download. The newest available version is 3.7.3."""
+    directory = tmp_path / "coengage"
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setenv("PATH", str(tmp_path / "bin"))
+    monkeypatch.setattr(etcd_binary, "install_program", lambda *names: write_fake_etcd(directory, "3.7.3", names[-1]))
+    write_fake_etcd(directory, "3.4.16")
+    return directory
+
+
+async def select_version(config, data_directory):
+    config = override_config(config, node={"data_directory": data_directory})
+    return etcd_binary._read_version(await etcd_binary.select_member_etcd(config))
+
+
+async def test_only_a_new_cluster_gets_the_newest_version(tmp_path, monkeypatch, cache_directory):
+    assert await select_version(Config(), tmp_path / "new") == (3, 7, 3)
+    write_fake_etcd(tmp_path / "bin", "3.9.0")
+    assert await select_version(Config(), tmp_path / "new") == (3, 7, 3)
+    monkeypatch.setattr(process_membership, "identity", ClusterIdentity(origin="7"))
+    assert await select_version(Config(), tmp_path / "upgraded") == (3, 4, 16)
+
+
+async def test_empty_node_takes_the_version_of_the_running_cluster(tmp_path, etcd, etcd_config, cache_directory):
+    version = (await etcd.call("maintenance/status", {}))["version"]
+    write_fake_etcd(cache_directory, version)
+    write_fake_etcd(tmp_path / "bin", "9.0.0")
+    assert await select_version(etcd_config, tmp_path) == tuple(map(int, version.split(".")))

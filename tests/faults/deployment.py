@@ -60,7 +60,7 @@ class Deployment:
         options |= {"port": first_port, "internal-port": first_port + 10}
         options |= {option: ",".join(values) for option, values in hosts.items()}
         arguments = [f"--{name}={value}" for name, value in options.items()]
-        subprocess.run([*_COMMAND, "init", *arguments], check=True, capture_output=True)
+        subprocess.run([*_COMMAND, "init", "--no-public-tls", *arguments], check=True, capture_output=True)
         paths = sorted(config_directory.glob("hosts/*/*.toml"), key=lambda path: path.name)
         self.nodes = [Node(self, path, directory) for path in paths]
         self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]

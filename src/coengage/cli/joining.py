@@ -28,7 +28,7 @@ from coengage.etcd.cluster_creation import propose_cluster
 from coengage.etcd.cluster_record import CLUSTER_RECORD_KEY, ClusterRecord, ForeignClusterError, check_storage_list
 from coengage.log.catalog import SEGMENTS_PREFIX
 from coengage.log.segment import MERGED_DIRECTORY
-from coengage.publication.store import MANIFESTS_PREFIX
+from coengage.publication.store import MANIFESTS_PREFIX, get_build_suffix
 from coengage.transport.peer_transport import PeerTransport
 
 RunNode: TypeAlias = Callable[[Config], Coroutine[Any, Any, None]]
@@ -65,7 +65,9 @@ async def _claim_recomputable_data(config: Config) -> None:
             is_foreign = owner.identity != record.identity
         else:
             build_ids = {name.partition("/")[0] for name in list_stored_names(directory / "files") if "/" in name}
-            is_foreign = not await _matches_cluster(etcd, MANIFESTS_PREFIX, {f"{name}/" for name in build_ids})
+            own_suffix = get_build_suffix(record.identity.cluster_id)
+            unknown_names = {f"{build_id}/" for build_id in build_ids if not build_id.endswith(own_suffix)}
+            is_foreign = not await _matches_cluster(etcd, MANIFESTS_PREFIX, unknown_names)
     if (directory / "etcd").exists():
         raise ForeignClusterError(f"node.data_directory={directory} belongs to a storage node")
     if is_foreign:

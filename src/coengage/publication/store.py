@@ -33,6 +33,11 @@ _CHUNKS_PER_PAGE = 8
 _EXPORT_PART = "export/"  # The keys of the export files' chunks, which sort after those of the rest of a manifest.
 
 
+def get_build_suffix(cluster_id: str) -> str:
+    """Return the end of a cluster's build IDs. Every published file's name starts with its build ID."""
+    return f"-c{cluster_id[:8]}"
+
+
 def encode_record(record: object) -> bytes:
     return msgspec.json.encode((FORMAT_VERSION, record))
 

@@ -30,7 +30,6 @@ from coengage.core.directory_owner import lock_directory
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
-from coengage.roles.storage.etcd_binary import find_etcd
 from coengage.transport.addresses import bind_port
 from coengage.transport.security import check_credentials
 
@@ -52,7 +51,6 @@ def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
         nodes = plan_nodes(options, config, Path(socket_directory))
         for port in range(options.port, nodes[-1][1].node.port + PORTS_PER_NODE):
             bind_port(config.node.host, port).close()
-        find_etcd(config)
         write_storage_state(options, is_bootstrapped=is_storage_bootstrapped(options))
         supervisor = Supervisor([NodeProcess(*node, options.data_directory) for node in nodes], options.data_directory)
         try:

@@ -1,7 +1,6 @@
 """Copying the log to a backup, without the IDs and events of deleted users."""
 
 import asyncio
-import secrets
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,7 +10,7 @@ from coengage.core.errors import CoengageError, InvalidInputError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import map_concurrently
-from coengage.etcd.client import Compare, EtcdClient, Put, Range
+from coengage.etcd.client import EtcdClient
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_events
 from coengage.log.backup.location import BackupLocation
 from coengage.log.backup.manifest import (
@@ -34,7 +33,6 @@ from coengage.log.segment import MERGED_DIRECTORY, Segment, encode_merged_segmen
 from coengage.log.tombstones import Tombstones
 from coengage.transport.files.client import FileClient, MissingFileError
 
-_LOG_ID_KEY = "/log/id"  # A random value that the first backup assigns.
 _CONCURRENT_COPIES = 4
 
 
@@ -42,7 +40,7 @@ async def back_up_log(config: Config, destination: str, report_progress: ReportP
     """Copy what `destination` lacks or has damaged. Its previous backup stays usable until the new one is complete."""
     location = BackupLocation(destination)
     async with EtcdClient(config) as etcd, FileClient(config) as files:
-        cluster_id = await _get_log_id(etcd)
+        cluster_id = await etcd.read_cluster_id()
         _read_own_manifest(location, cluster_id)
         generation = start_generation(location)
         store = _SegmentStore(location, generation, _read_own_manifest(location, cluster_id))
@@ -58,13 +56,6 @@ async def back_up_log(config: Config, destination: str, report_progress: ReportP
             "let it finish, or back up again"
         )
     return newest
-
-
-async def _get_log_id(etcd: EtcdClient) -> str:
-    is_unassigned, read = Compare(_LOG_ID_KEY, "version", "==", 0), Range(_LOG_ID_KEY)
-    assignment = Put(_LOG_ID_KEY, secrets.token_hex(16).encode())
-    result = await etcd.txn([is_unassigned], [assignment, read], [read], idempotent=True)
-    return result.ranges[0].items[0].value.decode()
 
 
 def _read_own_manifest(location: BackupLocation, cluster_id: str) -> BackupManifest:

@@ -20,7 +20,7 @@ from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import BuildFailure, BuildStatus, GraphSummary
-from coengage.publication.store import BUILD_REQUEST_KEY, encode_manifest
+from coengage.publication.store import BUILD_REQUEST_KEY, encode_manifest, get_build_suffix
 from coengage.roles.controller.deadline import BuildBudget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
@@ -105,6 +105,7 @@ class BuildRunner:
 
     async def _build_and_publish(self, reason: str) -> GraphSummary:
         build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
+        build_id += get_build_suffix(await self._leadership.etcd.read_cluster_id())
         logger.info("build started", build_id=build_id, reason=reason)
         self.status = replace(self.status, state="building", build_id=build_id, started_at=time.time())
         self._reset_progress()

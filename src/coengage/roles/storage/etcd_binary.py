@@ -1,6 +1,8 @@
 """Finds the etcd executable, and installs it from conda-forge on first use."""
 
 import asyncio
+import contextlib
+import importlib.metadata
 import os
 import re
 import shutil
@@ -8,50 +10,116 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from typing import Literal, TypeAlias
 
+import aiohttp
 import filelock
+import msgspec
 import platformdirs
 
 from coengage.config import Config
 from coengage.core.errors import CoengageError, InvalidInputError
-from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT
+from coengage.core.files import write_atomically
+from coengage.core.identity import NEW_ORIGIN, process_membership
+from coengage.etcd.connector import EtcdConnector
+from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT, get_etcd_directory
+from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET, get_etcd_url
+
+Version: TypeAlias = tuple[int, ...]  # Empty if unknown.
 
 # etcd 3.4 added learners. The excluded versions can answer a linearizable read with stale data after a process pause
 # (https://github.com/etcd-io/etcd/issues/20418). Each range is from its first version to its second, exclusive.
 _UNSUPPORTED_RANGES = [((), (3, 4, 0)), ((3, 4, 20), (3, 4, 42)), ((3, 5, 0), (3, 5, 28)), ((3, 6, 0), (3, 6, 9))]
 _SUPPORTED_VERSIONS = ">=3.4,<3.4.20|>=3.4.42,<3.5|>=3.5.28,<3.6|>=3.6.9"
+_PEER_TIMEOUT = 1.0
 
 
-def find_etcd(config: Config) -> Path:
-    """Return `node.etcd_path`, else a supported etcd on PATH, else the one in the user's cache directory."""
+class _VersionFile(msgspec.Struct):
+    minor_version: Version  # Of the etcd that last ran on the directory.
+    format_version: Literal[1] = 1
+
+
+async def select_member_etcd(config: Config) -> Path:
+    """Return the executable for the next start of this node's member, of the minor version that the cluster runs.
+
+    etcd can't open the data of, or join, a cluster that is more than one minor version older.
+    """
+    path = get_etcd_directory(config) / "version.json"
+    try:
+        stored_version = msgspec.json.decode(path.read_bytes(), type=_VersionFile).minor_version
+    except (OSError, ValueError, msgspec.DecodeError):
+        stored_version = ()
+    minor_version = stored_version or await _read_peer_version(config)
+    if not minor_version and process_membership.identity.origin not in ("", NEW_ORIGIN):
+        # Releases before 0.5.0 ran the etcd on PATH if it was within this range, and 3.4.16 otherwise.
+        system_version = await asyncio.to_thread(_read_version, shutil.which("etcd"))
+        minor_version = system_version[:2] if (3, 5, 3) <= system_version < (3, 7) else (3, 4)
+    executable = await asyncio.to_thread(find_etcd, config, minor_version)
+    if (minor_version := (await asyncio.to_thread(_read_version, executable))[:2]) != stored_version:
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(write_atomically, path, [msgspec.json.encode(_VersionFile(minor_version))])
+    return executable
+
+
+def find_etcd(config: Config, minor_version: Version = ()) -> Path:
+    """Return `node.etcd_path`, else a supported etcd of any given `minor_version`, from PATH or conda-forge."""
     if configured_path := config.node.etcd_path:
-        if not _is_supported_etcd(configured_path):
+        if not _is_supported(configured_path):
             raise InvalidInputError(
                 f"node.etcd_path={configured_path} is not an etcd executable of version {_SUPPORTED_VERSIONS}"
             )
         return configured_path
-    if (system_path := shutil.which("etcd")) and _is_supported_etcd(Path(system_path)):
-        return Path(system_path)
-    return install_program("etcd", "etcd 3.4.16")
+    cached_paths = sorted(platformdirs.user_cache_path("coengage").glob("etcd*"), reverse=True) if minor_version else []
+    for path in (shutil.which("etcd"), *cached_paths):
+        if path and _is_supported(path, minor_version):
+            return Path(path)
+    if minor_text := ".".join(map(str, minor_version)):
+        return install_program("etcd", f"etcd {minor_text}.*,({_SUPPORTED_VERSIONS})", f"etcd-{minor_text}")
+    # Each release has its own cache entry, so that an old download doesn't hold new clusters back.
+    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS}", f"etcd-for-{importlib.metadata.version('coengage')}")
 
 
-def _is_supported_etcd(path: Path) -> bool:
-    try:
-        output = subprocess.run([path.absolute(), "--version"], capture_output=True, env=ETCD_ENVIRONMENT).stdout
-    except OSError:
-        return False
-    match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
-    version = tuple(map(int, match.groups())) if match else ()
-    return not any(start <= version < end for start, end in _UNSUPPORTED_RANGES)
+async def _read_peer_version(config: Config) -> Version:
+    """Return the minor version of another storage node's running member."""
+    timeout = aiohttp.ClientTimeout(_PEER_TIMEOUT)
+    async with aiohttp.ClientSession(connector=EtcdConnector(config), timeout=timeout) as session:
+        for address in set(config.cluster.storage_nodes) - {config.node.address}:
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with session.get(f"{get_etcd_url(config, address, ETCD_CHECK_PORT_OFFSET)}/version") as response:
+                    if version := _parse_version(rb'"etcdserver":"', await response.read()):
+                        return version[:2]
+    return ()
 
 
-def install_program(name: str, package_spec: str) -> Path:
+def _parse_version(label: bytes, text: bytes) -> Version:
+    match = re.search(label + rb"(\d+)\.(\d+)\.(\d+)", text)
+    return tuple(map(int, match.groups())) if match else ()
+
+
+def _read_version(executable: Path | str | None) -> Version:
+    with contextlib.suppress(OSError):
+        if executable:
+            result = subprocess.run(
+                [Path(executable).absolute(), "--version"], capture_output=True, env=ETCD_ENVIRONMENT
+            )
+            return _parse_version(b"etcd Version: ", result.stdout)
+    return ()
+
+
+def _is_supported(executable: Path | str, minor_version: Version = ()) -> bool:
+    version = _read_version(executable)
+    return minor_version in ((), version[:2]) and not any(start <= version < end for start, end in _UNSUPPORTED_RANGES)
+
+
+def install_program(name: str, package_spec: str, cached_name: str | None = None) -> Path:
     """Return the cached, statically linked executable `name` of the conda-forge package `package_spec`."""
-    path = platformdirs.user_cache_path("coengage", ensure_exists=True) / name
-    with filelock.FileLock(path.with_suffix(".lock")):
+    path = platformdirs.user_cache_path("coengage", ensure_exists=True) / (cached_name or name)
+    if path.exists():  # The cache may be read-only.
+        return path
+    with filelock.FileLock(f"{path}.lock"):
         if not path.exists():
             # A child process returns the solver's memory and threads to the system.
-            command = [sys.executable, "-Pm", __name__, package_spec, str(path)]
+            command = [sys.executable, "-Pm", __name__, package_spec, name, str(path)]
             result = subprocess.run(command, capture_output=True, text=True)
             if not path.exists():
                 cause = result.stderr.strip().rpartition("\n")[2]
@@ -59,7 +127,7 @@ def install_program(name: str, package_spec: str) -> Path:
     return path
 
 
-async def _extract_program(package_spec: str, path: Path) -> None:
+async def _extract_program(package_spec: str, name: str, path: Path) -> None:
     import rattler
 
     with tempfile.TemporaryDirectory(dir=path.parent) as directory_name:
@@ -71,11 +139,11 @@ async def _extract_program(package_spec: str, path: Path) -> None:
             virtual_packages=rattler.VirtualPackage.detect(),
         )
         await rattler.install(records, directory / "prefix", cache_dir=directory / "packages", show_progress=False)
-        executable = directory / "prefix/bin" / path.name
+        executable = directory / "prefix/bin" / name
         with executable.open("rb") as file:
             os.fsync(file)  # A power loss must not leave a truncated file at `path`.
         executable.replace(path)
 
 
 if __name__ == "__main__":
-    asyncio.run(_extract_program(sys.argv[1], Path(sys.argv[2])))
+    asyncio.run(_extract_program(sys.argv[1], sys.argv[2], Path(sys.argv[3])))

@@ -274,7 +274,8 @@ class VersionAgent:
         for other in list(self._held.values()):
             if other is not held and other.graph == held.graph and other.unload_time is not None:
                 await asyncio.wait([other.task])  # It is about to become the standby.
-        manifest, shard = await read_manifest(self._etcd, held.graph.build_id), held.holding.shard
+        manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
+        shard = held.holding.shard
         loaded = await self._loader.load_shard(manifest, shard, self._find_peers(held.graph, shard))
         async with loaded.resources:
             await self._serve_version(held, loaded)
