@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import functools
 import importlib
 import os
 import resource
@@ -55,9 +56,10 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
     configure_logging(config.node.name)
     with lock_directory(config.node.data_directory):
         try:
-            uvloop.run(
-                _run_until_signal(run_member(config, role, importlib.import_module(_ROLE_MODULES[role]).run_node))
-            )
+            run_node = importlib.import_module(_ROLE_MODULES[role]).run_node
+            if role == "server":
+                run_node = functools.partial(run_node, config_path=config_path)
+            uvloop.run(_run_until_signal(run_member(config, role, run_node)))
         except ExceptionGroup as group:
             raise _get_first_error(group) from group
         if role != "storage":  # The cluster needs every storage node, so a stopped one is listed as down.

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import sys
 from contextlib import AsyncExitStack, closing
+from pathlib import Path
 
 from coengage.config import Config
 from coengage.core.clock import SteadyClock
@@ -18,13 +19,15 @@ from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.failover import FAILOVER_PORT_OFFSET
 from coengage.roles.server.http.route import RouteTable
+from coengage.roles.server.http.tls import create_public_tls_context
 from coengage.roles.server.listener import open_listener
 from coengage.roles.server.main_requests import MainProcessService
 from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.roles.server.node_state import NodeState
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.process_pool import ProcessPool
-from coengage.roles.server.request_process import ProcessSettings, create_public_tls_context, lower_background_priority
+from coengage.roles.server.reloading import reload_on_signal
+from coengage.roles.server.request_process import ProcessSettings, lower_background_priority
 from coengage.roles.server.retriever import Retriever
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.service import SHARD_PORT_OFFSET
@@ -52,7 +55,7 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
     )
 
 
-async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
+async def _run_server(config: Config, config_path: Path, stop_requested: asyncio.Event) -> None:
     async with AsyncExitStack() as stack:
         settings = create_process_settings(config, stack)
         node_state, directory = settings.node_state, config.node.data_directory / "files"
@@ -77,6 +80,7 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
         routes = RouteTable(ROUTES)
         tasks.create_task(pool.run(lambda: {"confirm": agent.confirm, **MainProcessService(routes, context).handlers}))
+        tasks.create_task(reload_on_signal(config_path, config.security, pool))
         registration = Registration(etcd, config, "server", pool.get_fault)
         tasks.create_task(registration.run())
         tasks.create_task(registration.run_when_registered(agent.run))
@@ -88,7 +92,7 @@ async def _run_server(config: Config, stop_requested: asyncio.Event) -> None:
         raise asyncio.CancelledError  # Makes the task group cancel its tasks.
 
 
-async def run_node(config: Config) -> None:
+async def run_node(config: Config, config_path: Path) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     compile_event_loop_kernels()
@@ -96,7 +100,7 @@ async def run_node(config: Config) -> None:
     gc.freeze()
     lower_background_priority()
     stop_requested = asyncio.Event()
-    server = asyncio.create_task(_run_server(config, stop_requested))
+    server = asyncio.create_task(_run_server(config, config_path, stop_requested))
     try:
         await asyncio.shield(server)
     finally:

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 
 import structlog
 
+from coengage.config.cluster import SecurityConfig
 from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.roles.server.control_channel import ControlChannel, Handlers
@@ -59,6 +60,11 @@ class ProcessPool:
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._routes = routes
         self._broadcast("set_routes", routes)
+
+    async def set_security(self, security: SecurityConfig) -> None:
+        config = self._settings.config.model_copy(update={"security": security})
+        self._settings = self._settings._replace(config=config)
+        await self._broadcast("set_security", security)
 
     async def drain(self) -> None:
         await self._broadcast("drain")

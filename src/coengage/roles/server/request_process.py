@@ -7,7 +7,6 @@ import gc
 import os
 import signal
 import socket
-import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,7 +16,6 @@ import uvloop
 
 from coengage.config import Config
 from coengage.config.cluster import SecurityConfig
-from coengage.core.errors import InvalidInputError
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
@@ -33,6 +31,7 @@ from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.socket_kernels import DESCRIPTOR_LIMIT
+from coengage.roles.server.http.tls import create_public_tls_context
 from coengage.roles.server.listener import Acceptor, ListenerHandles
 from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import SharedMetrics
@@ -68,21 +67,6 @@ def lower_background_priority() -> None:
     asyncio.get_running_loop().set_default_executor(executor)
 
 
-def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None:
-    if security.tls_certificate is None:
-        if security.tls_key:
-            raise InvalidInputError("security.tls_key is set without security.tls_certificate")
-        return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(security.tls_certificate, security.tls_key)
-    except OSError as error:
-        raise InvalidInputError(
-            f"cannot load security.tls_certificate={security.tls_certificate} with tls_key={security.tls_key}: {error}"
-        ) from error
-    return context
-
-
 class RequestProcess:
     """The main process calls the public methods through the control channel, `configure` first."""
 
@@ -90,6 +74,7 @@ class RequestProcess:
         methods = (
             self.configure,
             self.set_identity,
+            self.set_security,
             self.set_routes,
             self.load_version,
             self.warm_version,
@@ -127,6 +112,11 @@ class RequestProcess:
 
     async def set_identity(self, identity: ClusterIdentity) -> None:
         process_membership.identity = identity
+
+    async def set_security(self, security: SecurityConfig) -> None:
+        self._router.access = AccessPolicy(security.api_keys)
+        self._clients.forget_templates()  # They contain the keys that were valid until now.
+        self._tls_context = create_public_tls_context(security)
 
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
@@ -196,8 +186,8 @@ async def _run_process(control_socket: socket.socket) -> None:
 
 
 def main() -> None:
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates the shutdown.
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates reloads and the shutdown.
     sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
     # In a process with threads, each doubling of the descriptor table blocks for an RCU grace period. Grow it now.
     os.close(fcntl.fcntl(0, fcntl.F_DUPFD, min(os.sysconf("SC_OPEN_MAX"), DESCRIPTOR_LIMIT) - 1))

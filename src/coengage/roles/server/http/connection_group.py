@@ -67,6 +67,11 @@ class ConnectionGroup:
         self.connections.pop(connection_id, None)
         self._refused.pop(connection_id, None)
 
+    def forget_templates(self) -> None:
+        """Have Python parse the next request of every connection."""
+        for connection in list(self.connections.values()):
+            connection.forget_template()
+
     def defer_handover(self, leave_direct_mode: Callable[[], None]) -> None:
         """Call `leave_direct_mode` soon. Closing thousands of connections at once would stall all requests."""
         if not self._handovers:
@@ -93,8 +98,7 @@ class ConnectionGroup:
         Closing an active connection unannounced would race with its next request, which a proxy doesn't retry.
         """
         self.is_draining = True
-        for connection in list(self.connections.values()):
-            connection.forget_template()
+        self.forget_templates()
         loop = asyncio.get_running_loop()
         grace_deadline = loop.time() + _DRAIN_GRACE_SECONDS
         while True:
