@@ -71,7 +71,7 @@ def test_each_dialect_gives_the_written_values_and_lines(tmp_path_factory, data,
         HEADER + "11.0000000000,tent\n11.0000000000,stove\n12.0000000000,tent\n",
         "user_id;item_id\n11,0;tent\n11,0;stove\n12,0;tent\n",
         HEADER + "11,\"['tent', 'stove']\"\n13,[]\n12,['tent']\n",
-        HEADER + '11,"[""tent"",""stove""]"\n12,"[""tent""]"\n',
+        HEADER + '11,"[""tent"",""stove""]"\n12,tent\n',
     ],
     ids=lambda content: repr(content[:40]),
 )
@@ -105,7 +105,7 @@ def test_error_names_the_option_that_cures_it(read_text, content, options, expec
 
 
 def test_other_text_ids_stay_exact(read_text):
-    ids = ["007", "7", "7.0", "1.10", "1e5", "[REC]", "{A-1}", "-", "na", "a\\b", str(2**70)]
+    ids = ["\ufeffa", "007", "7", "7.0", "1.10", "1e5", "[REC]", "{A-1}", "-", "na", "a\\b", str(2**70)]
     assert read_text(HEADER + "".join(f"{text},{text}\n" for text in ids)) == [(text, text) for text in ids]
     assert read_text(HEADER + '"NA","\\N"\n') == [("NA", "\\N")]
     assert read_text('{"user_id": "NULL", "item_id": "12.0"}') == [("NULL", "12.0")]
@@ -120,8 +120,9 @@ def test_first_row_is_never_taken_for_a_header(read_text, first_row):
 
 def test_columns_option_is_checked_and_replaces_a_header(read_text):
     assert read_text("userId,movieId\n1,2\n", columns="user_id,item_id") == [("1", "2")]
+    assert read_text("1,2,5\n", columns="user_id,item_id,rating") == [("1", "2")]
     assert read_text("0,1\n7,8\n", user_column="0", item_column="1") == [("7", "8")]
-    with pytest.raises(InvalidInputError, match=r"unknown names .*timestmp"):
+    with pytest.raises(InvalidInputError, match="write timestamp"):
         read_text("1,2,3\n", columns="user_id,item_id,timestmp")
     with pytest.raises(InvalidInputError, match="expected 2 columns"):
         read_text("1,2,2024-03-15 10:00\n", columns="user_id,item_id")

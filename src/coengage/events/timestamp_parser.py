@@ -150,6 +150,7 @@ class TimestampParser:
         reject_rows(is_invalid, "timestamp", cause, values, f"{FORMAT_ADVICE} '%d/%m/%y %H:%M'")
         return pa.array(np.where(is_null, 0, times).astype(np.int64), mask=is_null)
 
+    @np.errstate(invalid="ignore", over="ignore")  # `parse` reports infinite values.
     def _parse_numbers(self, values: pa.Array) -> Times:
         numbers = values.fill_null(0).to_numpy()
         if self._format == "excel":
@@ -175,9 +176,8 @@ class TimestampParser:
                 texts[:16].cast(arrow_type)  # A failing cast is slow, so try a sample first.
                 numbers = texts.cast(arrow_type).cast(pa.int64()).fill_null(0)
                 return self._parse_numbers(numbers) if arrow_type == pa.int64() else numbers.to_numpy() // 1000.0
-        if self._format == "excel":
-            texts = pc.replace_substring(texts, ",", ".")
-        elif not self._format:
+        texts = pc.replace_substring_regex(texts, r"^(\d{4,}),(\d+)$", r"\1.\2")  # A decimal comma.
+        if not self._format:
             is_rounded = match_pattern(texts, ROUNDED_NUMBER_PATTERN)
             reject_ambiguous(texts, is_rounded, "is in scientific notation, and may be rounded", "s or ms")
         is_number = match_pattern(texts, NUMBER_PATTERN)

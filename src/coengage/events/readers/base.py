@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.core.errors import InvalidInputError, describe_option
+from coengage.core.errors import InvalidEventError, InvalidInputError, describe_option
 from coengage.events.columns import ColumnMatcher
 from coengage.events.read_options import IGNORED_COLUMN, ReadOptions
 from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_FIELDS
@@ -67,10 +67,13 @@ class ColumnSelector(ColumnMatcher):
             name, option = self.options.column_names.get(field.name), dependent_options.get(field.name)
             if field.name not in columns and (field.is_required or option or name not in (None, IGNORED_COLUMN)):
                 purpose = f" for {option}" if option else ""
-                raise InvalidInputError(
-                    f"no column {name or field.name!r}{purpose} among {list(names)!s:.300}; "
-                    f"set {describe_option(field.column_option)}{advice}"
-                )
+                cause = f"no column {name or field.name!r}{purpose} among {list(names)!s:.300}"
+                cause += f"; set {describe_option(field.column_option)}{advice}"
+                if name or option:
+                    raise InvalidInputError(cause)
+                error = InvalidEventError(0, field.name, cause)
+                error.message = cause
+                raise error
         is_untimed = "timestamp" not in columns and "timestamp" not in self.options.column_names
         if is_untimed and (time_names := [name for name in names if _TIME_NAME_PATTERN.search(str(name))]):
             advice = f"set {describe_option('timestamp_column')} to the events' time, or to {IGNORED_COLUMN} for none"

@@ -1,6 +1,7 @@
 """IDs in delimited text and spreadsheets, where floats and lists look like any other text."""
 
 import ast
+import contextlib
 import decimal
 import json
 import re
@@ -17,10 +18,10 @@ _FLOAT = rf"^(-?(?:0|[1-9]\d*)){_ZERO_FRACTION}$"
 _FLOAT_OR_INTEGER = rf"^-?(0|[1-9]\d*){_ZERO_FRACTION}?$"
 _GROUPED_INTEGER = r"^[1-9]\d?\d?([,.'\pZ]\d{3})*$"
 _ROUNDED = r"^-?(\d(([.,]\d+)?[eE]\+|\.\d+[eE])\d\d?|\d{16,}\.0)$"  # Hexadecimal IDs such as 1e5 don't match.
-_BRACKETED = r"(?s)^(\[.*\]|\{.*\})$"
-_BRACKETED_NAME = r"""^.(\d*|[^,'"]*[^,'"\d ][^,'"]*).$"""  # Such as a title or a GUID.
+_BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\})$"
+_BRACKETED_NAME = r"""^[\[{](\d*|[^,'"]*[^,'"\d ][^,'"]*).$"""  # Such as a title or a GUID.
 _ELEMENT = r"""('([^'\\]|\\.)*'|"([^"\\]|\\.)*"|-?(0|[1-9]\d*))"""
-_LIST = re.compile(rf"\[({_ELEMENT}(, ?{_ELEMENT})*)?\]")
+_LIST = rf"^\[({_ELEMENT}(, ?{_ELEMENT})*)?\]$"
 _OPTION = describe_option("id_format")
 
 
@@ -35,15 +36,16 @@ def reject_matches(ids: pa.Array, pattern: str, field: str, cause: str) -> None:
         raise InvalidEventError(row, field, f"{ids[row].as_py()!r:.100} {cause}")
 
 
-def parse_list(text: bytes | None, row: int) -> Any:
-    try:
-        if text is None or _LIST.fullmatch(text.decode()):
-            is_json = text and text.startswith(b'["') and not re.search(rb", '", text)
-            return text and (json.loads(text) if is_json else ast.literal_eval(text.decode()))
-    except (ValueError, SyntaxError):
-        pass
+def parse_list(cell: bytes | None, row: int) -> Any:
+    text = cell and cell.decode(errors="surrogateescape")
+    if not isinstance(text, str) or not re.match(_BRACKETED, text):
+        return text
+    if re.match(_LIST, text):
+        for parse_text in (json.loads, ast.literal_eval):
+            with contextlib.suppress(ValueError, SyntaxError):
+                return parse_text(text)
     cause = f"looks like a list, but not of JSON or Python; export one item per row, or set {_OPTION} to text"
-    raise InvalidEventError(row, "item_id", f"{(text or b'').decode(errors='replace')!r:.100} {cause}")
+    raise InvalidEventError(row, "item_id", f"{text!r:.100} {cause}")
 
 
 class CellIdConverter:
@@ -55,9 +57,11 @@ class CellIdConverter:
         self._format = id_format
 
     def parse_lists(self, ids: pa.Array) -> pa.Array | list[Any]:
-        """Return Python lists if every cell is the text of a list, and otherwise `ids`."""
-        if not self._format and matches_all(ids, _BRACKETED) and not matches_all(ids, _BRACKETED_NAME):
-            self._format = "list"
+        """Return Python values if some cells are the text of a list, and otherwise `ids`."""
+        if not self._format and (pc.max(ids).as_py() or b"") >= b"[":  # Digits sort before brackets.
+            is_list = pc.and_not(pc.match_substring_regex(ids, _LIST), pc.match_substring_regex(ids, _BRACKETED_NAME))
+            if pc.any(is_list).as_py() or (matches_all(ids, _BRACKETED) and not matches_all(ids, _BRACKETED_NAME)):
+                self._format = "list"
         return [parse_list(text, row) for row, text in enumerate(ids.to_pylist())] if self._format == "list" else ids
 
     def convert_numbers(self, ids: pa.Array) -> pa.Array:
@@ -81,7 +85,7 @@ class CellIdConverter:
                 reject_matches(ids, _FLOAT, self._field, cause)
             elif matches_all(ids, _GROUPED_INTEGER):
                 cause = f"may have thousands separators; export the IDs without them, or set {_OPTION} to text"
-                reject_matches(ids, r"\D", self._field, cause)
+                reject_matches(ids, r"^\d\d?\D", self._field, cause)
             self._format = "number" if matches_all(ids, _FLOAT) else "text"
         if self._format == "text":
             return ids

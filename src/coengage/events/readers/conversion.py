@@ -13,7 +13,7 @@ from coengage.core.errors import InvalidEventError, describe_option
 from coengage.events.invalid_rows import InvalidRowsError, reject_rows
 from coengage.events.python_values import convert_values
 from coengage.events.read_options import ReadOptions
-from coengage.events.readers.base import Chunk
+from coengage.events.readers.base import NESTED_ADVICE, Chunk
 from coengage.events.readers.cell_ids import CellIdConverter
 from coengage.events.readers.records import LIST_TYPES
 from coengage.events.schema import DEFAULT_EVENT_TYPE, ID_FIELDS
@@ -128,6 +128,9 @@ class EventConverter:
         return normalize_events(pa.table(columns), self._event_types, self._default_timestamp)
 
     def _rename_event_types(self, values: pa.Array) -> pa.Array:
+        if pa.types.is_nested(values.type):
+            advice = f"set {describe_option('event_type_column')}{NESTED_ADVICE}"
+            raise InvalidEventError(None, "event_type", f"expected text, got a column of type {values.type}; {advice}")
         encoded = values.cast(pa.string()).dictionary_encode(null_encoding="encode")
         names = [
             self._renames.get(name) or self._renames.get(name.strip().casefold(), name)

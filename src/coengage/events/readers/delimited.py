@@ -1,5 +1,6 @@
 """The reader of CSV, TSV and similar text."""
 
+import codecs
 import functools
 import itertools
 import re
@@ -16,20 +17,11 @@ from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.header import MAX_TITLE_LINES, SEPARATORS, SUBSTITUTE_SEPARATOR, create_header, find_header
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.quoting import MALFORMED_CELL, Dialect, encode_text
+from coengage.events.schema import ID_FIELDS
 
 MAX_RECORD_SIZE = 1 << 26  # A quote that is open for more characters counts as unclosed.
-NULL_MARKERS = (
-    *arrow_csv.ConvertOptions().null_values,
-    r"\N",
-    r"\\N",
-    "None",
-    "Null",
-    "(null)",
-    "<NA>",
-    "NaT",
-    "#REF!",
-    "#VALUE!",
-)
+NULL_MARKERS = arrow_csv.ConvertOptions().null_values  # Several spellings of NA, NULL and NaN.
+NULL_MARKERS += [r"\N", r"\\N", "None", "Null", "(null)", "undefined", "<NA>", "NaT", "#REF!", "#VALUE!"]
 # A line without values: separators, a rule, or the row count that SQL shells print.
 _DECORATION = re.compile(r'[\s",;|+=`-]*|\(\d+ rows?( affected)?\)')
 _QUOTING_OPTION = describe_option("quoting")
@@ -111,6 +103,8 @@ class DelimitedReader:
             return "skip"
 
         def parse_rows(content: bytes, handler: object) -> pa.Table:
+            if content.startswith(codecs.BOM_UTF8):  # Arrow removes one, but here it belongs to a value.
+                content = codecs.BOM_UTF8 + content
             return arrow_csv.read_csv(
                 pa.BufferReader(content),
                 arrow_csv.ReadOptions(use_threads=False, block_size=len(content) + 1, column_names=self._arrow_names),
@@ -167,7 +161,8 @@ class DelimitedReader:
     def _find_repeated_headers(self, chunk: Chunk) -> list[int]:
         names = {encode_text(mark + name): name for name in self._header.names if name for mark in ("", "\ufeff")}
         candidates = pc.indices_nonzero(pc.is_in(chunk.columns["user_id"], pa.array(list(names)))).to_pylist()
-        indexes = [index for index in candidates if chunk.columns["item_id"][index].as_py() in names]
+        pairs = {index: {chunk.columns[field][index].as_py() for field in ID_FIELDS} for index in candidates}
+        indexes = [index for index, pair in pairs.items() if len(pair.intersection(names)) == len(ID_FIELDS)]
         for index in indexes:
             if any(names.get(chunk.columns[field][index].as_py()) != name for field, name in self._cell_names.items()):
                 cause = "a second header has other columns; pass the files without concatenating them"

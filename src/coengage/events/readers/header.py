@@ -1,6 +1,7 @@
 """Finding the header and the separator of delimited text."""
 
 import csv
+import difflib
 import itertools
 import re
 from collections.abc import Sequence
@@ -8,7 +9,6 @@ from typing import NamedTuple
 
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.events.columns import normalize_name
-from coengage.events.read_options import IGNORED_COLUMN
 from coengage.events.readers.base import TIME_INDEX_NAME, ColumnSelector
 from coengage.events.schema import EVENT_FIELDS, EVENT_SCHEMA, ID_FIELDS
 
@@ -19,10 +19,10 @@ _COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')},
 # A cell of a second header row: a rule, a unit in brackets, or a type of ClickHouse, SQL, pandas or Polars.
 _ANNOTATION = re.compile(
     r"(?i):?[-=]{2,}:?|[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger)?\d*|[iuf](32|64)|long|float\d*|double|decimal"
-    r"|number|numeric|(fixed)?str(ing)?|utf8|text|n?(var)?char2?|character( varying)?|chr|dbl|object|category|uuid"
-    r"|nullable|lowcardinality|array|enum\d*)(\(.*\))?>?"
+    r"|number|numeric|(fixed)?str(ing)?|utf8|text|n?(var)?char2?|character( varying)?|chr|dbl|object|uuid"
+    r"|categor(y|ical)|nullable|lowcardinality|array|enum\d*)(\(.*\))?>?"
 )
-_ID_COLUMN_NAME = re.compile(r"(?i:(user|item|[a-z]+[_ ])id)|[A-Za-z]+[a-z]I[dD]")
+_ID_COLUMN_NAME = re.compile(r"(?i:(user|item|[a-z]+[_ ])id)|[A-Za-z][a-z]{3,}I[dD]")
 
 
 class Header(NamedTuple):
@@ -84,17 +84,22 @@ def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]
 
 
 def create_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector, names: list[str]) -> Header:
-    """Choose the separator for the `names` that the caller gave. They replace a header that names both ID columns."""
+    """Choose the separator for the `names` that the caller gave. They replace a header with usual ID names."""
     columns = selector.select(names, "")
-    if unknown_names := [name for name in names if name not in (IGNORED_COLUMN, *columns.values())]:
-        expected = f"{', '.join(EVENT_SCHEMA.names)}, or {IGNORED_COLUMN} to ignore a column"
-        raise InvalidInputError(f"{describe_option('columns')} has the unknown names {unknown_names}; use {expected}")
+    absent_fields = [field for field in EVENT_SCHEMA.names if field not in columns]
+    for name in set(names) - set(columns.values()):
+        if matches := difflib.get_close_matches(name, absent_fields, cutoff=0.75):
+            raise InvalidInputError(f"{describe_option('columns')} has {name!r}; write {matches[0]}, or - to ignore it")
     for (index, line), separator in itertools.product(enumerate(lines), separators):
         cells = split_line(line, separator)
         # A space separates only lines without another separator: it also occurs inside timestamps and titles.
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
             id_cells = [cells[names.index(columns[field])] for field in ID_FIELDS if columns[field] in names]
-            return Header(index + 1 if all(map(_ID_COLUMN_NAME.fullmatch, id_cells)) else 0, separator, names, columns)
+            is_header = any(map(_ID_COLUMN_NAME.fullmatch, id_cells)) or list(map(str.lower, id_cells)) == [
+                "user",
+                "item",
+            ]
+            return Header(index + 1 if is_header else 0, separator, names, columns)
     raise InvalidInputError(
         f"expected {len(names)} columns, got the line {''.join(lines[:1])!r:.200}; "
         f"name every column in {describe_option('columns')}, or set {describe_option('separator')}"
