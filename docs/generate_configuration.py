@@ -7,6 +7,7 @@ from pathlib import Path
 from pydantic import ByteSize
 
 from coengage.config import Config
+from coengage.config.usage import get_readers
 
 PAGE_PATH = Path(__file__).with_name("configuration.md")
 INTRODUCTION = """# Configuration
@@ -16,6 +17,7 @@ INTRODUCTION = """# Configuration
 One TOML file, passed with `--config`. Every key is optional, and an unknown key is an error. Durations are strings
 with the unit `ms`, `s`, `m`, `h` or `d`. `coengage up` and `coengage init` fill in `[cluster]`, `[node]` and
 `[security]`. A build may replace the defaults of `[ranking]` with tuned values, but never a value that you set.
+A node, `evaluate` or `Recommender.fit` gives a warning for each key in its file that it doesn't read.
 
 ```toml
 [build]
@@ -45,10 +47,11 @@ def format_default(value, serialized_value):
 def render_page():
     lines = [INTRODUCTION]
     for section_name, section in Config():
-        lines += [f"## [{section_name}]", "", "| Key | Default | Meaning |", "| --- | --- | --- |"]
+        lines += [f"## [{section_name}]", "", "| Key | Default | Read by | Meaning |", "| --- | --- | --- | --- |"]
         for key, serialized_value in section.model_dump(mode="json").items():
             description = " ".join(type(section).model_fields[key].description.split())
-            lines.append(f"| `{key}` | {format_default(getattr(section, key), serialized_value)} | {description} |")
+            default, readers = format_default(getattr(section, key), serialized_value), get_readers(section_name, key)
+            lines.append(f"| `{key}` | {default} | {', '.join(readers)} | {description} |")
         lines.append("")
     return "\n".join(lines)
 

@@ -3,6 +3,7 @@
 import os
 import tempfile
 import threading
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, Self
@@ -13,14 +14,15 @@ from pydantic import ValidationError
 
 from coengage.build.local_build import build_locally
 from coengage.config import load_config, parse_config
+from coengage.config.usage import describe_unused_settings
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import compute_file_checksum, write_atomically
 from coengage.core.manifest import Manifest
-from coengage.core.results import Acknowledgement, Recommendations, SimilarItems, SimilarUsers
+from coengage.core.results import Acknowledgement, ImportResult, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.id_text import Id, format_id, format_ids
 from coengage.events.read_options import EventInput, ReadOptions
 from coengage.events.schema import DELETION_SCHEMA, add_log_columns
-from coengage.events.tables import read_event_table
+from coengage.events.tables import ReadReport, read_event_table
 from coengage.events.timestamps import get_time_ms
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
@@ -75,9 +77,11 @@ class Recommender:
     ) -> Self:
         """Build a graph from dicts, a pandas, Polars or Arrow table, or paths.
 
-        `config` is a configuration file or its values. `read_options` are the fields of ReadOptions.
+        `config` is a configuration file or its values. `read_options` are the keywords of ReadOptions.
         """
         settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
+        for warning in describe_unused_settings(settings, "Recommender"):
+            warnings.warn(warning, stacklevel=2)
         table = read_event_table(events, ReadOptions(**read_options), event_types=settings.events.weights)
         if not table:
             raise InvalidInputError("events must hold at least one event")
@@ -153,16 +157,19 @@ class Recommender:
         """Return a user's candidates with the seed items and the cluster behind each."""
         return self._engine.explain(Request(format_id(user_id).encode(), count), get_time_ms())
 
-    def send_events(self, events: EventInput, **read_options: Any) -> Acknowledgement:
+    def send_events(self, events: EventInput, **read_options: Any) -> ImportResult:
         """Apply live events: they become seeds, seen items and pool entries, but don't change the graph."""
         # An event without a timestamp is new, even in the millisecond of a deletion.
         now_ms, options = max(get_time_ms(), self._last_deletion_ms + 1), ReadOptions(**read_options)
-        table = read_event_table(events, options, event_types=self.manifest.event_weights, default_timestamp=now_ms)
+        report = ReadReport()
+        table = read_event_table(
+            events, options, report=report, event_types=self.manifest.event_weights, default_timestamp=now_ms
+        )
         with self._write_lock:
             self._offset += 1
             rows = add_log_columns(table, self._offset, now_ms)
             self._engine.apply_events(self._tombstones.remove_deleted(rows) if self._tombstones else rows, now_ms)
-            return Acknowledgement(len(table), self._offset)
+            return report.create_result(len(table), self._offset)
 
     def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove the users from all results. Only their events with a later timestamp, or with none, count again."""

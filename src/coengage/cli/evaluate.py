@@ -1,16 +1,19 @@
 """`coengage evaluate`"""
 
 import tempfile
+import warnings
 from functools import partial
 from pathlib import Path
 
 import click
+from click.core import ParameterSource
 
 from coengage.build.local_build import build_locally
 from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
 from coengage.config import load_config
+from coengage.config.usage import describe_unused_settings
 from coengage.evaluation.protocols import create_fixed_split, create_replay_split, evaluate_rankers
 from coengage.evaluation.rankers import EngineRanker, PopularityRanker
 from coengage.events.read_options import ReadOptions
@@ -45,6 +48,11 @@ def command(
     A replay builds from the first events, feeds the others as live events, and predicts each user's next items.
     """
     config = load_config(config_path)
+    for warning in describe_unused_settings(config, "evaluate"):
+        warnings.warn(warning, stacklevel=1)
+    get_source = click.get_current_context().get_parameter_source
+    if not replay and ParameterSource.COMMANDLINE in map(get_source, ("train_share", "steps")):
+        raise click.UsageError("--train-share and --steps apply only to --replay")
     read_report = ReadReport()
     read_table = partial(read_event_table, options=read_options, event_types=config.events.weights, report=read_report)
     if train and test and not replay:

@@ -15,12 +15,14 @@ from pathlib import Path
 from typing import Any
 
 import click
+import structlog
 import threadpoolctl
 import uvloop
 
 from coengage.cli.joining import run_member
 from coengage.config import load_config
 from coengage.config.cluster import Role
+from coengage.config.usage import describe_unused_settings
 from coengage.core.directory_owner import lock_directory
 from coengage.core.logging import configure_logging
 from coengage.etcd.membership import leave_cluster
@@ -54,6 +56,9 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
     check_credentials(config, role)
     _configure_process()
     configure_logging(config.node.name)
+    if not supervised:  # `up` gives every role the same settings, so each has its effect.
+        for warning in describe_unused_settings(config, role):
+            structlog.get_logger(__name__).warning(warning)
     with lock_directory(config.node.data_directory):
         try:
             run_node = importlib.import_module(_ROLE_MODULES[role]).run_node

@@ -1,0 +1,43 @@
+"""Which roles and commands read each setting, so that none is ignored silently."""
+
+from coengage.config import Config
+
+_ROLES = ("storage", "server", "controller", "worker")
+_BUILDERS = ("controller", "evaluate", "Recommender")
+
+# By section, and by key for the keys that differ from their section.
+_READERS = {
+    "build": _BUILDERS,
+    "build.refresh_interval": ("controller", "server"),
+    "build.history_window": ("controller",),
+    "build.task_memory": (*_BUILDERS, "worker"),
+    "build.exportable_versions": ("controller",),
+    "build.freshness_deadline": ("controller",),
+    "ranking": _BUILDERS,
+    "events": (*_BUILDERS, "server"),
+    "log": ("controller",),
+    "log.commit_interval": ("server", "storage"),
+    "log.merged_directory": ("storage",),
+    "serving": ("server",),
+    "serving.shards": ("controller", "server"),
+    "serving.pool_window": ("controller", "server", "evaluate"),
+    "cluster": _ROLES,
+    "node": _ROLES,
+    "node.threads": ("storage", "worker"),
+    "node.etcd_path": ("storage",),
+    "security": _ROLES,
+}
+
+
+def get_readers(section_name: str, key: str) -> tuple[str, ...]:
+    return _READERS.get(f"{section_name}.{key}", _READERS[section_name])
+
+
+def describe_unused_settings(config: Config, reader: str) -> list[str]:
+    """Return a warning for each key that `config` sets, but that the role or command `reader` doesn't read."""
+    return [
+        f"{reader} ignores {section_name}.{key}, which applies to: {', '.join(readers)}"
+        for section_name, section in config
+        for key in sorted(section.model_fields_set)
+        if reader not in (readers := get_readers(section_name, key))
+    ]
