@@ -14,7 +14,7 @@ from coengage.transport.addresses import get_etcd_url
 from coengage.transport.credentials import write_credentials
 from coengage.transport.files.client import FileClient
 from coengage.transport.peer_transport import PeerTransport, create_hello
-from coengage.transport.security import check_credentials
+from coengage.transport.security import check_credentials, resolve_bind_address
 from tests.support.cluster_storage import StorageCluster
 from tests.support.peer_streams import open_peer_stream
 
@@ -107,3 +107,14 @@ def test_binding_beyond_loopback_requires_credentials(tmp_path):
     with pytest.raises(InvalidInputError, match="api_keys"):
         check_credentials(config, "server")
     check_credentials(override_config(config, security={"api_keys": {"admin": ["key"]}}), "server")
+
+
+def test_own_name_on_loopback_binds_all_addresses_only_in_a_cluster_of_several_machines(monkeypatch):
+    monkeypatch.setattr(socket, "gethostbyname", {"own": "127.0.1.1", "other": "192.0.2.1"}.get)
+    local_config = parse_config({"node": {"host": "own"}, "cluster": {"storage_nodes": ["own:1"]}})
+    assert resolve_bind_address(local_config) == "127.0.1.1"
+    for settings in {"cluster": {"storage_nodes": ["own:1", "other:1"]}}, {"node": {"bind_address": "0.0.0.0"}}:
+        config = override_config(local_config, **settings)
+        assert resolve_bind_address(config) == "0.0.0.0"
+        with pytest.raises(InvalidInputError, match="secrets_directory"):
+            check_credentials(config, "worker")

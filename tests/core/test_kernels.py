@@ -18,3 +18,23 @@ def test_kernel_with_a_truncated_cache_file_is_compiled_again(tmp_path, pattern,
     os.truncate(path, size)
     assert run_kernel() == expected
     assert path.stat().st_size > size
+
+
+def test_read_only_cache_is_used_and_a_missing_kernel_is_compiled(tmp_path):
+    source = """
+import errno, os, sys
+def refuse_writes(event, arguments):  # File modes don't stop root.
+    if event == "os.mkdir" or (event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR)):
+        raise OSError(errno.EROFS, "Read-only file system")
+if sys.argv[1] == "read-only":
+    sys.addaudithook(refuse_writes)
+import numpy
+from coengage.core.ids import mix_bits
+print(mix_bits(numpy.uint64(1)), len(mix_bits.stats.cache_hits))
+"""
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    outputs = [
+        subprocess.check_output([sys.executable, "-c", source, mode], env=environment).split()
+        for mode in ("read-only", "writable", "read-only")
+    ]
+    assert outputs == [[outputs[1][0], hit_count] for hit_count in (b"0", b"0", b"1")]

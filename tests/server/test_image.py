@@ -47,7 +47,7 @@ async def test_file_that_changed_after_its_download_is_refused(files, tmp_path, 
 
 
 async def test_shard_larger_than_the_available_memory_is_refused(files, tmp_path, pacer, monkeypatch):
-    monkeypatch.setattr("psutil.virtual_memory", lambda: SimpleNamespace(available=1 << 20))
+    monkeypatch.setattr("psutil.virtual_memory", lambda: SimpleNamespace(total=1 << 30, available=1 << 20))
     with pytest.raises(UnavailableError, match="needs 4 MiB of memory"):
         await create_image(files, tmp_path, pacer).__aenter__()
 

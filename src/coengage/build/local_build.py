@@ -4,13 +4,13 @@ import time
 from pathlib import Path
 
 import pyarrow as pa
-from dask.system import CPU_COUNT
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
 from coengage.config import Config
 from coengage.core.manifest import Manifest
+from coengage.core.resources import read_core_count
 
 _BUILD_ID = "graph"
 
@@ -26,7 +26,7 @@ def build_locally(
 ) -> Manifest:
     """Build the graph of validated `events` (EVENT_SCHEMA). Each file is at `directory / file.name`."""
     cut_time_ms = time.time_ns() // 1_000_000 if cut_time_ms is None else cut_time_ms
-    executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or CPU_COUNT)
+    executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or read_core_count())
     source = MemoryEventSource(events, cut_time_ms)
     return build_graph(
         executor, source, config, build_id=_BUILD_ID, log_offset=0, cut_time_ms=cut_time_ms, shard_count=shard_count

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -28,7 +29,9 @@ def load_cluster_config(data_directory: Path | None, config_path: Path | None) -
     # A stopped cluster's ports may belong to another cluster by now.
     if data_directory and not (data_directory / "cluster.json").exists():
         raise click.UsageError(f"no cluster is running in {data_directory}: start it with `coengage up`")
-    return load_config(data_directory / "config" / "controller-0.toml" if data_directory else config_path)
+    if data_directory:
+        return load_config(data_directory / "config" / "controller-0.toml")
+    return load_config(config_path, os.environ)
 
 
 @contextlib.contextmanager

@@ -7,7 +7,6 @@ from pathlib import Path
 from urllib.parse import quote
 
 import click
-from dask.system import CPU_COUNT
 
 from coengage.build.export import GraphExport
 from coengage.cli.options import json_option, pass_client
@@ -17,6 +16,7 @@ from coengage.client.blocking_client import Client
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum, write_atomically
 from coengage.core.manifest import Manifest
+from coengage.core.resources import read_core_count
 
 TABLES = ("edges", "records", "neighbors", "embeddings", "codes")
 _MAX_THREADS = 8  # Each holds a few hundred MB.
@@ -37,7 +37,7 @@ def _write_tables(
     client: Client, manifest: Manifest, tables: list[str], record_neighbor_count: int, directory: Path
 ) -> None:
     files, file_directory = manifest.export_files, directory / "files"
-    with create_progress() as progress, ThreadPoolExecutor(min(CPU_COUNT, _MAX_THREADS)) as pool:
+    with create_progress() as progress, ThreadPoolExecutor(min(read_core_count(), _MAX_THREADS)) as pool:
         downloads = pool.map(partial(_download_file, client, file_directory), files)
         list(progress.track(downloads, len(files), description="download"))
         export = GraphExport(manifest, file_directory, record_neighbor_count)

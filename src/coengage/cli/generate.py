@@ -1,6 +1,5 @@
 """`coengage generate`"""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -11,6 +10,7 @@ import pyarrow.parquet as pq
 from coengage.cli.options import json_option
 from coengage.cli.output import create_progress, print_json
 from coengage.core.errors import InvalidInputError
+from coengage.core.resources import read_core_count
 from coengage.evaluation.synthetic import LOG_DURATION_MS, MIN_NODE_COUNT, Population
 from coengage.events.timestamps import get_time_ms
 
@@ -41,7 +41,7 @@ def command(output_directory: Path, part: tuple[int, int], as_json: bool, **popu
         return len(events)
 
     chunks = range(part[0] - 1, population.chunk_count, part[1])
-    with create_progress() as progress, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    with create_progress() as progress, ThreadPoolExecutor(read_core_count()) as pool:
         event_count = sum(progress.track(pool.map(write_chunk, chunks), len(chunks), description="Generating"))
     summary = {"event_count": event_count, "user_count": population.user_count, "item_count": population.item_count}
     if as_json:

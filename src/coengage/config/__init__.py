@@ -1,6 +1,7 @@
 """The TOML configuration."""
 
 import os
+import re
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -15,6 +16,8 @@ from coengage.config.events import EventsConfig, LogConfig
 from coengage.config.ranking import RankingConfig
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import InvalidInputError
+
+_VARIABLE_PATTERN = re.compile(r"COENGAGE_([A-Z]+)__(\w+)")
 
 
 class Config(Section):
@@ -44,15 +47,31 @@ def parse_config(values: Mapping[str, Any]) -> Config:
         raise InvalidInputError(f"invalid configuration{location}: {cause}") from error
 
 
-def load_config(path: Path | None) -> Config:
-    """Read the file at `path`, or return the defaults if it is None."""
-    if path is None:
-        return Config()
+def is_setting_variable(name: str) -> bool:
+    return _VARIABLE_PATTERN.fullmatch(name) is not None
+
+
+def _apply_variables(values: dict[str, Any], environment: Mapping[str, str]) -> None:
+    """Replace keys of `values`. Lists and tables are TOML, and other values are unquoted text."""
+    for name, text in environment.items():
+        if match := _VARIABLE_PATTERN.fullmatch(name):
+            try:
+                value = tomllib.loads(f"value = {text}")["value"] if text.startswith(("[", "{")) else text
+            except tomllib.TOMLDecodeError as error:
+                raise InvalidInputError(f"environment variable {name} is not a TOML value: {error}") from error
+            if isinstance(section := values.setdefault(match[1].lower(), {}), dict):
+                section[match[2].lower()] = value
+
+
+def load_config(path: Path | None, environment: Mapping[str, str] | None = None) -> Config:
+    """Read any file at `path` over the defaults. COENGAGE_SECTION__KEY in `environment` overrides a key."""
     try:
-        config = parse_config(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+        values = tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
     except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
         raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error
-    security, directory = config.security, path.absolute().parent
+    _apply_variables(values, environment or {})
+    config = parse_config(values)
+    security, directory = config.security, path.absolute().parent if path else Path.cwd()
     paths = {"secrets_directory": directory / security.secrets_directory} if security.secrets_directory else {}
     for name, tls_path in ("tls_certificate", security.tls_certificate), ("tls_key", security.tls_key):
         if tls_path and os.access(directory / tls_path, os.F_OK):

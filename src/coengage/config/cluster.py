@@ -1,5 +1,6 @@
 """The [cluster], [node] and [security] sections."""
 
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -39,7 +40,9 @@ class NodeConfig(Section):
     name: str = Field(default="node", pattern=NAME_PATTERN)
     """The node's name, unique in the cluster."""
     host: str = Field(default="127.0.0.1", pattern=NAME_PATTERN)
-    """The host name or IPv4 address that the node binds and advertises."""
+    """The host name or IPv4 address at which the other nodes reach this one."""
+    bind_address: IPv4Address | None = None
+    """The address to listen on, such as "0.0.0.0". If unset, that of `host`, or all if only `host` is on loopback."""
     port: int = Field(default=8500, ge=1, le=65536 - PORTS_PER_NODE)
     """The first of the node's consecutive internal ports. The file service listens on it."""
     http_port: int = Field(default=8400, ge=1, le=65535)

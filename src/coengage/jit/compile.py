@@ -17,6 +17,7 @@ from numba import TypingError, types
 from numba.core.compiler_lock import global_compiler_lock
 
 from coengage.jit import lowering  # noqa: F401  Registers Array and Struct with numba.
+from coengage.jit.cache import KernelCache
 from coengage.jit.types import ArrayType, StructType, get_numba_type
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -73,7 +74,7 @@ def _compile_exclusively(compile_signature: Callable[[Any], Any], lock_path: Pat
             return compile_signature(signature)
 
 
-def compile_kernel(**options: Any) -> Callable[[Function], Function]:
+def compile_kernel(*, cache: bool = True, **options: Any) -> Callable[[Function], Function]:
     """Return a `numba.njit` decorator that releases the GIL and caches machine code on disk.
 
     numba invalidates its cache only when a kernel's own file changes. The cache directory is
@@ -86,7 +87,9 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
         cache_directory = cache_root / _hash_source(Path(function.__code__.co_filename))
         numba.config.CACHE_DIR = str(cache_directory)
         try:
-            kernel = numba.njit(**{"cache": True, "nogil": True, "error_model": "numpy", **options})(function)
+            kernel = numba.njit(**{"nogil": True, "error_model": "numpy", **options})(function)
+            if cache:
+                kernel._cache = KernelCache(function)
         finally:
             numba.config.CACHE_DIR = configured_directory
         lock_path = cache_directory / f"{function.__name__}.lock"

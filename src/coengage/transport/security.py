@@ -1,5 +1,6 @@
 """The credentials of the internal ports, and the check that a node beyond loopback has them."""
 
+import contextlib
 import ipaddress
 import socket
 import ssl
@@ -44,11 +45,25 @@ def resolve_host(host: str) -> ipaddress.IPv4Address:
         raise InvalidInputError(f"cannot resolve node.host={host}: {error}") from error
 
 
+def resolve_bind_address(config: Config) -> str:
+    """Return the IPv4 address on which the node listens."""
+    if config.node.bind_address:
+        return str(config.node.bind_address)
+    address = resolve_host(config.node.host)
+    # Debian maps a machine's own name to 127.0.1.1. The node must then answer both there and at its real address.
+    if address.is_loopback and config.node.host not in ("localhost", str(address)):
+        for storage_address in config.cluster.storage_nodes:
+            with contextlib.suppress(InvalidInputError):
+                if not resolve_host(storage_address.rpartition(":")[0]).is_loopback:
+                    return "0.0.0.0"
+    return str(address)
+
+
 def check_credentials(config: Config, role: Role) -> None:
     """Raise InvalidInputError unless the node binds to loopback or has the credentials for all its ports."""
     host = config.node.host
-    address = resolve_host(host)
-    if address.is_unspecified:
+    address = ipaddress.IPv4Address(resolve_bind_address(config))
+    if host == "0.0.0.0":
         raise InvalidInputError(f"node.host={host} must be an address at which the other nodes reach this one")
     if files := get_tls_files(config):
         try:
@@ -57,7 +72,7 @@ def check_credentials(config: Config, role: Role) -> None:
             raise InvalidInputError(f"cannot load security.secrets_directory={files.key.parent}: {error}") from error
     elif not address.is_loopback:
         raise InvalidInputError(
-            f"node.host={host} is not a loopback address and needs security.secrets_directory: run `coengage init`"
+            f"node.host={host} listens on {address}, so it needs security.secrets_directory: run `coengage init`"
         )
     if role == "server" and not address.is_loopback and not any(config.security.api_keys.values()):
-        raise InvalidInputError(f"node.host={host} is not a loopback address and needs security.api_keys")
+        raise InvalidInputError(f"node.host={host} listens on {address}, so it needs security.api_keys")

@@ -57,8 +57,9 @@ class BuildScheduler:
     async def announce_address(self) -> None:
         """Point the workers at this scheduler, unless they already are."""
         current = await self.etcd.get(SCHEDULER_KEY)
-        if current is None or current.value.decode() != self.scheduler.address:
-            await self.etcd.put(SCHEDULER_KEY, self.scheduler.address.encode())
+        address = str(self.scheduler.contact_address).encode()
+        if current is None or current.value != address:
+            await self.etcd.put(SCHEDULER_KEY, address)
 
     async def wait_for_workers(self) -> None:
         """Return once all registered workers are responsive, or after a timeout."""

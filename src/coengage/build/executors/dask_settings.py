@@ -10,10 +10,16 @@ from distributed import Security
 from tornado.ioloop import IOLoop
 
 from coengage.config import Config
-from coengage.transport.security import get_tls_files
+from coengage.transport.security import get_tls_files, resolve_bind_address
 
 SCHEDULER_KEY = "/build/v1/scheduler"  # Holds the address of the leading controller's scheduler.
 SPARE_THREAD_COUNT = 1  # For a stage that starts while concurrent stages occupy all of a worker's threads.
+
+
+class _Security(Security):
+    def get_listen_args(self, role: str) -> dict[str, Any]:
+        # Without `default_host`, a listener on 0.0.0.0 probes the route to a public address.
+        return {**super().get_listen_args(role), "default_host": "127.0.0.1"}
 
 
 def configure_dask(config: Config) -> dict[str, Any]:
@@ -41,19 +47,21 @@ def configure_dask(config: Config) -> dict[str, Any]:
     vars(distributed.batched)["time"] = IOLoop.time = time.monotonic  # type: ignore[method-assign, assignment]
     logging.getLogger("distributed").setLevel(logging.WARNING)
     tls_files = get_tls_files(config)
-    security = Security(require_encryption=False)
+    security = _Security(require_encryption=False)
     if tls_files:
         roles = "client", "scheduler", "worker"
-        security = Security(
+        security = _Security(
             require_encryption=True,
             tls_ca_file=str(tls_files.authority),
             **{f"tls_{role}_cert": str(tls_files.certificate) for role in roles},
             **{f"tls_{role}_key": str(tls_files.key) for role in roles},
         )
+    protocol, port = "tls" if tls_files else "tcp", config.node.port + 1
     return {
-        "host": config.node.host,  # Without it, Dask probes the route to a public address.
-        "port": config.node.port + 1,
-        "protocol": "tls" if tls_files else "tcp",
+        "host": resolve_bind_address(config),  # Without it, Dask probes the route to a public address.
+        "port": port,
+        "protocol": protocol,
+        "contact_address": f"{protocol}://{config.node.host}:{port}",
         "security": security,
         "extensions": {},  # The spans extension keeps the task groups of all builds.
         "dashboard": False,

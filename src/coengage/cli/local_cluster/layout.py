@@ -5,13 +5,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
-from dask.system import CPU_COUNT
 
 from coengage.cli.node_files import override_config
 from coengage.config import Config
 from coengage.config.cluster import PORTS_PER_NODE, Role
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import write_atomically
+from coengage.core.resources import read_core_count
 from coengage.transport.credentials import write_credentials
 from coengage.transport.security import TlsFiles
 
@@ -98,6 +98,6 @@ def plan_nodes(options: LocalClusterOptions, base: Config, socket_directory: Pat
         if role == "storage":
             node["threads"] = 1  # Halves the CPU per etcd call, and suffices for the nodes of one machine.
         if role == "worker":
-            node["threads"] = base.node.threads or max(1, CPU_COUNT // options.workers)
+            node["threads"] = base.node.threads or max(1, read_core_count() // options.workers)
         configs.append((role, override_config(shared, node=node)))
     return configs

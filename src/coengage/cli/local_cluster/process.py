@@ -10,7 +10,7 @@ from pathlib import Path
 
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
 from coengage.cli.node_files import write_config
-from coengage.config import Config
+from coengage.config import Config, is_setting_variable
 from coengage.config.cluster import Role
 
 
@@ -29,13 +29,15 @@ class NodeProcess:
     def start(self) -> None:
         """Start the node. It exits when this process does, because that closes its stdin."""
         self.started_at = time.monotonic()
+        # `up` has applied the overrides to the node's file, where its own ports and directories replace them.
+        environment = {name: value for name, value in os.environ.items() if not is_setting_variable(name)}
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
                 [sys.executable, "-Pm", "coengage", "node", self.role, "--config", self._config_path, "--supervised"],
                 stdin=subprocess.PIPE,
                 stdout=log_file,
                 stderr=log_file,
-                env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+                env=environment | SINGLE_THREAD_ENVIRONMENT,
                 process_group=0,
             )
 

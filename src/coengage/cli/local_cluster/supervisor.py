@@ -6,6 +6,7 @@ import contextlib
 import functools
 import http.client
 import json
+import os
 import ssl
 import tempfile
 import threading
@@ -31,7 +32,7 @@ from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
 from coengage.transport.addresses import bind_port
-from coengage.transport.security import check_credentials
+from coengage.transport.security import check_credentials, resolve_bind_address
 
 __all__ = ["LocalClusterOptions", "Supervisor", "run_local_cluster"]
 
@@ -44,13 +45,13 @@ _MIN_SECONDS_BETWEEN_STARTS = 2.0
 @contextlib.contextmanager
 def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
     """Yield once the cluster accepts events, and stop it afterwards."""
-    config = load_config(options.config_path)
+    config = load_config(options.config_path, os.environ)
     with lock_directory(options.data_directory), tempfile.TemporaryDirectory(prefix="coengage-") as socket_directory:
         config = add_credentials(config, options.data_directory)
         check_credentials(config, "server")
         nodes = plan_nodes(options, config, Path(socket_directory))
         for port in range(options.port, nodes[-1][1].node.port + PORTS_PER_NODE):
-            bind_port(config.node.host, port).close()
+            bind_port(resolve_bind_address(config), port).close()
         write_storage_state(options, is_bootstrapped=is_storage_bootstrapped(options))
         supervisor = Supervisor([NodeProcess(*node, options.data_directory) for node in nodes], options.data_directory)
         try:

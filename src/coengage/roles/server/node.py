@@ -37,6 +37,7 @@ from coengage.roles.server.versions.graph_host import GraphHost
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
+from coengage.transport.security import resolve_bind_address
 
 
 def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
@@ -45,12 +46,13 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
     state_file = stack.enter_context(closing(SharedFile("serving-state")))
     metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 1))))
     arrivals_file = stack.enter_context(closing(SharedFile("arrivals", ARRIVAL_SUMS_BYTES * process_count)))
+    bind_address = resolve_bind_address(config)
     return ProcessSettings(
         config,
         NodeState(SteadyClock.start(), state_file.path, metrics_file.path),
-        open_listener(node.host, node.http_port, process_count, stack),
-        open_listener(node.host, node.port + SHARD_PORT_OFFSET, process_count, stack),
-        open_listener(node.host, node.port + FAILOVER_PORT_OFFSET, process_count, stack),
+        open_listener(bind_address, node.http_port, process_count, stack),
+        open_listener(bind_address, node.port + SHARD_PORT_OFFSET, process_count, stack),
+        open_listener(bind_address, node.port + FAILOVER_PORT_OFFSET, process_count, stack),
         arrivals_file.path,
     )
 

@@ -1,10 +1,10 @@
 """Limits on a busy server's background work, which would delay its requests. See journal/publication-latency.md."""
 
 import asyncio
-import os
 import time
 from collections.abc import Callable
 
+from coengage.core.resources import read_core_count
 from coengage.jit.memory import HUGE_PAGE_SIZE
 from coengage.roles.server.shared_memory import SharedFile
 
@@ -21,7 +21,7 @@ class Pacer:
         self._count_responses = count_responses
         self._process_count = process_count
         self._max_release_seconds = refresh_interval / 4  # For each of a version's two files.
-        self._core_count = len(os.sched_getaffinity(0))
+        self._core_count = read_core_count()
         self._response_count, self._sampled_at = count_responses(), time.monotonic()
         self._is_busy = False
         self._due_time = 0.0

@@ -1,9 +1,15 @@
 """Anonymous shared memory, which the kernel frees with the last process that uses it, even after SIGKILL."""
 
+import ctypes
 import fcntl
 import mmap
 import os
 from pathlib import Path
+
+# A Python that was built against an old glibc, such as conda-forge's, lacks `os.memfd_create` and these constants.
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
+_F_ADD_SEALS, _F_SEAL_GROW, _F_SEAL_WRITE = 1033, 4, 8
 
 
 def get_descriptor_path(descriptor: int) -> Path:
@@ -15,9 +21,15 @@ class SharedFile:
     """A file in memory. The other processes of the node can open `path` until `close` is called."""
 
     def __init__(self, name: str, size: int = 0) -> None:
-        self.descriptor = os.memfd_create(f"coengage-{name}", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        self.descriptor: int = _LIBC.memfd_create(f"coengage-{name}".encode(), _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
+        if self.descriptor < 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         os.ftruncate(self.descriptor, size)
         self.path = get_descriptor_path(self.descriptor)
+
+    def seal_content(self) -> None:
+        """Forbid writes and growth. Truncation stays allowed, because it is the only way to free memory gradually."""
+        fcntl.fcntl(self.descriptor, _F_ADD_SEALS, _F_SEAL_WRITE | _F_SEAL_GROW)
 
     def get_allocated_size(self) -> int:
         return 512 * os.fstat(self.descriptor).st_blocks

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import ctypes
 import gc
-import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -16,6 +15,7 @@ from coengage.build.executors.dask_task import TaskContext
 from coengage.build.executors.file_exchange import FileExchange
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.resources import read_core_count
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
@@ -34,7 +34,7 @@ logger = structlog.get_logger(__name__)
 
 
 def _get_thread_count(config: Config) -> int:
-    return config.node.threads or len(os.sched_getaffinity(0))
+    return config.node.threads or read_core_count()
 
 
 def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange) -> Worker:

@@ -26,6 +26,7 @@ from coengage.transport.files.client import FileClient
 from coengage.transport.files.protocol import BLOCK_SIZE, RangeQuery, RowQuery, iterate_chunks, receive_file
 from coengage.transport.files.store import FileStore
 from coengage.transport.peer_transport import PeerTransport
+from coengage.transport.security import resolve_bind_address
 from coengage.transport.send_window import ByteRate, SendWindow
 
 _MAX_QUERY_BYTES = 1 << 30
@@ -78,7 +79,7 @@ class FileService:
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
             assert runner.server is not None
-            listener = bind_port(self._config.node.host, self._config.node.port)
+            listener = bind_port(resolve_bind_address(self._config), self._config.node.port)
             stack.callback((await PeerTransport(self._config).listen(runner.server, listener)).close)
             self._resources = stack.pop_all()
         return self

@@ -2,17 +2,15 @@
 
 import asyncio
 import contextlib
-import fcntl
 import itertools
 import os
 from collections.abc import AsyncIterator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import psutil
-
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference, compute_checksum
+from coengage.core.resources import read_memory
 from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
 from coengage.roles.server.pacing import Pacer
@@ -20,16 +18,15 @@ from coengage.roles.server.shared_memory import SharedFile
 
 _CHUNK_SIZE = 1 << 20
 _EXTENT_SIZE = 32 << 20  # The files that start in one extent share a call of `allocate_huge_pages`.
-_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW  # Truncation is the only way to free it gradually.
 
 
 @contextlib.asynccontextmanager
 async def create_image(files: Sequence[FileReference], directory: Path, pacer: Pacer) -> AsyncIterator[Path]:
     """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
     size = compute_image_offsets(files)[-1]
-    if size > psutil.virtual_memory().available:
+    if size > read_memory().available_bytes:
         await pacer.finish_releases()
-    if size > (available_size := psutil.virtual_memory().available):
+    if size > (available_size := read_memory().available_bytes):
         raise UnavailableError(f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available")
     image = pacer.create_file(Path(files[0].name).parts[0], size)
     copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
@@ -57,7 +54,7 @@ def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Pa
     extents = itertools.groupby(range(len(files)), lambda index: offsets[index] // _EXTENT_SIZE)
     with ThreadPoolExecutor(thread_count, "shard-image") as executor:
         list(executor.map(fill_extent, [list(indexes) for _, indexes in extents]))
-    fcntl.fcntl(image.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+    image.seal_content()
 
 
 def _copy_chunks(path: Path, descriptor: int, offset: int) -> Iterator[bytes]:
