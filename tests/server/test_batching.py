@@ -1,16 +1,18 @@
 import asyncio
 from collections import deque
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from coengage.config.serving import ServingConfig
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.requests import Request
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.batching.interval import BatchInterval
-from coengage.roles.server.http.direct_sockets import DirectSockets
+from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
 from tests.support.waiting import wait_until_async
 
@@ -21,12 +23,10 @@ def test_the_queue_keeps_requests_and_their_item_lists_in_order(steps):
     for seed_flags, max_size in steps:
         for has_seeds in seed_flags:
             sequence += 1
-            reference.append(Request(b"%d" % sequence, seed_items=[b"item"] * has_seeds))
+            reference.append(Request(b"%d" % sequence, seed_items=(b"%d" % -sequence,) * has_seeds))
             queue.append_request(ReplyAddress(1, 1, sequence), reference[-1], None)
         expected = [reference.popleft() for _ in range(min(max_size, len(reference)))]
-        records, item_lists = queue.pop_batch(max_size)
-        assert records["user_id"].tolist() == [request.user_id for request in expected]
-        assert item_lists == {row: request for row, request in enumerate(expected) if request.seed_items}
+        assert queue.pop_batch(max_size).list_requests() == expected
 
 
 def observe_rate(rate, batch_size, *shared_state):
@@ -98,7 +98,7 @@ class BlockedResponder:
 
 async def test_under_overload_every_request_is_answered_or_shed_once():
     responder = BlockedResponder()
-    batcher = Batcher(DirectSockets(), responder, BatchInterval(0.01))
+    batcher = Batcher(ConnectionGroup(Mock(), ServingConfig()), responder, BatchInterval(0.01))
     for sequence in range(MAX_QUEUE_LENGTH):
         batcher.submit_request(ReplyAddress(1, 1, sequence), Request(), None)
     with pytest.raises(UnavailableError, match="overloaded"):

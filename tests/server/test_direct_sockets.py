@@ -2,7 +2,7 @@
 
 import contextlib
 import ctypes
-import select
+import json
 import socket
 from urllib.parse import quote, quote_plus
 
@@ -12,15 +12,18 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coengage.jit.intrinsics import get_address
-from coengage.retrieval.requests import Request
-from coengage.roles.server.http.direct_sockets import DirectSockets, RequestTemplate
+from coengage.retrieval.requests import MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, Request
+from coengage.roles.server.http.direct_sockets import DirectSockets, get_template
 from coengage.roles.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
 from coengage.roles.server.http.request_pattern import create_pattern
-from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
+from coengage.roles.server.http.request_queue import MAX_INPUT_BYTES, MAX_QUEUE_LENGTH, ReplyAddress
 from tests.support.http_socket import encode_request, parse_stream
 
 CONNECTION_ID = 5
-ASCII_IDS = st.text(st.characters(max_codepoint=126), min_size=1, max_size=256)
+TEXT_IDS = st.text(min_size=1, max_size=64) | st.sampled_from(["x" * 256, "\U0001f600" * 64])
+# The kernels leave the escapes \b, \f, \n, \r and \t to Python.
+JSON_IDS = TEXT_IDS.filter(set("\b\f\n\r\t").isdisjoint) | st.integers(-(2**62), 10**19 - 1)
+SOCKETS = DirectSockets()
 
 
 def encode_recommendation(encoded_id, trace_id="0", count=7):
@@ -33,12 +36,27 @@ def encode_post(json_id, count=7):
     return encode_request("/v1/recommendations", "POST", body.encode(), ["Authorization: Bearer key"])
 
 
-FIRST_GET, FIRST_STRING_POST, FIRST_INTEGER_POST = encode_recommendation("first"), encode_post('"a"'), encode_post(1)
+def encode_body(body, headers=()):
+    return encode_request("/v1/recommendations", "POST", body.encode(), ["Authorization: Bearer key", *headers])
+
+
+def encode_lists(text):
+    return encode_body(f'{{"seed_items": [{text}], "exclude_items": ["a",{text} ], "min_version": 3}}')
+
+
+FIRST_GET, FIRST_POST, FIRST_LISTS = encode_recommendation("first"), encode_post(1), encode_lists(1)
+
+
+def parse_parameters(request):
+    query, body = request.query, request.body
+    parameters = parse_body(body, RecommendationBody) if body else parse_query(query, RecommendationQuery)
+    return parameters.to_request(), parameters.min_version
 
 
 def create_template(first_request=FIRST_GET):
     (request,) = parse_stream(first_request)
-    return RequestTemplate(create_pattern(request), Request(count=7), 3)
+    options, min_version = parse_parameters(request)
+    return get_template(create_pattern(request), Request(count=options.count), min_version)
 
 
 @contextlib.contextmanager
@@ -53,51 +71,79 @@ def open_direct_socket(first_request=FIRST_GET):
 
 
 def match_stream(stream, first_request=FIRST_GET):
-    with open_direct_socket(first_request) as (sockets, client, _, unmatched):
-        client.sendall(stream)
-        queue = RequestQueue()
-        sockets.read_requests(queue, 0.0)
-        return queue.pop_batch(MAX_QUEUE_LENGTH).records, b"".join(unmatched)
-
-
-def list_user_ids(records):
-    return [user_id.ljust(length, b"\0")[:length] for user_id, length in records[["user_id", "user_id_length"]]]
-
-
-@given(st.lists(ASCII_IDS | st.just("x" * 256), min_size=1, max_size=5), st.sampled_from([quote, quote_plus]))
-def test_requests_match_whatever_their_user_and_trace_ids(user_ids, encode_id):
-    stream = b"".join(encode_recommendation(encode_id(user_id), 99**row) for row, user_id in enumerate(user_ids))
-    records, unmatched = match_stream(stream)
-    assert (list_user_ids(records), unmatched) == ([user_id.encode() for user_id in user_ids], b"")
-    assert records[["sequence", "count", "min_version"]].tolist() == [(row, 7, 3) for row in range(len(user_ids))]
-
-
-@given(st.lists(st.tuples(st.integers(0, 10**19 - 1), st.integers(1, 1000)), min_size=1, max_size=5))
-def test_get_and_post_requests_match_whatever_their_user_ids_and_counts(rows):
-    for encode in (encode_recommendation, encode_post, lambda value, count: encode_post(f'"{value}"', count)):
-        stream = b"".join(encode(user_id, count=count) for user_id, count in rows)
-        records, unmatched = match_stream(stream, encode(1, count=7))
-        assert records[["user_id", "count"]].tolist() == [(b"%d" % user_id, count) for user_id, count in rows]
-        assert unmatched == b""
+    count, unmatched = SOCKETS.match_input(stream, create_template(first_request), CONNECTION_ID, 0)
+    return SOCKETS.queue.pop_batch(count), unmatched
 
 
 def check_against_parser(stream, first_request=FIRST_GET):
-    records, unmatched = match_stream(stream, first_request)
+    """Return the unmatched end of `stream`."""
+    batch, unmatched = match_stream(stream, first_request)
     assert stream.endswith(unmatched)
     # The appended request shows that the parser agrees on where the last matched one ends.
-    *requests, _ = parse_stream(stream[: len(stream) - len(unmatched)] + first_request)
-    for request, user_id, count in zip(requests, list_user_ids(records), records["count"], strict=True):
-        query, body = request.query, request.body
-        parameters = parse_body(body, RecommendationBody) if body else parse_query(query, RecommendationQuery)
-        assert (parameters.to_request(), parameters.min_version) == (Request(user_id, count), 3)
-        assert request.headers[b"authorization"] == b"Bearer key" and len(request.headers) == 3
+    *requests, last_request = parse_stream(stream[: len(stream) - len(unmatched)] + first_request)
+    assert batch.records["sequence"].tolist() == list(range(len(requests)))
+    for request, matched_request, record in zip(requests, batch.list_requests(), batch.records, strict=True):
+        assert parse_parameters(request) == (matched_request, record["min_version"])
+        assert request.get_request_id() == ctypes.string_at(*record["request_id"].tolist())
+        assert (
+            request.headers[b"authorization"] == b"Bearer key" and request.headers.keys() == last_request.headers.keys()
+        )
+    return unmatched
+
+
+@given(
+    st.lists(st.tuples(TEXT_IDS, st.integers(1, 1000)), min_size=1, max_size=5), st.sampled_from([quote, quote_plus])
+)
+def test_get_requests_match_whatever_their_ids_and_counts(rows, encode_id):
+    stream = b"".join(encode_recommendation(encode_id(user_id), count**3, count) for user_id, count in rows)
+    assert check_against_parser(stream) == b""
+
+
+@given(
+    st.lists(
+        st.tuples(JSON_IDS, st.lists(JSON_IDS, max_size=3), st.integers(1, 1000), st.lists(JSON_IDS, max_size=5)),
+        min_size=1,
+        max_size=4,
+    ),
+    st.fixed_dictionaries({"ensure_ascii": st.booleans(), "indent": st.sampled_from([None, "\t"])}),
+)
+def test_post_requests_match_whatever_their_ids_lists_and_counts(rows, json_options):
+    names = "user_id", "seed_items", "count", "exclude_items", "min_version", "sources"
+    bodies = [json.dumps(dict(zip(names, (*row, 3, None), strict=True)), **json_options) for row in rows]
+    requests = [encode_body(body, [f"X-Request-ID: {len(body)}"]) for body in bodies]
+    assert check_against_parser(b"".join(requests), requests[0]) == b""
+
+
+@pytest.mark.parametrize(("name", "limit"), [("seed_items", MAX_SEED_ITEMS), ("exclude_items", MAX_EXCLUDE_ITEMS)])
+def test_the_densest_lists_stay_intact_in_the_queue_and_longer_ones_do_not_match(name, limit):
+    def encode_list(ids):
+        return encode_body(json.dumps({"user_id": 1, name: ids}, separators=(",", ":")))
+
+    template, expected = create_template(encode_list([])), []
+    for digit in [*range(10), *range(10)]:
+        request = encode_list([digit] * limit)
+        count = MAX_INPUT_BYTES // len(request)
+        assert SOCKETS.match_input(request * count, template, CONNECTION_ID, 0) == (count, b"")
+        expected += [(b"%d" % digit,) * limit] * count
+    batches = [SOCKETS.queue.pop_batch(100) for _ in range(0, len(expected), 100)]
+    assert [getattr(request, name) for batch in batches for request in batch.list_requests()] == expected
+    assert SOCKETS.match_input(encode_list([1] * (limit + 1)), template, CONNECTION_ID, 0)[0] == 0
+
+
+@settings(max_examples=500)
+@given(
+    st.lists(st.sampled_from(bytes.fromhex("41808f909fa0bfc0c1c2dfe0edeff0f4f5f8")), min_size=1, max_size=4).map(bytes)
+)
+def test_an_id_matches_only_if_it_is_utf_8(user_id):
+    is_valid = user_id.decode(errors="ignore").encode() == user_id
+    assert (check_against_parser(encode_recommendation(quote(user_id))) == b"") == is_valid
 
 
 @settings(max_examples=1000)
 @given(
-    st.sampled_from([encode_recommendation, encode_post, lambda text: encode_post(f'"{text}"')]),
+    st.sampled_from([encode_recommendation, encode_post, encode_lists, lambda text: encode_post(f'"{text}"')]),
     st.lists(
-        st.text('a4fFg%+&# 0"\\', max_size=5) | st.integers().map(str) | st.just("x" * 257), min_size=1, max_size=2
+        st.text('a4fFg%+&# 0",]u\\', max_size=5) | st.integers().map(str) | st.just("x" * 257), min_size=1, max_size=2
     ),
     st.lists(st.tuples(st.integers(0, 300), st.binary(max_size=2) | st.just(b"\r\n")), max_size=2),
 )
@@ -115,11 +161,22 @@ def test_whatever_matches_has_the_same_meaning_for_the_parser(encode, encoded_id
         (FIRST_GET, encode_recommendation("a", "0$0")),
         (FIRST_GET, encode_recommendation("a", count="$")),
         (FIRST_GET, encode_recommendation("a", count="100$")),
-        (FIRST_STRING_POST, encode_post('"a$n"')),
-        (FIRST_STRING_POST, encode_post('"a"', count=f"{2**64 // 10}$")),
-        (FIRST_STRING_POST, FIRST_STRING_POST.replace(b"Length: 45", b"Length: 4$") * 2),
-        (FIRST_INTEGER_POST, encode_post("$1")),
-        (FIRST_INTEGER_POST, encode_post(f"{2**64 // 10}$")),
+        (FIRST_POST, encode_post('"a$n"')),
+        (FIRST_POST, encode_post('"a"', count=f"{2**64 // 10}$")),
+        (FIRST_POST, FIRST_POST.replace(b"Length: 43", b"Length: 4$") * 2),
+        *((FIRST_POST, encode_post(text)) for text in ("$1", "-$", "-$" + "9" * 18)),
+        *((FIRST_POST, encode_post(text)) for text in (r'"\$0041"', r'"\u$800"', r'"\ud83d\ud$00"', r'"\ud83d$ude00"')),
+        (FIRST_POST, encode_post(f'"{"x" * 254}\\u0$00"')),
+        *((FIRST_LISTS, encode_lists(text)) for text in ("$", "1$2", '"a",$', '"$"')),
+        (encode_body('{"seed_items": [1], "min_version": 3}'), encode_body('{"seed_items": [$, "min_version": 3}')),
+        *(
+            (
+                FIRST_GET.replace(b"traceparent", b"X-Request-ID"),
+                encode_recommendation("a", text).replace(b"traceparent", b"X-Request-ID"),
+            )
+            for text in ("$", "$a", "a$", "x" * 128 + "$")
+        ),
+        (FIRST_POST, encode_post(f"{2**64 // 10}$")),
     ],
 )
 def test_every_byte_value_and_truncation_agrees_with_the_parser(first_request, stream):
@@ -131,9 +188,14 @@ def test_every_byte_value_and_truncation_agrees_with_the_parser(first_request, s
 
 
 @pytest.mark.parametrize(
-    "body", [b'{"user_id": "a", "user_id": "b"}', rb'{"user_id": "a", "user\u005fid": "b"}', b'{"user_id": -1}']
+    "body",
+    [
+        b'{"user_id": "a", "user_id": "b"}',
+        rb'{"user_id": "a", "user\u005fid": "b"}',
+        rb'{"user_id": "a", "user\u005fid": "a"}',
+    ],
 )
-def test_a_body_with_a_repeated_or_negative_user_id_has_no_pattern(body):
+def test_a_body_with_a_repeated_user_id_has_no_pattern(body):
     (request,) = parse_stream(encode_request("/v1/recommendations", "POST", body))
     assert create_pattern(request) is None
 
@@ -142,7 +204,7 @@ def test_a_body_with_a_repeated_or_negative_user_id_has_no_pattern(body):
 def test_responses_are_sent_in_order_and_the_unsent_bytes_remain(sizes, missing_sequence):
     responses = [bytes([row]) * size for row, size in enumerate(sizes)]
     with open_direct_socket() as (sockets, client, descriptor, _):
-        queue = RequestQueue()
+        queue = sockets.queue
         queue.append_request(ReplyAddress(CONNECTION_ID - 1, descriptor, 0), Request(), None)
         for row in range(len(sizes)):
             queue.append_request(
@@ -150,7 +212,7 @@ def test_responses_are_sent_in_order_and_the_unsent_bytes_remain(sizes, missing_
             )
         closed_response = b"for a closed connection that had the same descriptor"
         vectors = np.array([(get_address(response), len(response)) for response in [closed_response, *responses]])
-        assert not sockets.write_responses(queue.pop_batch(10).records.ctypes.data, vectors)
+        assert not sockets.write_responses(queue.pop_batch(10).records, vectors)
         received = client.recv(1 << 20)
     assert b"".join(responses[: missing_sequence + 1]).startswith(received)
     unsent = b"".join(ctypes.string_at(*vector) for vector in vectors.tolist())
@@ -161,21 +223,18 @@ def test_end_of_input_that_arrives_with_a_request_is_handed_over():
     with open_direct_socket() as (sockets, client, _, unmatched):
         client.sendall(encode_recommendation("user"))
         client.shutdown(socket.SHUT_WR)
-        queue = RequestQueue()
-        sockets.read_requests(queue, 0.0)
-    assert (queue.length, unmatched) == (1, [b""])
+        sockets.read_requests(0.0)
+    assert (sockets.queue.length, unmatched) == (1, [b""])
 
 
-def test_socket_that_a_full_queue_left_unread_is_reported_again():
+def test_socket_that_a_full_queue_left_unread_is_read_later():
     second_client, second_server = socket.socketpair()
     with second_client, second_server, open_direct_socket() as (sockets, client, _, unmatched):
         sockets.add_socket(second_server.fileno(), CONNECTION_ID + 1, (0, 0), create_template(), unmatched.append)
-        queue = RequestQueue()
-        queue.length = MAX_QUEUE_LENGTH - 1
+        for _ in range(MAX_QUEUE_LENGTH - 1):
+            sockets.queue.append_request(ReplyAddress(0, 0, 0), Request(), None)
         client.sendall(encode_recommendation("first"))
         second_client.sendall(encode_recommendation("second"))
-        sockets.read_requests(queue, 0.0)
-        assert list_user_ids(queue.pop_batch(MAX_QUEUE_LENGTH).records[-1:]) == [b"first"]
-        assert select.select([sockets.epoll], [], [], 0)[0]
-        sockets.read_requests(queue, 0.0)
-        assert list_user_ids(queue.pop_batch(MAX_QUEUE_LENGTH).records) == [b"second"]
+        for user_id in (b"first", b"second"):
+            sockets.read_requests(0.0)
+            assert sockets.queue.pop_batch(MAX_QUEUE_LENGTH).list_requests()[-1].user_id == user_id

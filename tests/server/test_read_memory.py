@@ -29,13 +29,6 @@ def server(tmp_path_factory):
         yield server
 
 
-def find_request_process(server):
-    with HttpSocket(server.port) as connection:
-        connection.send_request(TARGET)
-        sockets = [item for item in psutil.net_connections("tcp4") if item.status == "ESTABLISHED" and item.pid]
-        return psutil.Process(next(item.pid for item in sockets if item.laddr.port == server.port))
-
-
 @pytest.mark.parametrize(
     ("request_bytes", "request_count"),
     [(encode_request(*BATCH), 1), (encode_request(TARGET), 250)],
@@ -55,7 +48,7 @@ def test_unread_responses_are_shed_within_the_budget_and_others_are_answered(ser
         wait_until(lambda: count_responses() >= expected_count, "the responses")
         return connection
 
-    process = find_request_process(server)
+    process = psutil.Process(server.metrics.list_process_ids()[0])
     initial_size, initial_count = process.memory_info().rss, count_shed_requests()
     with contextlib.ExitStack() as stack:
         while count_shed_requests() < initial_count + 5 * request_count:

@@ -13,7 +13,7 @@ import pytest
 
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
-from coengage.roles.server.metrics import Counter
+from coengage.roles.server.metrics import LATENCY_BOUNDS, Counter
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import start_server
@@ -218,6 +218,33 @@ def test_metrics_count_responses_and_latencies(server):
     for target in [*TARGETS, "/v1/similar-items"]:
         server.send_request(target)
     wait_until(lambda: count_responses() == (invalid_count + 1, success_count + 4, latency_count + 5), "the metrics")
+
+
+def test_latency_includes_the_wait_for_a_paused_process(servers):
+    def count_slow_responses():
+        return sum(servers[1].metrics.read_totals().latency_counts[LATENCY_BOUNDS.index(0.25) + 1 :])
+
+    process = psutil.Process(servers[1].metrics.list_process_ids()[0])
+    with HttpSocket(servers[1].port) as connection:
+        connection.send_request(RECOMMENDATION_TARGET)
+        initial_count = count_slow_responses()
+        process.suspend()
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED, "the pause")
+        connection.send_bytes(encode_request(RECOMMENDATION_TARGET))
+        time.sleep(0.3)
+        process.resume()
+        assert connection.read_response().status == 200
+    wait_until(lambda: count_slow_responses() > initial_count, "a slow response in the histogram")
+
+
+@pytest.mark.parametrize("target", [*TARGETS[:2], f"{RECOMMENDATION_TARGET}&min_version=9", "/healthz", "/missing"])
+def test_each_response_returns_its_request_id(server, target):
+    with HttpSocket(server.port) as connection:
+        for request_ids in (["first"], ["second"], ["a", "b", "c"]):
+            connection.send_bytes(
+                b"".join(encode_request(target, headers=[f"X-Request-ID: {text}"]) for text in request_ids)
+            )
+            assert [connection.read_response().headers["x-request-id"] for _ in request_ids] == request_ids
 
 
 def count_connections_by_process(server, connection_count):

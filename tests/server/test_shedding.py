@@ -50,7 +50,7 @@ async def test_each_request_gets_its_own_response_or_a_refusal_in_order(monkeypa
         Mock(get_snapshot=lambda _: snapshot, is_lagging=lambda: False),
         ConnectionGroup(Mock(), ServingConfig()),
     )
-    batcher = Batcher(clients.sockets, Responder(retriever, clients, Mock()), BatchInterval(0.01))
+    batcher = Batcher(clients, Responder(retriever, clients, Mock()), BatchInterval(0.01))
     router = Router(RouteTable(ROUTES), AccessPolicy({}), retriever, batcher, *[Mock()] * 4)
     server = await asyncio.get_running_loop().create_server(lambda: HttpConnection(clients, router), "127.0.0.1", 0)
     async with server:

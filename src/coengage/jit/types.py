@@ -44,6 +44,11 @@ class Array(Generic[Element]):
     def values(self) -> NDArray[Any]:
         return np.frombuffer(self._buffer, self._numba_type_.element_dtype, self._length)
 
+    @property
+    def span(self) -> tuple[int, int]:
+        """The value of an Array field in a NumPy record, which does not keep the memory alive."""
+        return self._address, self._length
+
     def __len__(self) -> int:
         return self._length
 

@@ -36,8 +36,7 @@ _PEER_ERRORS = (aiohttp.ClientError, OSError)
 
 class ForwardedBatch(msgspec.Struct):
     min_version: int | None
-    records: bytearray
-    item_lists: dict[int, Request]
+    requests: list[Request]
 
 
 class ForwardedResponses(msgspec.Struct):
@@ -64,7 +63,7 @@ class ReadForwarder:
         self._current_urls.intersection_update(self._urls)
 
     async def forward_batch(self, batch: Batch, min_version: int | None) -> ForwardedResponses:
-        body = msgspec.msgpack.encode(ForwardedBatch(min_version, bytearray(batch.records.data), batch.item_lists))
+        body = msgspec.msgpack.encode(ForwardedBatch(min_version, batch.list_requests()))
         async with self._request("POST", BATCH_PATH, body, {}, _READ_TIMEOUT) as response:
             return msgspec.msgpack.decode(await response.read(), type=ForwardedResponses)
 

@@ -2,15 +2,16 @@
 
 import collections
 import os
-import struct
 import time
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
-from coengage.jit.intrinsics import compile_entry, get_address, view_array
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.types import Array
 from coengage.roles.server.shared_memory import map_shared_file
 
 LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
@@ -49,10 +50,9 @@ class RequestMetrics(NamedTuple):
 
 
 @compile_entry
-def _add_latencies(row_address: int, arrival_times: int, count: int, stride: int, now: float) -> None:
-    row = view_array(row_address, np.int64)
-    for index in range(count):
-        latency, column = now - view_array(arrival_times + stride * index, np.float64)[0], _FIRST_BUCKET_COLUMN
+def _add_latencies(row: Array[int], arrival_times: NDArray[np.float64], now: float) -> None:
+    for index in range(len(arrival_times)):
+        latency, column = now - arrival_times[index], _FIRST_BUCKET_COLUMN
         for bound in LATENCY_BOUNDS:
             column += latency > bound
         row[column] += 1
@@ -63,7 +63,7 @@ class SharedMetrics:
     def __init__(self, path: Path, row: int) -> None:
         self._table = np.frombuffer(map_shared_file(path), np.int64).reshape(-1, _COLUMN_COUNT)
         self._row = self._table[row].data
-        self._row_address = np.asarray(self._row).ctypes.data
+        self._row_array: Array[int] = Array(int, self._table[row])
 
     def increment(self, status_or_counter: int | Counter, amount: int = 1) -> None:
         self._row[_COLUMNS[status_or_counter]] += amount
@@ -75,13 +75,9 @@ class SharedMetrics:
     def register_process(self) -> None:
         self._row[_PROCESS_ID_COLUMN] = os.getpid()
 
-    def record_latencies(self, arrival_times: int, count: int, stride: int) -> None:
-        """Record `count` requests that are answered now. `arrival_times` is the address of their monotonic times."""
-        _add_latencies(self._row_address, arrival_times, count, stride, time.monotonic())
-
-    def record_latency(self, arrival_time: float) -> None:
-        encoded_time = struct.pack("d", arrival_time)
-        self.record_latencies(get_address(encoded_time), 1, 0)
+    def record_latencies(self, arrival_times: ArrayLike) -> None:
+        """Record requests that are answered now. `arrival_times` are values of `time.monotonic`."""
+        _add_latencies(self._row_array, np.array(arrival_times), time.monotonic())
 
     def read_totals(self) -> RequestMetrics:
         totals = self._table[:, :_FIRST_ROUTE_COLUMN].sum(axis=0).tolist()

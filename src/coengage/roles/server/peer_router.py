@@ -3,7 +3,6 @@
 import ctypes
 
 import msgspec
-import numpy as np
 
 from coengage.core.errors import CoengageError
 from coengage.events.schema import MAX_BODY_BYTES
@@ -12,7 +11,7 @@ from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.failover import BATCH_PATH, LAGGING_STATUS, PROBE_PATH, ForwardedBatch, ForwardedResponses
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.request_queue import QUEUED_REQUEST, Batch
+from coengage.roles.server.http.request_queue import create_batch
 from coengage.roles.server.http.responses import Content, HttpError
 from coengage.roles.server.http.route import Route, RouteTable
 from coengage.roles.server.reads import ReadRunner
@@ -31,8 +30,7 @@ async def _answer_batch(retriever: Retriever, request: HttpRequest) -> Content:
         result.degraded_count += responses.degraded_count
 
     snapshot = await retriever.confirm_snapshot(forwarded.min_version)
-    batch = Batch(np.frombuffer(forwarded.records, QUEUED_REQUEST), forwarded.item_lists)
-    await snapshot.recommend_packed(batch, copy_responses)
+    await snapshot.recommend_packed(create_batch(forwarded.requests), copy_responses)
     result.is_stale = snapshot.is_stale()
     return Content([msgspec.msgpack.encode(result)], "application/msgpack")
 

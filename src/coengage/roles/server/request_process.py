@@ -29,8 +29,8 @@ from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.http.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.tls import create_public_tls_context
 from coengage.roles.server.listener import Acceptor, ListenerHandles
 from coengage.roles.server.main_requests import MainProcessClient
@@ -99,7 +99,7 @@ class RequestProcess:
         self._clients = ConnectionGroup(metrics, config.serving)
         arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
         interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
-        batcher = Batcher(self._clients.sockets, Responder(retriever, self._clients, self._forwarder), interval)
+        batcher = Batcher(self._clients, Responder(retriever, self._clients, self._forwarder), interval)
         reads, main_process = ReadRunner(retriever, self._clients.read_memory), MainProcessClient(self.channel)
         routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
         self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)

@@ -9,6 +9,7 @@ from coengage.core.errors import UnavailableError
 from coengage.retrieval.engine import PackedResponses
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import Exchange
+from coengage.retrieval.planning import PACKED_REQUEST
 from coengage.retrieval.requests import Envelope, Request, Responses
 from coengage.roles.server.http.request_queue import Batch
 from coengage.roles.server.http.responses import get_json_response_head
@@ -100,7 +101,14 @@ class ServingSnapshot:
             lambda: self._create_envelope(get_json_response_head()),
         )
         slice_size = _SLICE_SIZE if self.loaded.manifest.shard_count > 1 else _SINGLE_SHARD_SLICE_SIZE
-        exchange = self.loaded.engine.recommend_packed(*batch, get_envelope, now_ms, send_responses, slice_size)
+        has_lists = (batch.records["seed_items"]["length"] | batch.records["exclude_items"]["length"]) > 0
+        item_lists = dict(
+            zip(has_lists.nonzero()[0].tolist(), batch.select_rows(has_lists).list_requests(), strict=True)
+        )
+        records = batch.records[list(PACKED_REQUEST.names or ())].astype(PACKED_REQUEST)
+        exchange = self.loaded.engine.recommend_packed(
+            records, item_lists, get_envelope, now_ms, send_responses, slice_size
+        )
         await self._run_exchange(exchange)
 
     async def explain(self, request: Request) -> dict[str, Any]:

@@ -4,31 +4,35 @@ import asyncio
 import math
 import time
 
+import numpy as np
+
 from coengage.core.errors import OVERLOAD_DETAIL, OverloadError
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.responder import Responder
-from coengage.roles.server.http.direct_sockets import DirectSockets
-from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress, RequestQueue
+from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress
 
 _MAX_RUNNING_BATCHES = 2
 # A burst may queue for this long. After that, requests beyond one batch are shed, until none was for _OVERLOAD_SECONDS.
 _BACKLOG_SECONDS = 0.1
 _OVERLOAD_SECONDS = 1.0
+_STALL_SECONDS = 0.03
 
 
 class Batcher:
     """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
 
-    def __init__(self, sockets: DirectSockets, responder: Responder, interval: BatchInterval) -> None:
-        self._sockets = sockets
+    def __init__(self, clients: ConnectionGroup, responder: Responder, interval: BatchInterval) -> None:
+        self._connections, self._sockets = clients.connections, clients.sockets
+        clients.on_queued_requests = self._request_cycle
         self._responder = responder
         self._loop = asyncio.get_running_loop()
         self._interval = interval
-        self._queue = RequestQueue()
+        self._queue = clients.sockets.queue
         self._running_count = 0
-        self._read_at = self._interval_start = self._overloaded_until = 0.0
+        self._read_at = self._checked_at = self._interval_start = self._overloaded_until = 0.0
         self._backlog_since = math.inf
         self._is_watching = self._is_scheduled = False
         self._watch_sockets(True)
@@ -37,6 +41,9 @@ class Batcher:
         if self._queue.length >= MAX_QUEUE_LENGTH:
             raise OverloadError(OVERLOAD_DETAIL)
         self._queue.append_request(address, request, min_version)
+        self._request_cycle()
+
+    def _request_cycle(self) -> None:
         if not self._is_scheduled:
             self._is_scheduled = True
             self._read_at = time.monotonic()
@@ -57,8 +64,21 @@ class Batcher:
 
     def _read_requests(self) -> None:
         now = time.monotonic()
-        self._sockets.read_requests(self._queue, arrival_time=(self._read_at + now) / 2)
+        self._sockets.read_requests(arrival_time=(self._read_at + now) / 2)
         self._read_at = now
+        if now - self._checked_at > _STALL_SECONDS:
+            self._backdate_arrivals(now)
+        self._checked_at = now
+
+    def _backdate_arrivals(self, now: float) -> None:
+        """Count the wait in the sockets as latency, if this process was stalled rather than idle.
+
+        The socket that became readable first tells the longest wait, and the other arrivals are spread over it.
+        """
+        records = self._queue.get_records()
+        if len(records) and (connection := self._connections.get(records["connection_id"][0])):
+            times = np.linspace(now - connection.measure_input_age(), now, len(records), endpoint=False)
+            records["arrival_time"] = np.minimum(records["arrival_time"], times)
 
     def _finish_first_half(self, interval_end: float) -> None:
         self._read_requests()

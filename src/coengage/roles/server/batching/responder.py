@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import time
 from collections import deque
 from concurrent.futures import Future
 from typing import NamedTuple
@@ -15,16 +16,18 @@ from coengage.jit.intrinsics import get_address
 from coengage.retrieval.engine import PackedResponses
 from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.connection_group import ConnectionGroup
-from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, NO_MIN_VERSION, RECORD_SIZE, Batch
-from coengage.roles.server.http.responses import convert_error, encode_error_response
+from coengage.roles.server.http.request_queue import NO_MIN_VERSION, Batch
+from coengage.roles.server.http.responses import ResponseEdit, convert_error, decode_status, encode_error_response
 from coengage.roles.server.metrics import Counter
+from coengage.roles.server.request_log import SLOW_SECONDS, log_response
 from coengage.roles.server.retriever import Retriever, ServingSnapshot
 
+_PATH = "/v1/recommendations"
 _OVERLOAD_ERROR = OverloadError(OVERLOAD_DETAIL)
 
 
 class _ShedRequests(NamedTuple):
-    records: NDArray[np.void]
+    batch: Batch
     vectors: NDArray[np.int64]
     is_written: Future[bool]
     preceding_batch_count: int
@@ -33,6 +36,10 @@ class _ShedRequests(NamedTuple):
 
 def _repeat_response(response: bytes, count: int) -> NDArray[np.int64]:
     return np.full((count, 2), (get_address(response), len(response)))
+
+
+def _describe_responses(responses: list[bytes]) -> NDArray[np.int64]:
+    return np.array([(get_address(response), len(response)) for response in responses])
 
 
 def _decode_min_version(value: int) -> int | None:
@@ -47,7 +54,7 @@ class Responder:
         self._metrics = clients.metrics
         self._shed_requests: deque[_ShedRequests] = deque()
         self._started_batch_count = self._finished_batch_count = 0
-        self._metrics.record_latencies(0, 0, 0)  # Compiles its kernel before the first request.
+        self._metrics.record_latencies(np.zeros(0))  # Compiles its kernel before the first request.
 
     async def answer_batch(self, batch: Batch) -> None:
         self._started_batch_count += 1
@@ -67,9 +74,7 @@ class Responder:
         response = encode_error_response(_OVERLOAD_ERROR)
         vectors = _repeat_response(response, len(batch.records))
         is_written = self._clients.sockets.write_in_background(batch.records, vectors)
-        self._shed_requests.append(
-            _ShedRequests(batch.records, vectors, is_written, self._started_batch_count, response)
-        )
+        self._shed_requests.append(_ShedRequests(batch, vectors, is_written, self._started_batch_count, response))
         self._metrics.increment(Counter.SHED_REQUESTS, len(batch.records))
 
     def _finish_shedding(self) -> None:
@@ -77,7 +82,7 @@ class Responder:
         while self._shed_requests and self._shed_requests[0].preceding_batch_count <= self._finished_batch_count:
             shed = self._shed_requests.popleft()
             shed.is_written.result()
-            self._send_responses(shed.records, shed.vectors, 503)
+            self._send_responses(shed.batch.records, shed.vectors, 503)
 
     async def _forward_group(self, batch: Batch, min_version: int) -> None:
         try:
@@ -85,7 +90,7 @@ class Responder:
         except UnavailableError:
             await self._answer_by_version(batch)
             return
-        vectors = np.array([(get_address(response), len(response)) for response in result.responses])
+        vectors = _describe_responses(result.responses)
         self._send_responses(batch.records, vectors, 200)
         self._metrics.increment(Counter.FORWARDED_READS, len(vectors))
         self._metrics.increment(Counter.DEGRADED_RESPONSES, result.degraded_count)
@@ -136,21 +141,43 @@ class Responder:
     def _refuse_requests(self, records: NDArray[np.void], error: CoengageError) -> None:
         response = encode_error_response(error)
         self._send_responses(records, _repeat_response(response, len(records)), error.status)
+        log_response(_PATH, error.status, b"", cause=str(error))
 
     def _send_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> None:
         """Send one response per record. `vectors` has the address and size of each."""
-        records_address, shed_count = get_address(records), 0
-        if not self._clients.sockets.write_responses(records_address, vectors) and vectors[:, 1].any():
-            reply_addresses = records[["connection_id", "sequence"]].tolist()
-            for (connection_id, sequence), (address, size) in zip(reply_addresses, vectors.tolist(), strict=True):
-                if size and (connection := self._clients.connections.get(connection_id)):
-                    # A kernel has sent no part of a response that follows a backlog.
-                    if status == 200 and self._clients.read_memory.is_low() and connection.has_backlog():
-                        connection.send_response(sequence, encode_error_response(_OVERLOAD_ERROR))
-                        shed_count += 1
-                    else:
-                        connection.send_response(sequence, ctypes.string_at(address, size))
-            self._metrics.increment(503, shed_count)
-            self._metrics.increment(Counter.SHED_REQUESTS, shed_count)
+        shed_count = 0
+        if not self._clients.sockets.write_responses(records, vectors):
+            edited_responses = self._add_request_ids(records, vectors, status)
+            if edited_responses:
+                self._clients.sockets.write_responses(records, vectors)
+            shed_count = self._write_through_transports(records, vectors, status)
         self._metrics.increment(status, len(records) - shed_count)
-        self._metrics.record_latencies(records_address + ARRIVAL_TIME_OFFSET, len(records), RECORD_SIZE)
+        self._metrics.record_latencies(records["arrival_time"])
+
+    def _add_request_ids(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> list[bytes]:
+        """Point `vectors` at copies that return the requests' IDs. The caller must keep the returned copies alive."""
+        responses, spans = [], records["request_id"]
+        if len(rows := spans["length"].nonzero()[0]):
+            request_ids = [ctypes.string_at(*span) for span in spans[rows].tolist()]
+            for request_id, vector in zip(request_ids, vectors[rows].tolist(), strict=True):
+                responses.append(ResponseEdit(request_id).apply_to(ctypes.string_at(*vector)))
+            vectors[rows], spans["length"] = _describe_responses(responses), 0
+            if (seconds := time.monotonic() - records["arrival_time"].item(rows[0])) > SLOW_SECONDS or status != 200:
+                log_response(_PATH, status, request_ids[0], seconds, decode_status(responses[0])[1])
+        return responses
+
+    def _write_through_transports(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> int:
+        """Send what no kernel could. Return the number of responses that became refusals for lack of memory."""
+        clients, shed_count = self._clients, 0
+        replies = zip(records["connection_id"].tolist(), records["sequence"].tolist(), vectors.tolist(), strict=True)
+        for connection_id, sequence, (address, size) in replies:
+            if size and (connection := clients.connections.get(connection_id)):
+                # A kernel has sent no part of a response that follows a backlog.
+                if connection.has_backlog() and status == 200 and clients.read_memory.is_low():
+                    connection.send_response(sequence, encode_error_response(_OVERLOAD_ERROR))
+                    shed_count += 1
+                else:
+                    connection.send_response(sequence, ctypes.string_at(address, size))
+        self._metrics.increment(503, shed_count)
+        self._metrics.increment(Counter.SHED_REQUESTS, shed_count)
+        return shed_count

@@ -2,6 +2,8 @@
 
 import asyncio
 import select
+import socket
+import struct
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import NamedTuple, Protocol, cast
@@ -10,16 +12,17 @@ from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableE
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
 from coengage.roles.server.http.connection_group import ConnectionGroup, MemoryBudget
-from coengage.roles.server.http.direct_sockets import RequestTemplate, get_template
+from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT, get_template
+from coengage.roles.server.http.match_kernels import Template
 from coengage.roles.server.http.parser import HttpRequest, RequestParser
 from coengage.roles.server.http.request_pattern import create_pattern
 from coengage.roles.server.http.request_queue import ReplyAddress
 from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
-from coengage.roles.server.http.socket_kernels import DESCRIPTOR_LIMIT
 from coengage.roles.server.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
 MIN_BODY_BYTES_PER_SECOND = 16 << 10
+_TCP_INFO = struct.Struct("52xI")  # `struct tcp_info`, up to `tcpi_last_data_recv`.
 _WRITE_BUFFER_BYTES = 16 << 10  # Beyond this, unsent bytes count toward the memory budget.
 
 
@@ -53,7 +56,7 @@ class HttpConnection(asyncio.Protocol):
         self._group = group
         self._handler = handler
         self._id = next(group.connection_ids)
-        self._template: RequestTemplate | None = None
+        self._template: Template | None = None
         self._is_direct = False
         self._parsed_count = 0  # Recommendation requests parsed in Python since a kernel last matched one.
         self._is_streaming = False
@@ -97,13 +100,15 @@ class HttpConnection(asyncio.Protocol):
         if self._parser is None:
             return
         self._idle_seconds = 0.0
+        if self._template and self._parser.is_idle:
+            data = self._match_input(data, self._template)
         try:
             self._parser.feed_data(data)
         except Exception as error:
             self._refuse(error)
         if self._request_count - self._response_count >= MAX_PIPELINED_REQUESTS:
             self._update_reading()
-        if self._template:
+        if self._template and self._descriptor < DESCRIPTOR_LIMIT:
             self._enter_direct_mode(self._template)
 
     def eof_received(self) -> bool:
@@ -184,16 +189,17 @@ class HttpConnection(asyncio.Protocol):
         """The holder of the address must add the request ID to the response, which a kernel may send."""
         edit = self._edits.get(sequence)
         if edit and edit == ResponseEdit(edit.request_id):
-            del self._edits[sequence]
+            return ReplyAddress(self._id, self._descriptor, sequence, self._edits.pop(sequence).request_id)
         return ReplyAddress(self._id, self._descriptor, sequence)
 
     def learn_template(self, http_request: HttpRequest, request: Request, min_version: int | None) -> None:
         """Expect more requests like this valid one. The attempts back off exponentially while none matches."""
         self._parsed_count += 1
-        has_item_lists = request.seed_items or request.exclude_items
-        is_due = self._template is None and self._parsed_count.bit_count() == 1 and not has_item_lists
-        if is_due and 0 <= self._descriptor < DESCRIPTOR_LIMIT and (pattern := create_pattern(http_request)):
-            self._template = get_template(pattern, request._replace(user_id=b""), min_version)
+        is_due = self._template is None and self._parsed_count.bit_count() == 1
+        if is_due and (pattern := create_pattern(http_request)):
+            self._template = get_template(
+                pattern, request._replace(user_id=b"", seed_items=(), exclude_items=()), min_version
+            )
 
     def forget_template(self) -> None:
         self._leave_direct_mode()
@@ -202,6 +208,13 @@ class HttpConnection(asyncio.Protocol):
     def has_backlog(self) -> bool:
         """Return whether a response would have to wait in memory for earlier ones."""
         return bool(self._write_resumed or self._early_responses)
+
+    def measure_input_age(self) -> float:
+        """Return the seconds since Linux last received data on the socket."""
+        if self._transport.is_closing():
+            return 0.0
+        info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return _TCP_INFO.unpack(info)[0] / 1000
 
     def has_client_closed(self) -> bool:
         """Ask the kernel, because the event loop reports the end of the input only after the last request."""
@@ -239,7 +252,17 @@ class HttpConnection(asyncio.Protocol):
                 self._leave_direct_mode()
                 self._transport.abort()
 
-    def _enter_direct_mode(self, template: RequestTemplate) -> None:
+    def _match_input(self, data: bytes, template: Template) -> bytes:
+        """Queue the leading requests of `data` without parsing them in Python, and return the rest."""
+        count, rest = self._group.sockets.match_input(data, template, self._id, self._request_count)
+        if count:
+            self._request_count, self._parsed_count = self._request_count + count, 0
+            self._group.on_queued_requests()
+        if rest:
+            self._template = None
+        return rest
+
+    def _enter_direct_mode(self, template: Template) -> None:
         transport = self._transport
         is_writing = self._early_responses or self._edits or self._is_streaming or transport.get_write_buffer_size()
         if self._parser and self._parser.is_idle and not is_writing and not transport.is_closing():

@@ -50,6 +50,7 @@ class ConnectionGroup:
         self.sockets = DirectSockets()
         self.read_memory, self.write_memory = MemoryBudget(), MemoryBudget()  # Separate, so that reads stop no write.
         self.is_draining = False
+        self.on_queued_requests: Callable[[], None] = lambda: None  # The batcher sets this.
         self._refused: dict[int, asyncio.Transport] = {}  # By connection ID, oldest first.
         self._handovers: deque[Callable[[], None]] = deque()
 

@@ -1,49 +1,78 @@
-"""Byte patterns that match the requests which differ from a validated one only in their user ID and count."""
+"""Byte patterns that match the requests which differ from a validated one only in their IDs and count."""
 
 import re
+from enum import IntEnum
+
+import msgspec
 
 from coengage.roles.server.http.parser import MAX_URL_BYTES, HttpRequest
 
-# HTTP and JSON forbid the bytes below MARKER_COUNT, so a valid request can't contain them.
-MARKER_COUNT = 7
-QUERY_ID_MARKER, STRING_ID_MARKER, HEADER_VALUE_MARKER, BODY_START_MARKER = range(4)
-INTEGER_ID_MARKER, COUNT_MARKER, CONTENT_LENGTH_MARKER = range(4, MARKER_COUNT)  # These match a decimal number.
-MAX_MATCH_BYTES = MAX_URL_BYTES  # A whole request of this size is within every limit.
 
-# In each, the first group is what precedes the value.
-_QUERY_ID_PATTERN = re.compile(rb"((?:^|&)user_id=)[^&]*")
-_QUERY_COUNT_PATTERN = re.compile(rb"((?:^|&)count=)[^&]*")
-_STRING_ID_PATTERN = re.compile(rb'("user_id"\s*:\s*")[^"]*')
-_INTEGER_ID_PATTERN = re.compile(rb'("user_id"\s*:\s*)\d+')
-_BODY_COUNT_PATTERN = re.compile(rb'("count"\s*:\s*)\d+')
+class Marker(IntEnum):
+    """The bytes of a pattern that stand for a value. HTTP and JSON forbid them, so a valid request has none."""
+
+    QUERY_USER_ID = 0
+    JSON_USER_ID = 1
+    SEED_ITEMS = 2
+    EXCLUDE_ITEMS = 3
+    COUNT = 4
+    HEADER_VALUE = 5
+    REQUEST_ID = 6
+    CONTENT_LENGTH = 7
+    BODY_START = 8
+
+
+MARKER_COUNT = len(Marker)
+assert ord("\t") >= MARKER_COUNT
+MAX_HEAD_BYTES = MAX_URL_BYTES  # A whole head of this size is within every limit.
+MIN_REQUEST_BYTES = len(b"GET /?user_id=a HTTP/1.1\r\n\r\n")
+
+_QUERY_MARKERS = {b"user_id": Marker.QUERY_USER_ID, b"count": Marker.COUNT}
+_BODY_MARKERS = {
+    "user_id": Marker.JSON_USER_ID,
+    "seed_items": Marker.SEED_ITEMS,
+    "exclude_items": Marker.EXCLUDE_ITEMS,
+    "count": Marker.COUNT,
+}
 # Tracing and proxy headers, whose values vary between requests and which the server ignores.
-_VARIABLE_HEADER_PATTERN = re.compile(rb"x-.*|.*trace.*|.*-id|b3|baggage|cookie|date|forwarded|referer", re.IGNORECASE)
+_VARIABLE_HEADER_PATTERN = re.compile(rb"x-.*|.*trace.*|.*-id|b3|baggage|cookie|date|forwarded|referer")
 
 
 def create_pattern(request: HttpRequest) -> bytes | None:
-    """Return the pattern of a valid recommendation request without item lists, or None if only Python can parse it."""
-    if not request.keep_alive or request.headers.keys() & {b"transfer-encoding", b"expect"}:
+    """Return the pattern of a valid recommendation request, or None if only Python can parse it."""
+    if not request.keep_alive or request.headers.keys() & {b"transfer-encoding", b"content-encoding", b"expect"}:
         return None
-    if len(request.body) > MAX_MATCH_BYTES:
-        return None
-    target, body = request.path.encode(), bytes(request.body)
-    if request.method == "GET" and not body:
-        query = _QUERY_ID_PATTERN.sub(rb"\1%c" % QUERY_ID_MARKER, request.query)
-        target += b"?" + _QUERY_COUNT_PATTERN.sub(rb"\1%c" % COUNT_MARKER, query)
-        has_id_marker = QUERY_ID_MARKER in query
-    elif request.method == "POST" and b"\\" not in body and body.count(b'"user_id"') == 1:
-        body = _STRING_ID_PATTERN.sub(rb"\1%c" % STRING_ID_MARKER, body)
-        body = _INTEGER_ID_PATTERN.sub(rb"\1%c" % INTEGER_ID_MARKER, body)
-        body = b"%c%b" % (BODY_START_MARKER, _BODY_COUNT_PATTERN.sub(rb"\1%c" % COUNT_MARKER, body))
-        has_id_marker = STRING_ID_MARKER in body or INTEGER_ID_MARKER in body
-    else:
+    target, body = request.path.encode(), b""
+    if request.method == "GET" and not request.body:
+        target += b"?" + b"&".join(map(_mark_parameter, request.query.split(b"&")))
+        if Marker.QUERY_USER_ID not in target:  # Its name is percent-encoded.
+            return None
+    elif request.method != "POST" or not (body := _mark_body(bytes(request.body))):
         return None
     lines = [b"%b %b HTTP/1.1" % (request.method.encode(), target)]
-    lines += [b"%b: %b" % (name, _mark_header_value(name, value, bool(body))) for name, value in request.header_lines]
-    return b"\r\n".join([*lines, b"", body]) if has_id_marker else None
+    lines += [b"%b: %b" % (name, _mark_header_value(name.lower(), value, body)) for name, value in request.header_lines]
+    return b"\r\n".join([*lines, b"", body])
 
 
-def _mark_header_value(name: bytes, value: bytes, has_body: bool) -> bytes:
-    if has_body and name.lower() == b"content-length":
-        return bytes([CONTENT_LENGTH_MARKER])
-    return bytes([HEADER_VALUE_MARKER]) if _VARIABLE_HEADER_PATTERN.fullmatch(name) else value
+def _mark_parameter(parameter: bytes) -> bytes:
+    name = parameter.partition(b"=")[0]
+    return b"%b=%c" % (name, _QUERY_MARKERS[name]) if name in _QUERY_MARKERS else parameter
+
+
+def _mark_body(body: bytes) -> bytes:
+    """Return nothing if a field might be repeated, because the parser would then use only its last value."""
+    for name, raw_value in msgspec.json.decode(body, type=dict[str, msgspec.Raw]).items():
+        if name in _BODY_MARKERS and (value := bytes(raw_value)) != b"null":
+            starts = [match.end() for match in re.finditer(rb'"%b"\s*:\s*' % name.encode(), body)]
+            if len(starts) != 1 or not body.startswith(value, starts[0]):
+                return b""
+            body = b"%b%c%b" % (body[: starts[0]], _BODY_MARKERS[name], body[starts[0] + len(value) :])
+    return b"%c%b" % (Marker.BODY_START, body) if b"\\" not in body and len(body) <= MAX_HEAD_BYTES else b""
+
+
+def _mark_header_value(name: bytes, value: bytes, body: bytes) -> bytes:
+    if body and name == b"content-length":
+        return bytes([Marker.CONTENT_LENGTH])
+    if name == b"x-request-id":
+        return bytes([Marker.REQUEST_ID])
+    return bytes([Marker.HEADER_VALUE]) if _VARIABLE_HEADER_PATTERN.fullmatch(name) else value

@@ -1,85 +1,143 @@
 """Recommendation requests that wait for a batch, as records that kernels can append and read."""
 
+import ctypes
 import time
 from collections import deque
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.events.schema import MAX_ID_BYTES
-from coengage.jit.intrinsics import get_address
-from coengage.jit.memory import define_struct
-from coengage.retrieval.planning import PACKED_REQUEST
+from coengage.jit.arrays import define_view
+from coengage.jit.memory import allocate_array
+from coengage.jit.types import Array, Bytes, Struct, UInt8, get_dtype
 from coengage.retrieval.requests import Request
+from coengage.retrieval.routing import PACKED_REQUEST, pack_request
+from coengage.roles.server.http.request_pattern import MIN_REQUEST_BYTES
+from coengage.roles.server.http.value_kernels import DECODED_ID_CAPACITY, ID_HEADER_SIZE
+
+
+class Reply(Struct):
+    connection_id: int
+    descriptor: int
+    sequence: int  # The request's number on its connection.
+    request_id: Bytes
+    min_version: int
+    arrival_time: float
+
+
+class QueueMemory(Struct):
+    records: Bytes
+    end_row: int
+    ids: Bytes  # The item lists and request IDs of the records that kernels append.
+    id_size: int
+
 
 NO_MIN_VERSION = -1
-# `sequence` is the request's number on its connection.
-_REPLY_FIELDS = define_struct("connection_id", "descriptor", "sequence", "min_version", arrival_time=np.float64)
-QUEUED_REQUEST = np.dtype(PACKED_REQUEST.descr + _REPLY_FIELDS.descr)
-RECORD_SIZE = QUEUED_REQUEST.itemsize
-USER_ID_END = PACKED_REQUEST.itemsize
-USER_ID_OFFSET = USER_ID_END - MAX_ID_BYTES
-ARRIVAL_TIME_OFFSET = RECORD_SIZE - 8
+QUEUED_REQUEST = np.dtype(PACKED_REQUEST.descr + get_dtype(Reply).descr)
+RECORD_SIZE, REPLY_OFFSET = QUEUED_REQUEST.itemsize, PACKED_REQUEST.itemsize
 MAX_QUEUE_LENGTH = 8192
+# A kernel matches one input of up to this size without checking for space, so the queue keeps space for its worst case.
+MAX_INPUT_BYTES = 128 << 10
+MAX_DECODED_INPUT_BYTES = MAX_INPUT_BYTES * (ID_HEADER_SIZE + 1) // len("1,") + DECODED_ID_CAPACITY
+_RECORD_CAPACITY = 2 * MAX_QUEUE_LENGTH + MAX_INPUT_BYTES // MIN_REQUEST_BYTES + 1
+_ID_BLOCK_BYTES = 10 * MAX_DECODED_INPUT_BYTES
+view_reply = define_view(Reply)
 
 
 class ReplyAddress(NamedTuple):
     connection_id: int
     descriptor: int
     sequence: int
+    request_id: bytes = b""
 
 
 class Batch(NamedTuple):
     records: NDArray[np.void]
-    item_lists: dict[int, Request]  # The requests that have seed or excluded items, by row.
+    buffers: list[Bytes]  # The memory that `records` point to.
 
     def select_rows(self, mask: NDArray[np.bool_]) -> "Batch":
-        new_rows = np.cumsum(mask) - 1
-        item_lists = {int(new_rows[row]): request for row, request in self.item_lists.items() if mask[row]}
-        return Batch(self.records[mask], item_lists)
+        return Batch(self.records[mask], self.buffers)
+
+    def list_requests(self) -> list[Request]:
+        requests = []
+        for values in self.records.tolist():
+            fields = dict(zip(QUEUED_REQUEST.names or (), values, strict=True))
+            fields["user_id"] = fields["user_id"].ljust(fields["user_id_length"], b"\0")  # NumPy strips final zeros.
+            fields |= {name: _unpack_ids(ctypes.string_at(*fields[name])) for name in ("seed_items", "exclude_items")}
+            requests.append(Request(*(fields[name] for name in Request._fields)))
+        return requests
 
 
-def create_record(address: ReplyAddress, request: Request, min_version: int | None) -> tuple[object, ...]:
-    """Return the field values of a QUEUED_REQUEST."""
+def _unpack_ids(data: bytes) -> tuple[bytes, ...]:
+    ids, end = [], 0
+    while end < len(data):
+        start = end + ID_HEADER_SIZE
+        end = start + int.from_bytes(data[end:start], "little")
+        ids.append(data[start:end])
+    return tuple(ids)
+
+
+def create_record(
+    address: ReplyAddress, request: Request, min_version: int | None, buffers: list[Bytes]
+) -> tuple[object, ...]:
+    """Return the field values of a QUEUED_REQUEST. They point into memory that is appended to `buffers`."""
+    *numbers, request_id = address
+    if request_id:
+        buffers.append(Array(UInt8, request_id))
+    id_span = buffers[-1].span if request_id else (0, 0)
     min_version = NO_MIN_VERSION if min_version is None else min(min_version, 2**63 - 1)
-    options = request.count, request.sources, request.exclude_seen
-    return *options, len(request.user_id), request.user_id, *address, min_version, time.monotonic()
+    return *pack_request(request, buffers), *numbers, id_span, min_version, time.monotonic()
+
+
+def create_batch(requests: Iterable[Request], min_version: int | None = None) -> Batch:
+    """Return the records of `requests`, without a connection."""
+    buffers: list[Bytes] = []
+    records = [create_record(ReplyAddress(0, 0, 0), request, min_version, buffers) for request in requests]
+    return Batch(np.array(records, QUEUED_REQUEST), buffers)
 
 
 class RequestQueue:
-    """There is always space for MAX_QUEUE_LENGTH records beyond that length, for the rest of a socket read."""
+    """After a kernel has appended to `memory`, call `adopt_records`."""
 
     def __init__(self) -> None:
-        self._bytes = np.zeros(4 * MAX_QUEUE_LENGTH * RECORD_SIZE, np.uint8).data
-        self._records = np.frombuffer(self._bytes, QUEUED_REQUEST)
-        self._address = get_address(self._records)  # Also compiles that call before the first batch.
-        self._start = 0
-        self._removed_count = 0
-        self._item_lists: deque[tuple[int, Request]] = deque()  # With the number of records that preceded each.
-        self.length = 0
+        records = allocate_array(UInt8, _RECORD_CAPACITY * RECORD_SIZE)
+        self.memory = QueueMemory(records=records, ids=allocate_array(UInt8, _ID_BLOCK_BYTES))
+        self._bytes, self._records = records.values.data, records.values.view(QUEUED_REQUEST)
+        self._start = self._removed_count = self.length = 0
+        self._buffers: deque[tuple[int, Bytes]] = deque()  # Each with the `_removed_count` at which no record needs it.
 
-    @property
-    def end_address(self) -> int:
-        return self._address + RECORD_SIZE * (self._start + self.length)
+    def adopt_records(self) -> None:
+        memory = self.memory
+        self.length = memory.end_row - self._start
+        if memory.id_size > _ID_BLOCK_BYTES - MAX_DECODED_INPUT_BYTES:
+            if self.length:
+                self._buffers.append((self._removed_count + self.length, memory.ids))
+            memory.ids, memory.id_size = allocate_array(UInt8, _ID_BLOCK_BYTES), 0
 
     def append_request(self, address: ReplyAddress, request: Request, min_version: int | None) -> None:
-        self._records[self._start + self.length] = create_record(address, request, min_version)
-        if request.seed_items or request.exclude_items:
-            self._item_lists.append((self._removed_count + self.length, request))
+        buffers: list[Bytes] = []
+        self._records[self._start + self.length] = create_record(address, request, min_version, buffers)
         self.length += 1
+        self.memory.end_row = self._start + self.length
+        self._buffers.extend((self._removed_count + self.length, buffer) for buffer in buffers)
+
+    def get_records(self) -> NDArray[np.void]:
+        return self._records[self._start : self._start + self.length]
 
     def pop_batch(self, max_size: int) -> Batch:
         size = min(max_size, self.length)
         start, end = RECORD_SIZE * self._start, RECORD_SIZE * (self._start + size)
-        records = np.frombuffer(bytearray(self._bytes[start:end]), QUEUED_REQUEST)
-        item_lists = {}
-        while self._item_lists and (row := self._item_lists[0][0] - self._removed_count) < size:
-            item_lists[row] = self._item_lists.popleft()[1]
+        batch = Batch(np.frombuffer(bytearray(self._bytes[start:end]), QUEUED_REQUEST), [self.memory.ids])
         self._start += size
         self._removed_count += size
         self.length -= size
+        if self._buffers:
+            batch.buffers.extend(buffer for _, buffer in self._buffers)
+            while self._buffers and self._buffers[0][0] <= self._removed_count:
+                self._buffers.popleft()
         if self._start >= min(self.length, MAX_QUEUE_LENGTH):
             self._bytes[: RECORD_SIZE * self.length] = self._bytes[end : end + RECORD_SIZE * self.length]
-            self._start = 0
-        return Batch(records, item_lists)
+            self._start, self.memory.end_row = 0, self.length
+        return batch
