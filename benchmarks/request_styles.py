@@ -7,7 +7,9 @@ import json
 import random
 import subprocess
 import tempfile
+import uuid
 from pathlib import Path
+from urllib.parse import quote
 
 import click
 
@@ -59,6 +61,11 @@ STYLES = {
     "post": lambda user_id: encode_post(user_id=user_id, count=200),
     "exclusions": lambda user_id: encode_post(user_id=user_id, exclude_items=sample_ids(20)),
     "seeds": lambda _: encode_post(seed_items=sample_ids(5)),
+    "unknown": lambda user_id: encode_get(f"new-{user_id}"),
+    "non-ascii": lambda user_id: encode_get(
+        quote(f"新-{user_id}")
+    ),  # The graph lacks these users: compare with "unknown".
+    "request-id": lambda user_id: encode_get(user_id, headers=[f"X-Request-ID: {uuid.uuid4()}"]),
     "close": lambda user_id: encode_get(user_id, headers=["Connection: close"]),
     "batch": lambda _: encode_post(f"{PATH}/batch", user_ids=sample_ids(BATCH_SIZE)),
 }
@@ -93,13 +100,15 @@ def wait_until_serving(cluster, ca_file):
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=1_000_000)
+@click.option("--shards", default=2)
+@click.option("--replicas", default=2)
 @click.option("--style", "styles", type=click.Choice(list(STYLES)), multiple=True, default=list(STYLES))
 @click.option("--connections", "connection_counts", multiple=True, default=[64], help="Per server. Repeatable.")
 @click.option("--seconds", default=4)
 @click.option("--tls", is_flag=True, help="Use TLS and an API key.")
 @click.option("--directory", required=True, type=Path, help="Keeps the cluster for later runs.")
-def main(nodes, styles, connection_counts, seconds, tls, directory):
-    population, options = Population(nodes), {"workers": 2}
+def main(nodes, shards, replicas, styles, connection_counts, seconds, tls, directory):
+    population, options = Population(nodes), {"workers": 2, "shards": shards, "replicas": replicas}
     user_ids = sample_user_ids(population, 20_000, seed=0)
 
     def measure_styles(cluster):
