@@ -49,7 +49,7 @@ def stop_after(part_count):
 @pytest.fixture
 async def manifest(log, tmp_path, monkeypatch):
     """The backup in `tmp_path` of the emptied `log`. It is restored in five parts."""
-    monkeypatch.setattr(restoration, "MAX_MERGED_BYTES", 1)
+    monkeypatch.setattr(restoration, "_PART_BYTES", 1)
     for _ in range(3):
         await log.append_events(1000)
     await log.writer.append_hides(["hidden"])

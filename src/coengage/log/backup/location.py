@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import fs
 
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import CoengageError, InvalidInputError
 from coengage.core.files import write_atomically
 from coengage.core.rows import Buffer
 
@@ -31,7 +31,10 @@ class BackupLocation:
 
     def write_file(self, name: str, content: Buffer) -> None:
         if isinstance(self._filesystem, fs.LocalFileSystem):
-            write_atomically(Path(self.directory, name), [content])
+            try:
+                write_atomically(Path(self.directory, name), [content])
+            except FileNotFoundError as error:
+                raise CoengageError(f"another backup or program removed {name} while it was written") from error
         else:
             with self._filesystem.open_output_stream(f"{self.directory}/{name}") as stream:
                 stream.write(content)

@@ -25,7 +25,6 @@ from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX
 from coengage.log.epoch import Epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
 from coengage.log.legacy_directives import convert_directives
-from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
 from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, replace_column
@@ -36,6 +35,7 @@ from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.files.client import FileClient
 
 _RESTORED_KEY = "/log/restored"  # The final RestoreState.
+_PART_BYTES = 4 << 20  # Smaller files share a commit up to this decoded size. A busy log has hundreds of them.
 _RETRY_INTERVAL = 0.25
 _OUTAGE_TIMEOUT = 60.0
 
@@ -97,10 +97,10 @@ class _Part(NamedTuple):
 def _plan_parts(manifest: BackupManifest) -> list[_Part]:
     """The events come last, so that they have higher offsets than the deletions that they have survived."""
     parts = [_Part(record_type, []) for record_type in KEY_COLUMNS]
-    part_size = MAX_MERGED_BYTES
+    part_size = _PART_BYTES
     for file in manifest.files:
         if file.segment.record_type == RecordType.EVENT:
-            if part_size + file.segment.decoded_size >= MAX_MERGED_BYTES:
+            if part_size + file.segment.decoded_size >= _PART_BYTES:
                 parts.append(_Part(RecordType.EVENT, []))
                 part_size = 0
             parts[-1].files.append(file)
