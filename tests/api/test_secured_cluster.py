@@ -1,23 +1,21 @@
 """The status page, the client and the OpenAPI document, on a cluster with TLS and API keys."""
 
-import contextlib
 import re
-import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from coengage import AuthenticationError, Client, PermissionDeniedError, UnavailableError
+from tests.support.browser import open_page, requires_chromium
 from tests.support.cluster import LocalCluster
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
 
 API_KEYS = {scope: f"{scope}-key-0123456789abcdef" for scope in ("read", "write", "admin")}
 MARKUP_ID = "<img src=x onerror=\"document.title='injected'\">&amp; #1"
-CHROMIUM = shutil.which("chromium")
 
 
 @pytest.fixture(scope="module")
@@ -45,21 +43,7 @@ def cluster(tmp_path_factory, certificate):
         yield cluster
 
 
-@contextlib.contextmanager
-def open_page(url):
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-background-networking"])
-        page = browser.new_page(ignore_https_errors=True)
-        errors = []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: request.url.startswith(url) or errors.append(request.url))
-        expect.set_options(timeout=60_000)
-        page.goto(url)
-        yield page
-        assert not errors
-
-
-@pytest.mark.skipif(CHROMIUM is None, reason="chromium is not on PATH")
+@requires_chromium
 def test_page_shows_the_cluster_after_a_key_is_entered(cluster, certificate):
     with open_page(cluster.url) as page, Client(cluster.url, api_key=API_KEYS["read"], ca_file=certificate) as client:
         expect(page.get_by_role("alert")).to_contain_text("API key")

@@ -14,6 +14,7 @@ from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.roles.server.app.event_routes import load_event_decoder
+from coengage.roles.server.app.page_routes import create_traffic_route
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
 from coengage.roles.server.context import ServerContext
@@ -70,7 +71,6 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             config.build.refresh_interval,
         )
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
-        await stack.enter_async_context(FileService(config, directory))
         log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
         tailer = await stack.enter_async_context(LogTailer(config, etcd, files, node_state.clock))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
@@ -80,6 +80,9 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         agent = VersionAgent(config, etcd, files, directory, host, serving_state, pacer)
         retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
+        file_service = FileService(config, directory)
+        file_service.application.add_routes([create_traffic_route(context)])
+        await stack.enter_async_context(file_service)
         routes = RouteTable(ROUTES)
         tasks.create_task(pool.run(lambda: {"confirm": agent.confirm, **MainProcessService(routes, context).handlers}))
         tasks.create_task(reload_on_signal(config_path, config.security, pool))

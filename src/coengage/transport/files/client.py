@@ -120,6 +120,10 @@ class FileClient:
         """Return a storage node's `ClockService.report_time`."""
         return await self._call("GET", address, "clock")
 
+    async def read_traffic(self, address: str) -> object:
+        """Return the fields of a server's `ServerTraffic`."""
+        return await self._call("GET", address, "traffic")
+
     async def get(self, file: FileReference) -> memoryview:
         """Return the verified content of `file`."""
 

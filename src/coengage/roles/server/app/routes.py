@@ -5,6 +5,7 @@ from coengage.events.decoding import JSON_MEDIA_TYPE, describe_event_bodies
 from coengage.events.schema import MAX_BODY_BYTES
 from coengage.roles.server.app import event_routes as events
 from coengage.roles.server.app import monitoring_routes as monitoring
+from coengage.roles.server.app import page_routes as page
 from coengage.roles.server.app import retrieval_routes as retrieval
 from coengage.roles.server.app import version_routes as versions
 from coengage.roles.server.http.route import ADMIN, ANY_KEY, PUBLIC, READ, WRITE, Route
@@ -64,6 +65,8 @@ ROUTES = (
     # HAProxy's `option httpchk /readyz` sends OPTIONS.
     Route("OPTIONS", "/readyz", PUBLIC, monitoring.check_readiness, is_documented=False),
     Route("GET", "/openapi.json", PUBLIC, monitoring.get_openapi_document, is_documented=False),
+    Route("GET", "/v1/traffic", ANY_KEY, page.get_traffic),
+    Route("GET", "/v1/example-user", READ, page.get_example_user),
     Route("GET", "/", PUBLIC, monitoring.get_status_page, is_documented=False),
 )
 assert len(ROUTES) <= UNKNOWN_ROUTE

@@ -40,6 +40,7 @@ class Status(Struct, kw_only=True):
     pool_degraded: bool = False
     pool_lag_seconds: float | None = None
     server: Annotated[str, Meta(description="The server that answered. The pool fields are its own.")]
+    time: Annotated[float, Meta(description="Unix seconds on that server.")]
     leader: Annotated[str | None, Meta(description="The leading controller.")]
     event_types: list[str]
     log: LogStatus | None
@@ -89,6 +90,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
         ) from error
     status = Status(
         server=config.node.name,
+        time=time.time(),
         leader=controller.leader,
         event_types=list(config.events.weights),
         log=log,

@@ -1,20 +1,26 @@
 "use strict";
 
 const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 10000;
+const OUTDATED_AFTER_MS = 4000;
+const MAX_ID_BYTES = 256;
 const HISTORY_SECONDS = 300;
 const PLOTS = [
   { title: "Requests/s", series: { requestRate: "", errorRate: "5xx " } },
   { title: "Latency (ms)", series: { p50: "p50 ", p99: "p99 " } },
-  { title: "Pool lag (ms)", series: { poolLag: "" } },
+  { title: "Delay of live events (ms)", series: { poolLag: "" } },
   { title: "Events/s", series: { eventRate: "" } },
 ];
 const numberFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 let points = [];
-let previousSample = null;
+let previousSamples = new Map(); // By server name.
+let statusTime = null;
+let lookupCount = 0;
 
 const getElement = (id) => document.getElementById(id);
-const setText = (id, text) => (getElement(id).textContent = text);
+const setContent = (id, ...children) => updateChildren(getElement(id), createElement("div", {}, ...children));
+const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
 const formatNumber = (value) => (Number.isFinite(value) ? numberFormat.format(value) : "–");
 
 // Strings become text nodes, so IDs and error messages are never parsed as HTML.
@@ -26,6 +32,19 @@ function createElement(tag, attributes, ...children) {
   return element;
 }
 
+// Only the nodes that differ are replaced, which keeps the user's selection in the others.
+function updateChildren(parent, template) {
+  const children = [...template.childNodes];
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, child);
+    else current.replaceWith(child);
+  });
+}
+
+const createCode = (text) => createElement("code", {}, text);
 const createBadge = (text, state = "") => createElement("span", { class: `badge ${state}` }, text);
 const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
 
@@ -35,75 +54,93 @@ function formatDuration(seconds) {
   return minutes < 60 ? `${minutes} min ${Math.floor(seconds % 60)} s` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
+async function describeRefusal(response, hasKey) {
+  if (response.status === 401) return hasKey ? "Wrong API key." : "This cluster needs an API key.";
+  const problem = await response.json().catch(() => null);
+  return problem?.detail ?? `A proxy answered with HTTP status ${response.status} instead of a server.`;
+}
+
 async function sendRequest(target) {
   const apiKey = sessionStorage.getItem("apiKey");
   const headers = apiKey ? { Authorization: `Bearer ${apiKey}` } : {};
-  const response = await fetch(target, { headers, signal: AbortSignal.timeout(10000) });
+  const response = await fetch(target, { headers, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch((error) => {
+    const isTimeout = error.name === "TimeoutError";
+    throw new Error(isTimeout ? `The server did not answer within ${REQUEST_TIMEOUT_MS / 1000} s.` : "The server is unreachable.");
+  });
   if (response.ok) return response;
+  if (apiKey !== sessionStorage.getItem("apiKey")) return sendRequest(target);
   if ([401, 403].includes(response.status)) getElement("key-form").hidden = false;
-  throw new Error((await response.json()).detail);
+  throw new Error(await describeRefusal(response, Boolean(apiKey)));
 }
 
+const fetchJson = async (target) => (await sendRequest(target)).json();
+
 function renderHealth(text, state) {
-  setText("health", text);
+  setContent("health", text);
   getElement("health").className = `badge ${state}`;
+}
+
+function describeNextStep({ version, log, build, writes }) {
+  if (version || !writes.available) return [];
+  if (build.state !== "idle") return ["The first version is being built."];
+  if (log?.row_count) return ["Events are saved. Run ", createCode("coengage build"), " to serve them now."];
+  return ["No events are saved yet. Run ", createCode("coengage import FILE"), " to add some."];
 }
 
 function renderSummary(status) {
   for (const field of ["version", "event_count", "user_count", "item_count", "shard_count"]) {
-    setText(field, status[field]?.toLocaleString("en") ?? "–");
+    setContent(field, status[field]?.toLocaleString("en") ?? "–");
   }
-  setText("pending_deletions", status.log?.erasure?.pending_deletion_count.toLocaleString("en") ?? "–");
-  setText("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
-  setText("server", `on ${status.server}`);
+  setContent("pending_deletions", status.log?.erasure?.pending_deletion_count.toLocaleString("en") ?? "–");
+  setContent("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
+  setContent("saved-count", status.log?.row_count.toLocaleString("en") ?? "–");
+  setContent("next-step", ...describeNextStep(status));
   for (const operation of ["reads", "writes", "builds"]) {
     const { available, cause } = status[operation];
     const label = createElement("span", { class: available ? "up" : "down" }, available ? "available" : "unavailable");
-    getElement(operation).replaceChildren(label, createElement("small", {}, cause ?? ""));
+    setContent(operation, label, createElement("small", {}, cause ?? ""));
   }
-  getElement("problems").replaceChildren(...status.problems.map((problem) => createElement("li", {}, problem)));
+  setContent("problems", ...status.problems.map((problem) => createElement("li", {}, problem)));
   if (status.problems.length) renderHealth(`${status.problems.length} problem${status.problems.length > 1 ? "s" : ""}`, "down");
   else if (status.version) renderHealth("healthy", "up");
   else renderHealth("no version yet", "loading");
 }
 
-function renderBuild({ state, progress, stages, last_error: failure }) {
+function describeBuild({ build, leader, nodes, time }, duration) {
+  if (build.state === "idle") return build.stages.length ? `the last one took ${formatDuration(duration)}` : "idle";
+  if (!leader) return "waiting for a controller";
+  const elapsed = `${formatDuration(Math.max(0, time - build.started_at))} elapsed`;
+  if (build.state === "publishing") return `publishing, ${elapsed}`;
+  if (!nodes.some((node) => node.role === "worker" && node.state === "up")) return `waiting for a worker, ${elapsed}`;
+  // The progress covers only the stages after the tuning, whose number of rounds is not known in advance.
+  const progress = build.progress > 0 ? `${Math.round(100 * build.progress)}%, ` : "";
+  return `stage ${build.stage}, ${progress}${elapsed}`;
+}
+
+function renderBuild(status) {
+  const { stages, last_error: failure } = status.build;
   const start = Math.min(...stages.map((stage) => stage.started_at));
   const duration = Math.max(0.001, ...stages.map((stage) => stage.started_at + stage.seconds - start));
-  if (state === "idle") setText("build-state", stages.length ? `the last one took ${formatDuration(duration)}` : "idle");
-  else setText("build-state", `${state}, ${Math.round(100 * progress)}%`);
-  setText("build-error", failure ? `The last build failed in stage ${failure.stage}: ${failure.cause}` : "");
+  setContent("build-state", describeBuild(status, duration));
+  setContent("build-error", failure ? `The last build failed in stage ${failure.stage}: ${failure.cause}` : "");
   const rows = stages.map((stage) => {
     const bar = createElement("div", { class: stage.finished_count < stage.task_count ? "bar running" : "bar" });
     bar.style.marginLeft = `${(100 * (stage.started_at - start)) / duration}%`;
     bar.style.width = `${(100 * stage.seconds) / duration}%`;
     return createRow(stage.name, bar, formatDuration(stage.seconds), `${stage.finished_count}/${stage.task_count} tasks`);
   });
-  getElement("stages").replaceChildren(...rows);
+  setContent("stages", ...rows);
 }
 
 function renderNodes(nodes) {
   const isUp = (node) => node.state === "up";
-  setText("node-summary", `${nodes.filter(isUp).length} of ${nodes.length} up`);
+  setContent("node-summary", `${nodes.filter(isUp).length} of ${nodes.length} up`);
   const rows = nodes
     .toSorted((first, second) => isUp(first) - isUp(second))
     .map(({ name, address, role, state, detail }) =>
       createRow(createElement("span", { title: address }, name), role, createBadge(state, state), detail),
     );
-  getElement("nodes").replaceChildren(...rows);
-}
-
-function parseMetrics(text) {
-  const sample = { time: performance.now() / 1000, requestCount: 0, errorCount: 0, eventCount: 0, buckets: [] };
-  for (const [, name, label, valueText] of text.matchAll(/^coengage_(\w+)(?:\{\w+="([^"]*)"\})? (\S+)$/gm)) {
-    const value = Number(valueText);
-    if (name === "responses_total") sample.requestCount += value;
-    if (name === "responses_total" && Number(label) >= 500) sample.errorCount += value;
-    if (name === "saved_events_total") sample.eventCount = value;
-    if (name === "pool_lag_seconds") sample.poolLag = 1000 * value;
-    if (name === "request_duration_seconds_bucket") sample.buckets.push({ bound: 1000 * Number(label), count: value });
-  }
-  return sample;
+  setContent("nodes", ...rows);
 }
 
 // Interpolates within a bucket of the cumulative histogram, as Prometheus does.
@@ -116,25 +153,36 @@ function computeQuantile(buckets, quantile) {
   return lower.bound + ((upper.bound - lower.bound) * (rank - lower.count)) / (upper.count - lower.count);
 }
 
-function computePoint(previous, sample) {
-  const computeRate = (field) => Math.max(0, sample[field] - previous[field]) / (sample.time - previous.time);
-  const buckets = sample.buckets.map(({ bound, count }, index) => ({ bound, count: count - previous.buckets[index]?.count }));
+// Each server's counters are compared only with its own. A server whose counters fell has restarted.
+function computePoint({ servers, latency_bounds: bounds }) {
+  const pairs = servers
+    .map((sample) => [previousSamples.get(sample.name), sample])
+    .filter(([previous, sample]) => sample.clock_time > previous?.clock_time)
+    .filter(([previous, sample]) => sample.request_count >= previous.request_count && sample.event_count >= previous.event_count);
+  const sumPairs = (getValue) => (pairs.length ? pairs.reduce((sum, pair) => sum + getValue(...pair), 0) : NaN);
+  const computeRate = (field) =>
+    sumPairs((previous, sample) => (sample[field] - previous[field]) / (sample.clock_time - previous.clock_time));
+  let count = 0;
+  const buckets = [...bounds, Infinity].map((bound, index) => {
+    count += sumPairs((previous, sample) => sample.latency_counts[index] - previous.latency_counts[index]);
+    return { bound: 1000 * bound, count };
+  });
   return {
-    time: sample.time,
-    requestRate: computeRate("requestCount"),
-    errorRate: computeRate("errorCount"),
-    eventRate: computeRate("eventCount"),
+    time: Date.now() / 1000,
+    requestRate: computeRate("request_count"),
+    errorRate: computeRate("error_count"),
+    eventRate: computeRate("event_count"),
     p50: computeQuantile(buckets, 0.5),
     p99: computeQuantile(buckets, 0.99),
-    poolLag: sample.poolLag,
+    poolLag: 1000 * Math.max(...servers.map((sample) => sample.pool_lag_seconds ?? -Infinity)),
   };
 }
 
 function createPlot({ title, series }) {
   const [left, right, top, bottom] = [36, 296, 10, 110];
   const fields = Object.keys(series);
-  const latest = points.at(-1) ?? {};
-  const timeSpan = Math.max(30, 30 * Math.ceil((latest.time - points[0]?.time) / 30) || 0);
+  const latest = points.at(-1);
+  const timeSpan = Math.max(30, 30 * Math.ceil((latest.time - points[0].time) / 30));
   const peak = Math.max(1, ...points.flatMap((point) => fields.map((field) => point[field])).filter(Number.isFinite));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / magnitude) * magnitude;
@@ -146,8 +194,8 @@ function createPlot({ title, series }) {
     svg.append(createElement("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }));
     addLabel(left - 5, getY(value) + 3, "end", formatNumber(value));
   }
-  addLabel(left, bottom + 14, "start", `${timeSpan} s ago`);
-  addLabel(right, bottom + 14, "end", "now");
+  addLabel(left, bottom + 14, "start", formatTime(1000 * (latest.time - timeSpan)));
+  addLabel(right, bottom + 14, "end", formatTime(1000 * latest.time));
   const caption = createElement("figcaption", {}, title);
   fields.forEach((field, seriesIndex) => {
     const isDefined = (point) => Number.isFinite(point?.[field]);
@@ -162,53 +210,92 @@ function createPlot({ title, series }) {
 }
 
 async function refreshPlots() {
-  const sample = parseMetrics(await (await sendRequest("metrics")).text());
-  if (previousSample) points.push(computePoint(previousSample, sample));
-  points = points.filter((point) => sample.time - point.time <= HISTORY_SECONDS);
-  previousSample = sample;
-  getElement("plots").replaceChildren(...PLOTS.map(createPlot));
+  try {
+    const traffic = await fetchJson("v1/traffic");
+    const latest = computePoint(traffic);
+    points = [...points.filter((point) => latest.time - point.time <= HISTORY_SECONDS), latest];
+    previousSamples = new Map(traffic.servers.map((sample) => [sample.name, sample]));
+    setContent("traffic-scope", `of ${traffic.servers.length} of ${traffic.server_count} servers`);
+    setContent("plots", ...PLOTS.map(createPlot));
+    getElement("plots").classList.remove("outdated");
+  } catch {
+    previousSamples.clear(); // The next point is undefined, which leaves a gap.
+    getElement("plots").classList.add("outdated");
+  }
+}
+
+function renderOutdated() {
+  renderHealth("unknown", "down");
+  setContent("status-time", statusTime ? `The values below are from ${formatTime(statusTime)}.` : "");
+  getElement("status").classList.add("outdated");
 }
 
 async function refreshStatus() {
-  const status = await (await sendRequest("v1/status")).json();
-  setText("error", "");
-  renderSummary(status);
-  renderBuild(status.build);
-  renderNodes(status.nodes);
+  const timer = setTimeout(renderOutdated, OUTDATED_AFTER_MS);
+  try {
+    const status = await fetchJson("v1/status");
+    statusTime = Date.now();
+    for (const id of ["error", "status-time"]) setContent(id);
+    getElement("status").classList.remove("outdated");
+    renderSummary(status);
+    renderBuild(status);
+    renderNodes(status.nodes);
+  } catch (error) {
+    setContent("error", error.message);
+    renderOutdated();
+  }
+  clearTimeout(timer);
 }
 
 async function pollForever(refresh) {
-  try {
-    if (!document.hidden) await refresh();
-  } catch (error) {
-    setText("error", `Cannot update this page: ${error.message}`);
-    renderHealth("unknown", "down");
-  }
+  if (!document.hidden) await refresh();
   setTimeout(pollForever, POLL_INTERVAL_MS, refresh);
 }
 
-function renderCandidates({ version, items, scores, sources, reasons, cluster, seeds }) {
-  const seedText = seeds.length ? seeds.slice(0, 10).join(", ") + (seeds.length > 10 ? ` and ${seeds.length - 10} more` : "") : "none";
-  setText("lookup-summary", `${items.length} candidates from version ${version}. Seed items: ${seedText}.`);
-  const rows = items.map((item, index) =>
-    createRow(index + 1, item, scores[index].toPrecision(3), [
-      ...(sources[index] & 1 ? [createBadge("similar to"), reasons[index].join(", ")] : []),
-      ...(sources[index] & 2 ? [createBadge("cluster"), cluster] : []),
-      ...(sources[index] & 4 ? [createBadge("fallback")] : []),
-    ]),
-  );
-  getElement("candidates").replaceChildren(...rows);
+function describeSources(sources, reasons, cluster) {
+  const descriptions = [
+    sources & 1 && `Similar to ${reasons.join(", ") || "an item in the user's history"}`,
+    sources & 2 && `Engaged with by similar users (cluster ${cluster})`,
+    sources & 4 && "Trending or popular among all users",
+  ];
+  return descriptions.filter(Boolean).map((text) => createElement("div", {}, text));
 }
 
-async function lookUpUser() {
+function renderCandidates(userId, { version, items, scores, sources, reasons, cluster, seeds }) {
+  const seedText = seeds.slice(0, 10).join(", ") + (seeds.length > 10 ? ` and ${seeds.length - 10} more` : "");
+  const history = seeds.length ? `Based on the user's items ${seedText}.` : "There is no history for this user.";
+  setContent("lookup-summary", `${items.length} candidates for `, createCode(userId), ` from version ${version}. ${history}`);
+  const rows = items.map((item, index) =>
+    createRow(index + 1, item, scores[index].toPrecision(3), describeSources(sources[index], reasons[index], cluster)),
+  );
+  setContent("candidates", ...rows);
+  getElement("lookup-result").hidden = false;
+}
+
+// A reply is ignored if a later lookup has started.
+async function lookUpUser(getUserId) {
+  const lookupNumber = ++lookupCount;
+  getElement("lookup-result").hidden = true;
+  setContent("lookup-summary", "Loading…");
   try {
-    const query = new URLSearchParams({ user_id: getElement("user-id").value });
-    renderCandidates(await (await sendRequest(`v1/explain?${query}`)).json());
-    getElement("lookup-result").hidden = false;
+    const userId = await getUserId();
+    if (userId === null) throw new Error("No user has saved events.");
+    const byteCount = new TextEncoder().encode(userId).length;
+    if (byteCount > MAX_ID_BYTES) throw new Error(`An ID has at most ${MAX_ID_BYTES} bytes, and this one has ${byteCount}.`);
+    const explanation = await fetchJson(`v1/explain?${new URLSearchParams({ user_id: userId })}`);
+    if (lookupNumber === lookupCount) renderCandidates(userId, explanation);
   } catch (error) {
-    setText("lookup-summary", error.message);
-    getElement("lookup-result").hidden = true;
+    if (lookupNumber === lookupCount) setContent("lookup-summary", error.message);
   }
+}
+
+// A plain link can't send the API key.
+async function showMetrics(event) {
+  if (!sessionStorage.getItem("apiKey") && getElement("key-form").hidden) return;
+  event.preventDefault();
+  const text = await sendRequest("metrics").then((response) => response.text(), (error) => error.message);
+  setContent("metrics-text", text);
+  getElement("metrics").showModal();
 }
 
 function saveApiKey() {
@@ -216,8 +303,10 @@ function saveApiKey() {
   getElement("key-form").hidden = true;
 }
 
-document.addEventListener("submit", (event) => event.preventDefault());
-getElement("lookup-form").addEventListener("submit", lookUpUser);
+document.addEventListener("submit", (event) => event.target.method === "dialog" || event.preventDefault());
+getElement("lookup-form").addEventListener("submit", () => lookUpUser(() => getElement("user-id").value));
+getElement("example").addEventListener("click", () => lookUpUser(async () => (await fetchJson("v1/example-user")).user_id));
+getElement("metrics-link").addEventListener("click", showMetrics);
 getElement("key-form").addEventListener("submit", saveApiKey);
 pollForever(refreshStatus);
 pollForever(refreshPlots);
