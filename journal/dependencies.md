@@ -12,7 +12,7 @@ imported without being declared.
 | distributed | `Scheduler.worker_send` and `Worker.stream_handlers`, to send a stage before its tasks | `Client.run` is a separate call that waits for the worker, and is not ordered with tasks. |
 | distributed | `heartbeat_interval`, `Server.close`, and the name `time` in `distributed.batched` | None |
 | tornado | `IOLoop.time`, replaced by `time.monotonic` in controller and worker processes | None. Its documentation says that a monotonic clock is **not supported** any more. Without it, a clock set back stalls every periodic callback, heartbeats included. |
-| numba | `global_compiler_lock`, `cgutils`, `cpu_target`, and a wrapper around `Dispatcher.compile` | None |
+| numba | `global_compiler_lock`, `cgutils`, `cpu_target`, subclasses of its cache in `Dispatcher._cache`, and a wrapper around `Dispatcher.compile` | None |
 
 These four are bounded below their next minor release. To raise a bound, run the tests and `python -m benchmarks.faults`.
 The cost is that an application which needs only the client also gets the bounds.
