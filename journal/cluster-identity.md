@@ -57,7 +57,8 @@ Refusing a foreign data directory is the simplest rule, and fails in two cases:
 
 So a node renames the foreign files and starts empty. A storage node does so only when the others are a majority with one
 identity: two swapped disks then stay as they are. The cost is disk space until an operator deletes the files. A merged
-directory is refused instead, because its owner may only be stopped.
+directory is refused instead, because its owner may only be stopped. A copy from the same cluster loses only its etcd
+directory: we first moved its segments too, which would have kept deleted users' events forever.
 
 A directory names its storage node by index, not by `node.name`: renaming all nodes would otherwise empty all disks.
 
@@ -72,4 +73,5 @@ A cluster that an installed 0.4.0 had filled, merged and backed up started with 
 response from version 1, and its backup's log ID as the cluster ID. The next backup continued in the same destination.
 
 **Not covered:** Raft connections carry only etcd's own ID. A member of a previous cluster that is still running on another
-machine, with the same secrets, names and `bootstrap_until`, could reach the new members.
+machine, with the same secrets, names and `bootstrap_until`, could reach the new members. Dask connections carry no ID
+either: a worker learns the scheduler's address only from its own cluster's etcd.

@@ -34,6 +34,22 @@ dead node's port can't relay a handshake to a live node.
 All nodes share one certificate, and the authority's key is discarded. Certificates per node would allow revoking one
 host, but every node can already write to etcd and run tasks on the workers, and adding a host would need that key.
 
+## Defaults since 0.5.0
+
+An option that most operators never find protects nobody, so `init` now sets `encrypt_data`, and issues certificates for
+the public port. Their authority is not the internal one, and its key stays in the output directory for added servers.
+
+`up` had no secrets, so any local user could run code through Dask. It now creates them, and uses the challenge for data:
+loopback traffic can't be read without root. Unix sockets would be cheaper for etcd, but we could not test its gateway on
+them beyond version 3.5. TLS raises the cost of the smallest etcd read from 1,365, 1,338 and 995 CPU-µs to 1,927, 2,018
+and 1,750. In a whole cluster that was hardly visible. Two clusters of two shards ran side by side, with 200 events/s and
+50 requests/s each, for three periods of 20 s:
+
+| CPU-ms per second | Python processes | etcd |
+| --- | --- | --- |
+| Without secrets | 278, 253, 265 | 79, 79, 75 |
+| With secrets | 281, 263, 257 | 81, 83, 77 |
+
 ## Cost for ingest
 
 `python -m benchmarks.ingest_cost --shards 4 --seconds 40 --rate 463000`, with the `[security]` settings in `--config`. One run

@@ -83,8 +83,10 @@ async def test_disk_and_client_of_a_previous_cluster_at_the_same_addresses(stora
 async def test_copy_of_another_nodes_disk_waits_for_a_majority_and_then_counts_as_empty(storage_cluster):
     cluster, directory = storage_cluster, storage_cluster.get_data_directory(2)
     wait_for_owners(cluster)
-    async with EtcdClient(cluster.config) as etcd:
-        await etcd.put("/key", b"value", timeout=60)
+    async with open_log(cluster.config) as log:
+        await log.append_events(10)
+        await wait_until_async(log.has_only_committed_files, "all copies")
+        await log.etcd.put("/key", b"value", timeout=60)
     for index in (0, 2):
         cluster.kill_node(index)
     shutil.rmtree(directory)
@@ -95,6 +97,7 @@ async def test_copy_of_another_nodes_disk_waits_for_a_majority_and_then_counts_a
     cluster.start_node(0)
     assert await read_values(cluster, range(3)) == [b"value"] * 3
     assert [owner.storage_index for owner in wait_for_owners(cluster)] == [0, 1, 2]
+    assert [path.name for path in directory.glob("foreign-*/*/")] == ["etcd"]
 
     restart_node(cluster, 0, cluster={"storage_nodes": cluster.config.cluster.storage_nodes[:1]})
     assert "cluster.storage_nodes lists" in read_refusal(cluster, 0)

@@ -23,6 +23,7 @@ from coengage.config.cluster import Role
 from coengage.core.directory_owner import DirectoryOwner, lock_directory, read_owner, write_owner
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import UNKNOWN_IDENTITY, ClusterIdentity, process_membership
+from coengage.core.tasks import create_task_group, run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.cluster_creation import propose_cluster
 from coengage.etcd.cluster_record import CLUSTER_RECORD_KEY, ClusterRecord, ForeignClusterError, check_storage_list
@@ -43,6 +44,9 @@ logger = structlog.get_logger(__name__)
 
 class _ForeignDiskError(Exception):
     """A storage node's data is another node's or cluster's, and the other storage nodes are a majority without it."""
+
+    def __init__(self, majority_identity: ClusterIdentity) -> None:
+        self.majority_identity = majority_identity
 
 
 async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
@@ -82,9 +86,11 @@ async def _run_storage_member(config: Config, run_node: RunNode) -> NoReturn:
     with lock_directory(merged_directory) if merged_directory else contextlib.nullcontext():
         while True:
             try:
-                await _run_storage_node(config, run_node)
-            except* _ForeignDiskError:
-                quarantine_data(config.node.data_directory)
+                await run_isolated(_run_storage_node(config, run_node))
+            except _ForeignDiskError as error:
+                # Segments of the same cluster are valid on any node. In quarantine, they would outlast user deletions.
+                is_same_cluster = error.majority_identity == process_membership.identity
+                quarantine_data(config.node.data_directory, keep_segments=is_same_cluster)
 
 
 async def _run_storage_node(config: Config, run_node: RunNode) -> None:
@@ -100,7 +106,7 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
             )
             await _watch_peers(config, lambda _: True)
     check_merged_location(config, owner)
-    async with asyncio.TaskGroup() as tasks:
+    async with create_task_group() as tasks:
         tasks.create_task(run_node(config))
         watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
         owners = await _check_storage_data(config, owner, own_index)
@@ -125,7 +131,7 @@ async def _check_storage_data(
 
         if not await is_own(owner, directory / "files", SEGMENTS_PREFIX):
             if await _read_majority_identity(config) == record.identity:
-                raise _ForeignDiskError
+                raise _ForeignDiskError(record.identity)
             raise _create_refusal("node.data_directory", directory, record)
         owners = {}
         if merged_directory:
@@ -183,7 +189,7 @@ async def _watch_peers(config: Config, is_foreign: Callable[[ClusterIdentity], b
     """Raise _ForeignDiskError once the other storage nodes are a majority with an identity that `is_foreign`."""
     while not ((identity := await _read_majority_identity(config)) and is_foreign(identity)):
         await asyncio.sleep(_PEER_POLL_INTERVAL)
-    raise _ForeignDiskError
+    raise _ForeignDiskError(identity)
 
 
 async def _read_majority_identity(config: Config) -> ClusterIdentity | None:

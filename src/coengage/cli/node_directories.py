@@ -20,8 +20,6 @@ from coengage.core.files import TEMPORARY_SUFFIX, sync_directory
 from coengage.core.identity import ClusterIdentity
 from coengage.log.segment import MERGED_DIRECTORY
 
-_DATA_NAMES = ("etcd", "files", "salvage")  # The entries of a data directory that hold a cluster's state.
-
 logger = structlog.get_logger(__name__)
 
 
@@ -73,10 +71,11 @@ def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
         )
 
 
-def quarantine_data(directory: Path) -> None:
-    """Move a data directory's contents to a subdirectory, from which no node serves or deletes them."""
+def quarantine_data(directory: Path, *, keep_segments: bool = False) -> None:
+    """Move a data directory's cluster state to a subdirectory, from which no node serves or deletes them."""
     target = Path(tempfile.mkdtemp(prefix="foreign-", dir=directory))
-    for name in (*_DATA_NAMES, OWNER_FILE_NAME):  # The owner is last, so that a restart finishes an interrupted move.
+    names = ["etcd", "salvage"] if keep_segments else ["etcd", "salvage", "files"]  # Only 0.4.0 wrote salvage/.
+    for name in (*names, OWNER_FILE_NAME):  # The owner is last, so that a restart finishes an interrupted move.
         with contextlib.suppress(FileNotFoundError):
             (directory / name).rename(target / name)
         sync_directory(directory)
