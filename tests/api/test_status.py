@@ -42,6 +42,10 @@ def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy
             NO_MAJORITY | {"storage-0 is down": (), "storage-2 is failing: disk is full": ()},
         ),
         (
+            {"down": ["storage-0", "storage-2"]},
+            dict.fromkeys(NO_MAJORITY, ("writes", "builds")) | {"storage-0 is down": (), "storage-2 is down": ()},
+        ),
+        (
             {"down": ["controller-0"], "unregistered": ["worker-0"]},
             {"no controller": ("builds",), "no worker": ("builds",), "controller-0 is down": ()},
         ),

@@ -2,7 +2,9 @@ import asyncio
 import json
 import queue
 import random
+import shutil
 from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -71,6 +73,16 @@ async def test_next_backup_repairs_each_file(log, tmp_path, damage_file):
         assert check_backup(tmp_path).damaged_names == []
         damage_file(*tmp_path.glob(pattern))
         assert read_backup_events(tmp_path) == log.get_expected_rows()
+
+
+async def test_backup_replaces_one_of_release_0_4_0(log, tmp_path):
+    directory = shutil.copytree(Path(__file__).with_name("backup_0_4_0"), tmp_path / "backup")
+    path = directory / "coengage-backup.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"log_id": await log.etcd.read_cluster_id()}))
+    old_paths = set(directory.iterdir())
+    await log.append_events(10)
+    await back_up(log, directory)
+    assert read_backup_events(directory) == log.get_expected_rows() and old_paths & set(directory.iterdir()) == {path}
 
 
 async def test_no_flipped_bit_changes_a_manifest(log, tmp_path):

@@ -99,7 +99,8 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
     cluster, up_count = state.config.cluster, len(state.list_names("storage", "up"))
     if up_count < cluster.majority:
         text = f"{up_count} of {len(cluster.storage_nodes)} storage nodes can save events, {cluster.majority} needed"
-        yield Problem(text, ("writes",))
+        can_read = len(state.list_names("storage", "up", "failing")) >= cluster.majority
+        yield Problem(text, ("writes",) if can_read else ("writes", "builds"))
     if state.log and state.log.segment_count >= MAX_SEGMENT_COUNT:
         yield Problem(f"the log is full: segment_count={state.log.segment_count}", ("writes",))
     if state.log and (erasure := state.log.erasure) and erasure.due_at and erasure.due_at < time.time():
@@ -126,7 +127,8 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
         yield Problem("no controller", ("builds",))
     if not state.list_names("worker", "up"):
         yield Problem("no worker", ("builds",))
-    server_count, shard_count = len(state.list_names("server", "up", "loading", "failing")), state.config.serving.shards
+    server_count, current = len(state.list_names("server", "up", "loading", "failing")), state.controller.current
+    shard_count = current.graph.shard_count if current else state.config.serving.shards
     if server_count < shard_count:
         yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
     if error := state.controller.build.last_error:
