@@ -86,9 +86,9 @@ def encode_ids(ids: pa.ChunkedArray) -> tuple[Vocabulary, NDArray[np.uint32]]:
 
 def _remove_unlisted_types(events: pa.Table, type_names: list[str]) -> tuple[pa.Table, dict[str, int]]:
     """Return the events of `type_names`, and the number of distinct events of each other type."""
-    is_listed = pc.is_in(events["event_type"], pa.array(type_names, pa.string()))
-    if pc.all(is_listed, min_count=0).as_py():
+    if {name for chunk in events["event_type"].chunks for name in chunk.dictionary.to_pylist()}.issubset(type_names):
         return events, {}
+    is_listed = pc.is_in(events["event_type"], pa.array(type_names, pa.string()))
     unlisted = events.filter(pc.invert(is_listed)).unify_dictionaries()
     distinct = unlisted.group_by(["user_id", "item_id", "event_type", "timestamp"], use_threads=False).aggregate([])
     counts = distinct["event_type"].value_counts().to_pylist()

@@ -68,10 +68,8 @@ class _Table(NamedTuple):
 
 
 @compile_inline
-def _add_weight(
-    table: _Table, mask: np.uint64, count: int, key: np.uint32, weight: np.float32, first_weight: np.float32
-) -> int:
-    """Add `weight` to the sum of `key`, or start that sum at `first_weight`, and return the new count of used slots."""
+def _add_weight(table: _Table, mask: np.uint64, count: int, key: np.uint32, weight: np.float32) -> int:
+    """Add `weight` to the sum of `key`, whose slot is then `used_slots[count]`. Return the new count of used slots."""
     slot = np.uint64(key) & mask
     found_key = table.keys[slot]
     # One rarely taken branch, instead of an unpredictable one between a new and a known key.
@@ -79,8 +77,7 @@ def _add_weight(
         slot = (slot + np.uint64(1)) & mask
         found_key = table.keys[slot]
     table.keys[slot] = key
-    is_new = np.float32(found_key == NO_INDEX)
-    table.sums[slot] += is_new * first_weight + (np.float32(1) - is_new) * weight
+    table.sums[slot] += weight
     table.used_slots[np.uint64(count)] = slot
     return count + (found_key == NO_INDEX)
 
@@ -97,6 +94,7 @@ def _add_rows(
         start, end, row_weight = block.starts[reference], block.ends[reference], block.weights[reference]
         repeat_weight = block.repeat_weights[reference] if len(block.repeat_weights) else row_weight
         prior_weight = block.prior_weights[reference] if len(block.prior_weights) else np.float32(0)
+        is_sampled = repeat_weight != row_weight or prior_weight > 0
         index_bits = load_u8(start) & 63
         index_mask, code_shift = (1 << index_bits) - 1, index_bits + time_bits
         size, code_mask, code_row = get_entry_format(index_bits, time_bits)
@@ -108,10 +106,12 @@ def _add_rows(
             if time_bits:
                 distance += entry >> index_bits & 1
                 weight *= proximity[np.uint64(min(max(distance, 0), len(proximity) - 1))]
-            first_weight = row_weight * weight
-            if prior_weight:
-                first_weight += prior_weight / weight
-            count = _add_weight(table, mask, count, np.uint32(entry & index_mask), repeat_weight * weight, first_weight)
+            term = repeat_weight * weight
+            new_count = _add_weight(table, mask, count, np.uint32(entry & index_mask), term)
+            if is_sampled:  # Replace a column's first term, without an unpredictable branch.
+                correction = row_weight * weight + prior_weight / weight - term
+                table.sums[table.used_slots[np.uint64(count)]] += np.float32(new_count - count) * correction
+            count = new_count
             start += size
     return count
 
@@ -133,8 +133,7 @@ def _multiply_sources(
         mask, excluded_key = masks[source], excluded[source]
         count = candidate_count = output.offsets[0]  # Zero. A literal would compile the callees twice.
         for entry in range(addend.offsets[source], addend.offsets[source + 1]):
-            weight = addend.weights[entry]
-            count = _add_weight(table, mask, count, addend.indexes[entry], weight, weight)
+            count = _add_weight(table, mask, count, addend.indexes[entry], addend.weights[entry])
         for position in range(_add_rows(table, mask, count, block, source, proximity)):
             slot = table.used_slots[position]
             key, bits = table.keys[slot], sum_bits[slot]

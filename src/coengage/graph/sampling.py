@@ -113,11 +113,11 @@ def split_segments(
     return segment_offsets, time_steps, distances - repeat_rows(distances[starts], segment_offsets)
 
 
-def draw_random_bits(histories: Histories, seed: int) -> NDArray[np.uint32]:
-    """Return four rows of independent pseudorandom numbers, with a column for each entry."""
+def draw_random_bits(histories: Histories, seed: int) -> list[NDArray[np.uint32]]:
+    """Return four independent arrays of pseudorandom numbers, by entry."""
     first = hash_columns(seed, histories.hashes)
     second = hash_columns(seed, first)
-    return np.array([first, first >> 32, second, second >> 32]).astype(np.uint32)
+    return [hashes.view(np.uint32)[half::2] for hashes in (first, second) for half in range(2)]
 
 
 def sample_item_join(

@@ -13,13 +13,15 @@ from coengage.graph.weights import LogSummary, compute_user_join_factors
 
 # At least one in this many engagers is in a window, which bounds the readers of each window.
 _MAX_SAMPLING_INTERVAL = 64
-_POOL_FACTOR = 4.0  # Up to this multiple of `engager_count`, all of an item's engagers are in its windows.
+_POOL_FACTOR = 4  # Up to this multiple of `engager_count`, all of an item's engagers are in its windows.
 
 
 def get_pool_sizes(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
     """Return the expected engagers in all of an item's windows. A fixed count would turn them into hubs."""
-    geometric_means = np.sqrt(degrees * _POOL_FACTOR * budget.engager_count).astype(np.uint32)
-    return np.minimum(degrees, np.maximum(degrees // _MAX_SAMPLING_INTERVAL, geometric_means))
+    min_size, sizes = _POOL_FACTOR * budget.engager_count, degrees.copy()
+    sampled = np.flatnonzero(degrees > min_size)
+    sizes[sampled] = np.maximum(degrees[sampled] // _MAX_SAMPLING_INTERVAL, np.sqrt(degrees[sampled] * float(min_size)))
+    return sizes
 
 
 def count_windows(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
