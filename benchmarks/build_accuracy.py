@@ -68,8 +68,9 @@ def pagerank(logs):
     for log in logs:
         reference = unsampled_graph.PageRankReference(aggregate_table(load_events(log)).histories)
         for node_type in NodeType:
-            decades = np.log10(reference.graph.nodes[node_type].degrees).astype(int)
-            for decade in np.unique(decades):
+            nodes = reference.graph.nodes[node_type]
+            decades = np.log10(nodes.degrees).astype(int)
+            for decade in np.unique(decades[np.diff(nodes.edges[node_type].offsets) > 0]):
                 indexes = np.flatnonzero(decades == decade)[:PAGERANK_SOURCE_COUNT]
                 masses = reference.measure_masses(node_type, indexes, node_type)
                 label = f"{log}, {len(indexes)} {node_type.name.lower()}s from degree {10**decade}"

@@ -14,8 +14,7 @@ class SamplingBudget(NamedTuple):
     segment_length: int  # Consecutive items of a history that are paired with each other.
     engager_count: int  # Up to this many engagers, an item is not sampled. Samples then grow as a square root.
     window_length: int  # An item's expected engagers that one user reads in the U-U join.
-    window_count: int  # Windows that one user reads.
-    user_term_count: int  # Expected engagers in those windows.
+    user_term_count: int  # Expected engagers in all windows that a user reads. A long history gets more.
 
 
 class ListBudget(NamedTuple):
@@ -43,11 +42,10 @@ SMALL_SAMPLING = SamplingBudget(
     segment_length=1024,
     engager_count=2048,
     window_length=128,
-    window_count=256,
     user_term_count=3072,
 )
 LARGE_SAMPLING = SamplingBudget(
-    history_length=1024, segment_length=64, engager_count=1024, window_length=96, window_count=128, user_term_count=1280
+    history_length=1024, segment_length=64, engager_count=1024, window_length=96, user_term_count=1280
 )
 SMALL_LISTS = ListBudget(
     min_item_edges=300,
@@ -92,7 +90,7 @@ def _scale_limits(budget: Budget, scale: float, *names: str) -> Budget:
 
 def get_sampling_budget(pair_count: int, scale: float = 1.0) -> SamplingBudget:
     budget = _interpolate(SMALL_SAMPLING, LARGE_SAMPLING, pair_count, 3_000_000, 20_000_000)
-    return _scale_limits(budget, scale, "segment_length", "engager_count", "window_count", "user_term_count")
+    return _scale_limits(budget, scale, "segment_length", "engager_count", "user_term_count")
 
 
 def get_list_budget(node_count: int, scale: float = 1.0) -> ListBudget:

@@ -13,6 +13,7 @@ from coengage.graph.weights import LogSummary, compute_user_join_factors
 
 # At least one in this many engagers is in a window, which bounds the readers of each window.
 _MAX_SAMPLING_INTERVAL = 64
+_LONG_HISTORY_LENGTH = 128  # From this length, a user's term limit grows in proportion, like the cost of the I-I join.
 _POOL_FACTOR = 4  # Up to this multiple of `engager_count`, all of an item's engagers are in its windows.
 
 
@@ -37,11 +38,13 @@ def _sample_by_priority(
     priorities: NeighborLists, window_lengths: NDArray[np.uint32], budget: SamplingBudget
 ) -> tuple[NeighborLists, NDArray[np.float32]]:
     """Return each row's highest priorities that fit the budget, and the row's next priority, or 0 if none is left."""
-    ranked = select_top(priorities, budget.window_count + 1)
+    term_limits = (
+        budget.user_term_count * np.diff(priorities.offsets).clip(_LONG_HISTORY_LENGTH) // _LONG_HISTORY_LENGTH
+    )
+    ranked = select_top(priorities, term_limits + 1)
     starts, ends = ranked.offsets[:-1], ranked.offsets[1:]
     term_offsets = compute_offsets(window_lengths[ranked.indexes])
-    lengths = np.searchsorted(term_offsets, term_offsets[starts] + budget.user_term_count) - starts
-    lengths = np.minimum(lengths, budget.window_count)
+    lengths = np.minimum(np.searchsorted(term_offsets, term_offsets[starts] + term_limits), ends) - starts
     thresholds = np.append(ranked.weights, np.float32(0))[np.where(starts + lengths < ends, starts + lengths, -1)]
     return truncate_rows(ranked, lengths), thresholds
 

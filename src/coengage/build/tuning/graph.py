@@ -65,7 +65,7 @@ class ListBlock(NamedTuple):
 
 def get_budgets(sample: ValidationSample) -> tuple[SamplingBudget, ListBudget]:
     offsets, items, *_ = sample.histories
-    sampling = get_sampling_budget(len(items))._replace(window_count=0)  # No U-U edges.
+    sampling = get_sampling_budget(len(items))._replace(user_term_count=0)  # No U-U edges.
     return sampling, get_list_budget(len(offsets) - 1 + sample.item_ids.row_count)
 
 
