@@ -19,18 +19,14 @@ _DISK_BYTES = 3 << 30
 _LOOP_DEVICE_MAJOR = 7
 _EXT4_IOC_SHUTDOWN, _EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 _LAG_ENTRY_COUNT = 6200  # etcd takes a snapshot every 1,000 entries, and keeps 5,000 entries before it.
-_WINDOW_TIMEOUT = 80  # A small database gets a checkpoint every minute.
 _TRANSFER_TIMEOUT = 25
-_VERIFICATION_SECONDS = 35  # From docs/guarantees.md.
 _WINDOWS = {
-    "replay": lambda member: (member / "snap/db").is_symlink(),
-    "checkpoint": lambda member: any(member.glob("*.partial")),
+    "replay": lambda member: any(member.glob("wal/*.tmp")),  # etcd preallocates it when it opens its log.
     "transfer": lambda member: any(member.glob("snap/tmp*")),
     "installation": lambda member: any(member.glob("snap/*.snap.db")),
-    "database_file": lambda member: (member / "snap/db").is_file(),
-    "conversion": lambda member: (member / "snap/db").is_file() and any(member.glob("*.partial")),
+    "conversion": lambda member: any(member.glob("snap/*.partial")),
 }
-_TRANSFER_WINDOWS = ("transfer", "installation", "database_file", "conversion")
+_TRANSFER_WINDOWS = ("transfer", "installation")
 
 window_counts = Counter()
 
@@ -113,25 +109,9 @@ async def crash_in_window(node, generator, window, timeout=_TRANSFER_TIMEOUT):
         yield
 
 
-def crash_during_checkpoint(node, generator):
-    return crash_in_window(node, generator, "checkpoint", _WINDOW_TIMEOUT)
-
-
-@contextlib.asynccontextmanager
-async def cut_power_after_checkpoint(node, generator):
-    """The node has just replaced its checkpoint, and is deleting log files."""
-    await asyncio.to_thread(_pause_in_window, node, "checkpoint", _WINDOW_TIMEOUT)
-    node.send_signal(signal.SIGCONT)
-    while _WINDOWS["checkpoint"](node.data_directory / "etcd/member"):
-        await asyncio.sleep(0.002)
-    await asyncio.sleep(generator.choice([0, 0.01, 0.05]))
-    async with cut_storage_power(node, generator):
-        yield
-
-
 @contextlib.asynccontextmanager
 async def crash_during_replay(node, generator):
-    await node.terminate_process()  # This removes the link that marks the window.
+    await node.terminate_process()  # This removes the file that marks the window.
     node.start_process()
     await asyncio.to_thread(_pause_in_window, node, "replay", _TRANSFER_TIMEOUT)
     node.send_signal(signal.SIGCONT)
@@ -170,10 +150,6 @@ async def _fill_disk_in_window(node, window, timeout):
     path.unlink()
 
 
-def fill_disk_during_checkpoint(node, _generator):
-    return _fill_disk_in_window(node, "checkpoint", _WINDOW_TIMEOUT)
-
-
 @contextlib.asynccontextmanager
 async def fill_disk_during_transfer(node, generator):
     async with _require_transfer(node, generator):
@@ -182,31 +158,14 @@ async def fill_disk_during_transfer(node, generator):
         yield
 
 
-def _damage_checkpoint(node, generator):
-    path = node.data_directory / "etcd/member/checkpoint"
-    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:  # A new member may have none yet.
-        generator.choice(FILE_DAMAGES)(file, path.stat().st_size, generator)
-
-
 @contextlib.asynccontextmanager
-async def damage_stopped_checkpoint(node, generator):
+async def damage_stopped_database(node, generator):
     async with kill_node(node, generator):
-        _damage_checkpoint(node, generator)
+        path = node.data_directory / "etcd/member/snap/db"
+        with path.open("r+b") as file:
+            generator.choice(FILE_DAMAGES)(file, path.stat().st_size, generator)
         yield
 
 
-@contextlib.asynccontextmanager
-async def damage_all_checkpoints(node, generator):
-    """Every running storage node must have rewritten its checkpoint before the power cut."""
-    for peer in node.deployment.get_nodes("storage"):
-        _damage_checkpoint(peer, generator)
-    await asyncio.sleep(_VERIFICATION_SECONDS)
-    async with cut_storage_power(node, generator):
-        yield
-
-
-DISK_FAULTS = (
-    *(cut_power, cut_storage_power, cut_cluster_power, kill_cluster, damage_all_checkpoints),
-    *(crash_during_checkpoint, cut_power_after_checkpoint, crash_during_replay, fill_disk_during_checkpoint),
-)
-REPLICATED_DISK_FAULTS = (*[crash_during_transfer] * 5, *[fill_disk_during_transfer] * 2, damage_stopped_checkpoint)
+DISK_FAULTS = (cut_power, cut_storage_power, cut_cluster_power, kill_cluster, crash_during_replay)
+REPLICATED_DISK_FAULTS = (*[crash_during_transfer] * 3, fill_disk_during_transfer, damage_stopped_database)

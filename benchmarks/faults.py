@@ -26,7 +26,7 @@ from benchmarks.host_faults import (
 from coengage.config import parse_config
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
 from tests.faults.checker import READ_KINDS, check_history, get_statuses
-from tests.faults.cluster_faults import restart_from_old_majority, start_server_alone
+from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, start_server_alone
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
 from tests.faults.history import read_history, select_successes
@@ -47,7 +47,7 @@ ROLES = ("storage", "server", "controller", "worker")
 FAULTS = PROCESS_FAULTS + HOST_FAULTS
 FILE_FAULTS = (overwrite_open_files, truncate_open_files, delete_open_files)
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
-STORAGE_DURATIONS = (*DURATIONS, 27, 40)  # Without a majority, a node stops etcd after 25 s.
+STORAGE_DURATIONS = (*DURATIONS, 10, 10.5, 11, 27)  # Around the exclusion of an absent node.
 
 
 def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS):
@@ -80,7 +80,7 @@ def generate_steps(deployment, generator):
             groups.append([(fault, node) for node in deployment.get_nodes("controller")])
         groups.append([(kill_node, node) for node in deployment.nodes])
         groups.append([(erase_disk, node) for node in deployment.nodes if node.role != "storage"])
-        groups += [[(restart_from_old_majority, choose_node("storage"))]]
+        groups += [[(fault, choose_node("storage"))] for fault in STORAGE_GROUP_FAULTS]
         groups.append([(start_server_alone, choose_node("server"))])
         for faults in generator.sample(groups, len(groups)):
             durations = STORAGE_DURATIONS if all(node.role == "storage" for _, node in faults) else DURATIONS

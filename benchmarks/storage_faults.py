@@ -1,4 +1,4 @@
-"""Checks the guarantees under power cuts, upgrades and faults of etcd's checkpoint. This needs root.
+"""Checks the guarantees under power cuts, upgrades and storage faults. This needs root.
 
 Additional writes make etcd fill a log file in about a minute, and give it a database of tens of megabytes.
 """
@@ -30,14 +30,14 @@ from benchmarks.disk_faults import (
 from benchmarks.faults import NODE_COUNTS, create_isolated_deployment, report_history
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient, Put
-from tests.faults.cluster_faults import restart_from_old_majority
+from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, restart_from_old_majority
 from tests.faults.process_faults import overwrite_open_files, restore_old_disk
-from tests.faults.scenario import RECOVERY_TIMEOUT, Step, run_scenario, wait_for_members, wait_for_recovery
+from tests.faults.scenario import RECOVERY_TIMEOUT, Step, run_scenario, wait_for_members
 from tests.faults.workload import Workload
 
 REPLICATED_FAULTS = (
     *REPLICATED_DISK_FAULTS,
-    *(restore_old_disk, overwrite_open_files, restart_from_old_majority),
+    *(restore_old_disk, overwrite_open_files, *STORAGE_GROUP_FAULTS),
 )
 DURATIONS = (1, 4, 8)
 WARMUP_SECONDS = 150
@@ -58,7 +58,7 @@ async def write_filler(config, revisions):
                 revisions[put.key] = (await etcd.txn([], [put], padding, idempotent=True)).revision
             await asyncio.sleep(_WRITE_INTERVAL)
 
-    async with EtcdClient(config) as etcd, asyncio.TaskGroup() as tasks:
+    async with EtcdClient(config, config.cluster.storage_nodes) as etcd, asyncio.TaskGroup() as tasks:
         writers = [tasks.create_task(write_keys(index)) for index in range(_WRITER_COUNT)]
         yield
         for writer in writers:
@@ -99,38 +99,22 @@ def add_comparison(fault, revisions):
     async def run_fault(node, generator):
         async with fault(node, generator):
             yield
-        await asyncio.wait_for(wait_for_members(node.deployment), RECOVERY_TIMEOUT)
+        await asyncio.wait_for(wait_for_members(node.deployment.get_nodes("storage")), RECOVERY_TIMEOUT)
         await compare_members(node.deployment, revisions)
 
     return run_fault
 
 
-def wait_for_checkpoints(_node, _generator):
+def wait_for_full_log_files(_node, _generator):
     return contextlib.nullcontext()
-
-
-async def _upgrade_nodes(nodes):
-    await asyncio.gather(*(node.terminate_process() for node in nodes))
-    for node in nodes:
-        node.environment = None
-        node.start_process()
-
-
-@contextlib.asynccontextmanager
-async def upgrade_each_node(node, _generator):
-    """Follow docs/operations.md."""
-    get_nodes = node.deployment.get_nodes
-    for peer in get_nodes("storage") + get_nodes("server"):
-        await _upgrade_nodes([peer])
-        await wait_for_recovery(node.deployment)
-        await asyncio.sleep(10)  # Each mix of releases publishes a version.
-    await _upgrade_nodes(get_nodes("controller") + get_nodes("worker"))
-    yield
 
 
 @contextlib.asynccontextmanager
 async def upgrade_stopped_cluster(node, _generator):
-    await _upgrade_nodes(node.deployment.nodes)
+    await asyncio.gather(*(peer.terminate_process() for peer in node.deployment.nodes))
+    for peer in node.deployment.nodes:
+        peer.environment = None
+        peer.start_process()
     yield
 
 
@@ -143,13 +127,15 @@ async def upgrade_between_crashes(node, generator):
         yield
 
 
-UPGRADES = {"rolling": upgrade_each_node, "full-stop": upgrade_stopped_cluster, "crash": upgrade_between_crashes}
+UPGRADES = {"full-stop": upgrade_stopped_cluster, "crash": upgrade_between_crashes}
 
 
 def generate_faults(deployment, pattern, generator):
     storage_count = len(deployment.get_nodes("storage"))
     faults = DISK_FAULTS + (REPLICATED_FAULTS if storage_count > 1 else ())
-    if storage_count > 3 or not deployment.get_nodes("server"):  # These need a majority of two, and servers.
+    if not deployment.get_nodes("server"):
+        faults = [fault for fault in faults if fault not in STORAGE_GROUP_FAULTS]
+    if storage_count > 3:  # This fault needs a majority of two.
         faults = [fault for fault in faults if fault is not restart_from_old_majority]
     while True:
         yield from (fault for fault in generator.sample(faults, len(faults)) if re.search(pattern, fault.__name__))
@@ -192,7 +178,7 @@ def main(output_directory, fault_count, fault_pattern, storage_count, upgrade, i
         faults.insert(0, UPGRADES[upgrade[0]])
         for node in deployment.nodes:
             node.environment = os.environ | {"PYTHONPATH": upgrade[1]}
-    steps = [Step([(wait_for_checkpoints, storage_nodes[0])], WARMUP_SECONDS)]
+    steps = [Step([(wait_for_full_log_files, storage_nodes[0])], WARMUP_SECONDS)]
     steps += [
         Step([(add_comparison(fault, revisions), generator.choice(storage_nodes))], generator.choice(DURATIONS))
         for fault in faults

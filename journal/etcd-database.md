@@ -1,5 +1,7 @@
 # etcd's database in memory
 
+Release 0.5.0 [went back to an unmodified etcd](stock-etcd.md). This design and its experiment are in c804958.
+
 **Problem.** etcd maps its bbolt file and trusts every byte. When the [promise check](promise-check.md) overwrote that file
 under a running member, clients got corrupt values three times. They did not parse, so the symptom was a 500. A direct test
 on 0.3.0 gives the real danger: after `new value` is replaced in the files, a linearizable read returns `bad value`.

@@ -1,5 +1,7 @@
 # Recovering an etcd member with an old disk
 
+Release 0.5.0 [replaced](storage-recovery.md) the witnesses, forks and salvage below. Their code and `benchmarks.old_disk` are in c804958.
+
 **Problem.** A and B commit a write while C is down. A returns with an older disk, and B is down. A and C are a majority,
 elect a leader with a higher term, and later overwrite B's log. etcd can't tell A's start from a normal restart.
 

@@ -1,7 +1,6 @@
 import asyncio
 import shutil
 import signal
-from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -9,8 +8,8 @@ import pytest
 from coengage.config import load_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
-from coengage.roles.storage import etcd_member
-from coengage.roles.storage.etcd_member import EtcdMember
+from coengage.roles.storage import etcd_disk
+from coengage.roles.storage.node import run_node
 from tests.support.cluster_storage import StorageCluster
 
 
@@ -18,16 +17,16 @@ async def test_member_keeps_its_data_after_a_crash_on_a_full_disk(tmp_path, monk
     with StorageCluster(tmp_path) as cluster:
         cluster.kill_node(0)
         config = load_config(next(tmp_path.rglob("storage-0.toml")))
-        async with EtcdClient(config) as client, EtcdClient(config, [config.node.address]) as own_member:
+        async with EtcdClient(config, [config.node.address]) as own_member:
 
             async def read_member_id(timeout=60):
                 return (await own_member.call("maintenance/status", {}, timeout=timeout))["header"]["member_id"]
 
             async with asyncio.TaskGroup() as tasks:
-                member_task = tasks.create_task(EtcdMember(config, client, Mock()).run())
+                member_task = tasks.create_task(run_node(config))
                 member_id = await read_member_id()
                 with monkeypatch.context() as patch:
-                    patch.setattr(etcd_member, "_MIN_FREE_BYTES", shutil.disk_usage(tmp_path).total)
+                    patch.setattr(etcd_disk, "MIN_FREE_BYTES", shutil.disk_usage(tmp_path).total)
                     (process,) = (
                         child
                         for child in psutil.Process().children()

@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 
-from tests.faults.process_faults import erase_disk, kill_node, restore_snapshot, save_snapshot
+from coengage.roles.storage.etcd_disk import EtcdDisk
+from tests.faults.process_faults import erase_disk, kill_node, pause_node, restore_snapshot, save_snapshot
+from tests.faults.scenario import RECOVERY_TIMEOUT, wait_for_members, wait_for_status
+from tests.support.cluster import run_cli
 
 _LAG_SECONDS = 6
-_ABSENCE_SECONDS = 55
+_ABSENCE_SECONDS = 40
 _START_SECONDS = 10
 
 
@@ -14,7 +17,7 @@ _START_SECONDS = 10
 async def restart_from_old_majority(node, generator):
     """Restart all nodes, `node` with an old disk. The only storage node that has the last writes starts late."""
     deployment = node.deployment
-    lagging_node, absent_node = generator.sample([peer for peer in deployment.get_nodes("storage") if peer != node], 2)
+    lagging_node, absent_node = generator.sample(_get_other_storage_nodes(node), 2)
     await save_snapshot(node, generator)
     async with contextlib.AsyncExitStack() as late_restart:
         async with contextlib.AsyncExitStack() as restarts:
@@ -29,6 +32,57 @@ async def restart_from_old_majority(node, generator):
                     await restarts.enter_async_context(fault(peer, generator))
         await asyncio.sleep(_ABSENCE_SECONDS)
         yield
+
+
+def _get_other_storage_nodes(node):
+    return [peer for peer in node.deployment.get_nodes("storage") if peer != node]
+
+
+@contextlib.asynccontextmanager
+async def restart_after_exclusion(node, generator):
+    """While `node` is excluded, the other storage nodes must resume after a restart without an operator."""
+    peers = _get_other_storage_nodes(node)
+    async with generator.choice([kill_node, pause_node])(node, generator), asyncio.timeout(RECOVERY_TIMEOUT):
+        while not any(EtcdDisk(peer.config).record.excluded for peer in peers):
+            await asyncio.sleep(0.1)
+        async with contextlib.AsyncExitStack() as restarts:
+            for peer in generator.sample(peers, generator.randint(1, len(peers))):
+                await restarts.enter_async_context(kill_node(peer, generator))
+        await wait_for_members(peers)
+        yield
+
+
+@contextlib.asynccontextmanager
+async def recover_without_node(node, generator):
+    """All storage nodes crash, and an operator gives up `node`. The other disks are intact, so no write may be lost."""
+    peers = _get_other_storage_nodes(node)
+    async with kill_node(node, generator), asyncio.timeout(RECOVERY_TIMEOUT):
+        async with contextlib.AsyncExitStack() as restarts:
+            for peer in peers:
+                await restarts.enter_async_context(kill_node(peer, generator))
+        arguments = "recover", "--without", node.name, "--config", node.config_path
+        while (await asyncio.to_thread(run_cli, *arguments)).returncode:
+            await asyncio.sleep(1)
+        await wait_for_members(peers)
+        yield
+
+
+@contextlib.asynccontextmanager
+async def replace_disks_in_turn(node, generator):
+    """Erase each storage disk as soon as the status shows the condition of docs/operations.md for the previous one."""
+
+    def is_log_replicated(status):
+        states = {peer["state"] for peer in status["nodes"] if peer["role"] == "storage"}
+        return states == {"up"} and status["log"] and set(status["log"]["missing_segment_counts"].values()) == {0}
+
+    for peer in (node, *_get_other_storage_nodes(node)):
+        async with erase_disk(peer, generator):
+            pass
+        await wait_for_status(node.deployment, node.deployment.endpoints[:1], is_log_replicated)
+    yield
+
+
+STORAGE_GROUP_FAULTS = (restart_from_old_majority, restart_after_exclusion, recover_without_node, replace_disks_in_turn)
 
 
 @contextlib.asynccontextmanager

@@ -21,7 +21,7 @@ class Node:
     def __init__(self, deployment, config_path, log_directory):
         self.deployment = deployment
         self.name, self.role = config_path.stem, config_path.stem.partition("-")[0]
-        self.config = load_config(config_path)
+        self.config_path, self.config = config_path, load_config(config_path)
         self.host, self.data_directory = self.config.node.host, self.config.node.data_directory
         self.command = [*_COMMAND, "node", self.role, "--config", config_path, "--supervised"]
         self.process = self.environment = None

@@ -45,20 +45,24 @@ def _is_healthy(status, node_count):
     )
 
 
-async def wait_for_recovery(deployment):
+async def wait_for_status(deployment, endpoints, predicate):
     async with asyncio.timeout(RECOVERY_TIMEOUT), create_session(deployment.api_key) as session:
-        for endpoint in deployment.endpoints:
+        for endpoint in endpoints:
             while True:
                 with contextlib.suppress(aiohttp.ClientError):
                     async with session.get(f"{endpoint}/v1/status", raise_for_status=True) as response:
-                        if _is_healthy(await response.json(), len(deployment.nodes)):
+                        if predicate(await response.json()):
                             break
                 await asyncio.sleep(0.25)
-        await wait_for_members(deployment)
 
 
-async def wait_for_members(deployment):
-    for node in deployment.get_nodes("storage"):  # Only a voting member answers a linearizable read.
+async def wait_for_recovery(deployment):
+    await wait_for_status(deployment, deployment.endpoints, lambda status: _is_healthy(status, len(deployment.nodes)))
+    await asyncio.wait_for(wait_for_members(deployment.get_nodes("storage")), RECOVERY_TIMEOUT)
+
+
+async def wait_for_members(nodes):
+    for node in nodes:  # Only a voting member answers a linearizable read.
         async with EtcdClient(node.config, [node.config.node.address]) as member:
             while True:
                 with contextlib.suppress(UnavailableError):

@@ -20,7 +20,6 @@ BUILD_TIMEOUT = 600  # The first build compiles kernels.
 _RETRY_DELAY = 0.1
 _HEDGE_DELAY = 0.4
 _MAX_RECORDER_LAG = 0.1
-_MIN_DELETION_DELAY = 0.3  # A deletion is ordered only after writes that a server has read this much earlier.
 _RECOMMENDATIONS = "/v1/recommendations"
 
 
@@ -139,7 +138,6 @@ class Workload:
         """Prefer a batch with an abandoned attempt, which must not restore the user."""
         if batches := self._retried_batches or self._deletable_batches:
             batches.remove(batch := self._choose_recent(batches))
-            await asyncio.sleep(_MIN_DELETION_DELAY)
             await self._write_until_saved(
                 "delete", batch, "/v1/users/delete", {"user_ids": [dataset.get_batch_user(batch)]}
             )

@@ -1,6 +1,5 @@
 import asyncio
 import functools
-import shutil
 
 import pytest
 
@@ -171,23 +170,3 @@ async def test_paused_node_does_not_stop_compaction(storage_cluster):
         with pytest.raises(UnavailableError, match="TimeoutError"):
             await asyncio.wait_for(request_merge(log.config, log.addresses[1], request), 14)
         assert (await request_merge(log.config, log.addresses[2], request)).row_count == 100
-
-
-async def test_log_survives_the_loss_of_each_disk_in_turn(storage_cluster):
-    async with open_log(storage_cluster.config) as log, start_maintenance(log):
-
-        async def is_fully_replicated():
-            names = {segment.name for segment in (await read_catalog(log.etcd)).segments}
-            status = await read_log_status(log.etcd)
-            has_all_files = all(names <= listing.keys() for listing in (await log.list_files()).values())
-            return has_all_files and status and set(status.missing_segment_counts.values()) == {0}
-
-        for index in range(3):
-            await log.append_events(100)
-            storage_cluster.kill_node(index)
-            shutil.rmtree(storage_cluster.get_data_directory(index) / "files")
-            await log.append_events(100)
-            storage_cluster.start_node(index)
-            await asyncio.to_thread(storage_cluster.wait_until_ready)
-            await wait_until_async(is_fully_replicated, "the repair")
-        assert await log.read_all_rows() == log.get_expected_rows()

@@ -1,6 +1,5 @@
 """Real storage node processes that a test starts, kills and pauses."""
 
-import functools
 import shutil
 import signal
 import socket
@@ -11,9 +10,11 @@ from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
 from coengage.config import parse_config
 from coengage.config.cluster import PORTS_PER_NODE
-from coengage.core.directory_owner import read_owner
 from coengage.etcd.client import EtcdClient
+from coengage.log.status import read_storage_health
 from coengage.roles.storage.etcd_binary import find_etcd
+from coengage.roles.storage.etcd_disk import EtcdDisk
+from coengage.transport.files.client import FileClient
 from tests.support.etcd import run_coroutine
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
@@ -76,21 +77,54 @@ class StorageCluster:
         node = self.nodes[index].config.node
         wait_until(is_listening, f"the port of {node.name}", 60)
 
-    def wait_for_checkpoint(self, index, value):
-        path = self.get_data_directory(index) / "etcd/member/checkpoint"
-        wait_until(lambda: path.exists() and value in path.read_bytes(), f"a checkpoint with {value=}", 60)
+    def count_log_entries(self, text, indexes=None):
+        return sum(self.nodes[index].log_path.read_text().count(text) for index in indexes or range(len(self.nodes)))
+
+    def read_health(self, index):
+        async def read_node_health():
+            async with FileClient(self.config) as files:
+                return (await read_storage_health(files, {address: 5}))[address]
+
+        address = self.config.cluster.storage_nodes[index]
+        return run_coroutine(read_node_health())
+
+    def wait_for_health(self, index, predicate, description):
+        def is_satisfied():
+            for node in self.nodes:
+                assert node.process.poll() != 1, node.log_path.read_text()[-3000:]
+            return (health := self.read_health(index)) and predicate(health)
+
+        wait_until(is_satisfied, description, 90)
+
+    def wait_for_outage(self, index, awaited_name):
+        self.wait_for_health(
+            index, lambda health: awaited_name in (health.outage_reason or ""), f"the wait for {awaited_name}"
+        )
+
+    def wait_for_exclusion(self, excluded_indexes):
+        def is_known_everywhere():
+            nodes = (node for index, node in enumerate(self.nodes) if index not in excluded_indexes)
+            return all(EtcdDisk(node.config).record.excluded == set(excluded_indexes) for node in nodes)
+
+        wait_until(is_known_everywhere, f"the exclusion of {excluded_indexes}", 90)
+
+    def restart_nodes(self, indexes):
+        for index in indexes:
+            self.kill_node(index)
+        for index in indexes:
+            self.start_node(index)
 
     def wait_until_ready(self):
-        """Wait until the etcd member of every started node answers linearizable reads."""
+        """Wait until every started node has caught up, and its member answers linearizable reads."""
 
-        async def read_from_all_members():
-            for node in self.nodes:
-                if node.process.poll() != -signal.SIGKILL:
-                    async with EtcdClient(self.config, [node.config.node.address]) as member:
-                        await member.get("/", timeout=90)
-                    wait_until(functools.partial(read_owner, node.config.node.data_directory), "the cluster ID")
+        async def read_from_member(index):
+            async with connect_to_member(self, index) as member:
+                await member.get("/", timeout=90)
 
-        run_coroutine(read_from_all_members())
+        for index, node in enumerate(self.nodes):
+            if node.process.poll() != -signal.SIGKILL:
+                self.wait_for_health(index, lambda health: not health.pending_step, f"the catch-up of node {index}")
+                run_coroutine(read_from_member(index))
 
 
 def connect_to_member(cluster, index):

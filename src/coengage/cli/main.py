@@ -27,6 +27,7 @@ COMMANDS = {
     "export": ("export", "Write edges, records, embeddings and codes as Parquet."),
     "backup": ("backup", "Copy the event log to a directory or S3."),
     "restore": ("restore", "Load a backup into a new cluster."),
+    "recover": ("recover", "Give up a storage node that the cluster waits for."),
     "evaluate": ("evaluate", "Measure recall and NDCG without a cluster."),
     "generate": ("generate", "Write a synthetic event log."),
     "plan": ("plan", "Estimate the machines and disk that a workload needs."),

@@ -24,6 +24,7 @@ from coengage.config import load_config
 from coengage.config.cluster import Role
 from coengage.config.usage import describe_unused_settings
 from coengage.core.directory_owner import lock_directory
+from coengage.core.identity import process_membership
 from coengage.core.logging import configure_logging
 from coengage.etcd.membership import leave_cluster
 from coengage.transport.security import check_credentials
@@ -64,9 +65,11 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
             run_node = importlib.import_module(_ROLE_MODULES[role]).run_node
             if role == "server":
                 run_node = functools.partial(run_node, config_path=config_path)
-            uvloop.run(_run_until_signal(run_member(config, role, run_node)))
+            is_restart = uvloop.run(_run_until_signal(run_member(config, role, run_node)))
         except ExceptionGroup as group:
             raise _get_first_error(group) from group
+        if is_restart:
+            os.execv(sys.executable, sys.orig_argv)
         if role != "storage":  # The cluster needs every storage node, so a stopped one is listed as down.
             uvloop.run(leave_cluster(config))
 
@@ -83,20 +86,32 @@ def _exit_with_supervisor() -> None:
     os.killpg(os.getpid(), signal.SIGKILL)
 
 
-async def _run_until_signal(node: Coroutine[Any, Any, None]) -> None:
-    task = asyncio.create_task(node)
+async def _run_until_signal(node: Coroutine[Any, Any, None]) -> bool:
+    """Return whether the node has stopped in order to restart."""
+    task, restart_request = (
+        asyncio.create_task(node),
+        asyncio.create_task(process_membership.is_restart_requested.wait()),
+    )
     forced_exit = threading.Timer(SHUTDOWN_TIMEOUT, os._exit, [1])
     forced_exit.daemon = True
+    has_received_signal = False
 
     def request_shutdown() -> None:
         if not forced_exit.is_alive():
             forced_exit.start()
             task.cancel()
 
+    def handle_signal() -> None:
+        nonlocal has_received_signal
+        has_received_signal = True
+        request_shutdown()
+
+    restart_request.add_done_callback(lambda request: None if request.cancelled() else request_shutdown())
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(signal_number, request_shutdown)
+        asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal)
     with contextlib.suppress(asyncio.CancelledError):
         await task
+    return restart_request.done() and not has_received_signal
 
 
 def _get_first_error(error: Exception) -> Exception:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from coengage.core.errors import UnavailableError
@@ -33,6 +33,8 @@ class ProcessMembership:
 
     identity: ClusterIdentity = UNKNOWN_IDENTITY
     is_joining: bool = False  # No quorum has confirmed yet that the node's directories belong to its cluster.
+    # After `coengage recover`, the process's offsets and versions may belong to writes that the cluster has given up.
+    is_restart_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
     async def wait_until_joined(self, timeout: float = math.inf) -> None:
         deadline = time.monotonic() + timeout

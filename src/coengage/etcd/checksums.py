@@ -5,6 +5,7 @@ import xxhash
 # Format version 1. No value of an earlier release starts with 0xC1: UTF-8, MessagePack and zlib headers exclude it.
 _MARKER = b"\xc1ce\x01"
 _HEADER_SIZE = len(_MARKER) + 8
+CHECKSUM_FAILURE = "fails its checksum"
 
 
 class DamagedValueError(Exception):
@@ -25,5 +26,5 @@ def verify_checksum(key: bytes, stored_value: bytes, *, is_required: bool) -> by
         return stored_value
     header, value = stored_value[:_HEADER_SIZE], stored_value[_HEADER_SIZE:]
     if header != _compute_header(key, value):
-        raise DamagedValueError(f"the value of {key!r} fails its checksum")
+        raise DamagedValueError(f"the value of {key!r} {CHECKSUM_FAILURE}")
     return value

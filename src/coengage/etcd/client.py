@@ -73,6 +73,7 @@ class EtcdClient(EtcdGateway):
         self._is_member_probe = len(addresses) == 1
         self._reads_stalled_until = 0.0
         self._cluster_id = ""
+        self._cluster_id_revision = 0  # `coengage recover` changes it.
         self._checksum_revision = math.inf  # The cluster record's revision. Older values may lack a checksum.
 
     async def read_cluster_id(self, timeout: float = DEFAULT_TIMEOUT) -> str:
@@ -80,13 +81,14 @@ class EtcdClient(EtcdGateway):
         if self._checksum_revision == math.inf:
             await process_membership.wait_until_joined(timeout)
             self._cluster_id = self._cluster_id or process_membership.identity.cluster_id
-            result = await self._read([], [Range(CLUSTER_RECORD_KEY)], [], timeout)
+            result = await self._read([], [Range(CLUSTER_RECORD_KEY), Range(CLUSTER_ID_KEY)], [], timeout)
             if not (items := result.ranges[0].items):
                 raise UnavailableError("no majority of the storage nodes has agreed on cluster.storage_nodes yet")
             record = msgspec.json.decode(items[0].value, type=ClusterRecord)
             check_storage_list(self._config, record.storage_nodes, "the cluster")
             _check_cluster_id(record.identity.cluster_id, self._cluster_id)
             self._cluster_id, self._checksum_revision = record.identity.cluster_id, items[0].create_revision
+            self._cluster_id_revision = sum(item.mod_revision for item in result.ranges[1].items)
         return self._cluster_id
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
@@ -197,6 +199,8 @@ class EtcdClient(EtcdGateway):
         if cluster_id := self._cluster_id:
             compares = [Compare(CLUSTER_ID_KEY, "value", "==", cluster_id.encode()), *compares]
             failure = [*failure, Range(CLUSTER_ID_KEY)]
+        if id_revision := self._cluster_id_revision:
+            compares = [Compare(CLUSTER_ID_KEY, "mod_revision", "==", id_revision), *compares]
 
         def decode_response(response: Message) -> TxnResult:
             result = decode_txn(response, success, failure, self._checksum_revision)
@@ -204,6 +208,11 @@ class EtcdClient(EtcdGateway):
                 if not (items := result.ranges.pop().items):
                     raise DamagedValueError(f"{CLUSTER_ID_KEY} is missing")
                 _check_cluster_id(items[0].value.decode(), cluster_id)
+                if id_revision and items[0].mod_revision != id_revision:
+                    process_membership.is_restart_requested.set()
+                    raise UnknownOutcomeError(
+                        "`coengage recover` has run since this process connected: it must restart"
+                    )
             return result
 
         request = {

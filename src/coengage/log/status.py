@@ -1,11 +1,17 @@
-"""The log's size and redundancy, as the leading controller last saw them."""
+"""The log's size and redundancy, as the storage nodes and the leading controller measure them."""
 
-from dataclasses import dataclass
+import asyncio
+import contextlib
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import msgspec
 
+from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
+from coengage.log.catalog import Catalog
+from coengage.transport.files.client import FileClient
 
 STATUS_KEY = "/log/status"
 
@@ -22,12 +28,54 @@ class LogStatus:
     segment_count: int
     row_count: int
     byte_count: int  # Of one copy.
-    missing_segment_counts: dict[str, int | None]  # By storage node address. None: it did not answer.
+    missing_segment_counts: dict[str, int | None]  # By storage node address. None: no current measurement.
     unmerged_byte_count: int = 0
     erasure: ErasureStatus | None = None
     format_version: Literal[1] = 1
 
 
+@dataclass(frozen=True)
+class StorageHealth:
+    """One storage node's answer. It needs no quorum, and is never stored."""
+
+    name: str
+    pending_step: str | None  # What the node must do before it is up.
+    outage_reason: str | None  # Names the nodes without which the cluster forms no quorum.
+    log: LogStatus | None
+    missing_segment_count: int | None
+
+
+def summarize_catalog(catalog: Catalog) -> LogStatus:
+    return LogStatus(
+        segment_count=len(catalog.segments),
+        row_count=sum(segment.row_count for segment in catalog.event_segments),
+        byte_count=sum(segment.size for segment in catalog.segments),
+        unmerged_byte_count=sum(segment.size for segment in catalog.segments if not segment.is_merged),
+        missing_segment_counts={},
+    )
+
+
+async def read_storage_health(files: FileClient, timeouts: Mapping[str, float]) -> dict[str, StorageHealth | None]:
+    """Return each node's health by address, or None if the node does not answer within its timeout."""
+
+    async def read_health(address: str) -> StorageHealth | None:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(timeouts[address]):
+                return msgspec.convert(await files.read_health(address), StorageHealth)
+        return None
+
+    return dict(zip(timeouts, await asyncio.gather(*map(read_health, timeouts)), strict=True))
+
+
+def combine_log_status(health: Mapping[str, StorageHealth | None], stored: LogStatus | None) -> LogStatus | None:
+    """Return the storage nodes' current figures, with the erasure status of the controller's `stored` status."""
+    if (log := next((node.log for node in health.values() if node and node.log), None)) is None:
+        return None
+    missing_counts = {address: node.missing_segment_count if node else None for address, node in health.items()}
+    return replace(log, missing_segment_counts=missing_counts, erasure=stored.erasure if stored else None)
+
+
 async def read_log_status(etcd: EtcdClient) -> LogStatus | None:
+    """Return the status of the controller's last pass."""
     item = await etcd.get(STATUS_KEY)
     return msgspec.json.decode(item.value, type=LogStatus) if item else None

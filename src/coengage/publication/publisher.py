@@ -41,7 +41,6 @@ class Publisher:
 
     def __init__(self) -> None:
         self.is_shard_lost = False  # Servers fail to load a shard of the current graph, so only a build helps.
-        self.min_version = 0  # Clients may have seen it before the storage nodes continued from an old disk.
         self._snapshot = Snapshot()
         self._servers: dict[str, ServerReport] = {}
         self._now = 0.0
@@ -127,7 +126,7 @@ class Publisher:
         current, candidate = publication.current, publication.candidate
         if proposal:
             graph = proposal.graph
-        elif current and (current.version < self.min_version or self._needs_reassignment(current)):
+        elif current and self._needs_reassignment(current):
             graph = current.graph
         else:
             return _drop_candidate(publication)
@@ -151,7 +150,7 @@ class Publisher:
         previous = publication.previous
         template = previous if previous and previous.graph == graph else publication.current
         assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
-        candidate = VersionRecord(max(publication.last_version + 1, self.min_version + 1), graph, assignments)
+        candidate = VersionRecord(publication.last_version + 1, graph, assignments)
         return replace(publication, candidate=candidate, switching=False, last_version=candidate.version)
 
     def _find_rejection(self, version: int, groups: list[list[Holding]]) -> str | None:

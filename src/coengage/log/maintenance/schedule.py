@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from typing import NoReturn
 
 import msgspec
@@ -12,13 +13,12 @@ import structlog
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
-from coengage.log.catalog import Catalog
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
-from coengage.log.maintenance.repair import SECONDS_PER_SEGMENT, NodeRepairer, find_missing_segments, list_segment_files
-from coengage.log.status import STATUS_KEY, ErasureStatus, LogStatus
+from coengage.log.maintenance.listing import SECONDS_PER_SEGMENT, list_segment_files
+from coengage.log.status import STATUS_KEY, LogStatus, summarize_catalog
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
@@ -32,7 +32,7 @@ logger = structlog.get_logger(__name__)
 async def run_maintenance(
     config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, get_retained_offset: Callable[[], int]
 ) -> NoReturn:
-    """Compact, collect and repair until cancelled.
+    """Compact and collect garbage until cancelled.
 
     `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
     """
@@ -51,7 +51,7 @@ async def _log_failure(step: Awaitable[None]) -> None:
 
 
 class _Maintenance:
-    """A pass reads the listings and the catalog once. Compaction and repairs continue across passes."""
+    """A pass reads the listings and the catalog once. Compaction continues across passes."""
 
     def __init__(
         self, config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, tasks: asyncio.TaskGroup
@@ -61,21 +61,19 @@ class _Maintenance:
         self._compactor = Compactor(config, etcd, fence, ClusterClock(config, files))
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
         self._erasure_monitor = ErasureMonitor(config, etcd, files, fence)
-        self._repairers = {address: NodeRepairer(files, self._addresses, address) for address in self._addresses}
-        self._repair_tasks: dict[str, asyncio.Task[None]] = {}
         self._compaction_task: asyncio.Task[None] | None = None
         self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
-        self._previous_names: set[str] | None = None
+        self._segment_count = 0
         self._status: LogStatus | None = None
 
     def get_pass_interval(self) -> float:
         has_backlog = self._status is not None and self._status.unmerged_byte_count > 2 * MAX_MERGED_BYTES
-        catalog_seconds = SECONDS_PER_SEGMENT * len(self._previous_names or ())
+        catalog_seconds = SECONDS_PER_SEGMENT * self._segment_count
         return (_BACKLOG_PASS_INTERVAL if has_backlog else PASS_INTERVAL) + catalog_seconds
 
     async def run_pass(self, retained_offset: int) -> None:
         is_compacting = self._compaction_task and not self._compaction_task.done()
-        listings = await list_segment_files(self._files, self._addresses, len(self._previous_names or ()))
+        listings = await list_segment_files(self._files, self._addresses, self._segment_count)
         catalog = await self._collector.collect_garbage(listings)
         if not is_compacting:
             # Segments that are newer than the previous pass stay unmerged, because tailers are reading them.
@@ -88,33 +86,12 @@ class _Maintenance:
             )
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
         self._past_revisions.append(catalog.revision)
-        missing_counts, erasure = self._start_repairs(catalog, listings), None
+        self._segment_count, erasure = len(catalog.segments), None
         with contextlib.suppress(UnavailableError):  # An unreadable segment must not hide the rest of the status.
             erasure = await self._erasure_monitor.measure_erasure(catalog, listings)
-        await self._publish_status(catalog, missing_counts, erasure)
+        await self._publish_status(replace(summarize_catalog(catalog), erasure=erasure))
 
-    def _start_repairs(self, catalog: Catalog, listings: dict[str, dict[str, int]]) -> dict[str, int]:
-        """Return the number of segments that each listed node lacks."""
-        # A segment that is new in this catalog may have been written after the listing.
-        previous_names, self._previous_names = self._previous_names, {segment.name for segment in catalog.segments}
-        segments = [segment for segment in catalog.segments if previous_names is None or segment.name in previous_names]
-        for address, listing in listings.items():
-            if address not in self._repair_tasks or self._repair_tasks[address].done():
-                repair = self._repairers[address].repair_copies(segments, listing)
-                self._repair_tasks[address] = self._tasks.create_task(repair)
-        return {address: len(find_missing_segments(segments, listing)) for address, listing in listings.items()}
-
-    async def _publish_status(
-        self, catalog: Catalog, missing_counts: dict[str, int], erasure: ErasureStatus | None
-    ) -> None:
-        status = LogStatus(
-            segment_count=len(catalog.segments),
-            row_count=sum(segment.row_count for segment in catalog.event_segments),
-            byte_count=sum(segment.size for segment in catalog.segments),
-            unmerged_byte_count=sum(segment.size for segment in catalog.segments if not segment.is_merged),
-            missing_segment_counts={address: missing_counts.get(address) for address in self._addresses},
-            erasure=erasure,
-        )
+    async def _publish_status(self, status: LogStatus) -> None:
         if status != self._status:
             await self._etcd.txn([self._fence], [Put(STATUS_KEY, msgspec.json.encode(status))], idempotent=True)
             self._status = status

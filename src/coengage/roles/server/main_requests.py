@@ -5,10 +5,10 @@ Bodies cross the control channel one chunk per call, so that a large one delays 
 
 import itertools
 from collections import defaultdict, deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from dataclasses import replace
 
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import OverloadError, UnavailableError
 from coengage.roles.server.control_channel import ControlChannel, Handlers
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import CHUNK_SIZE, convert_error, encode_error_response
@@ -43,8 +43,11 @@ class MainProcessClient:
 class MainProcessService:
     """Answers the calls of one MainProcessClient."""
 
-    def __init__(self, routes: RouteTable, context: object) -> None:
-        self._routes, self._context = routes, context
+    def __init__(
+        self, routes: RouteTable, context: object, find_cause: Callable[[], Awaitable[str | None]] | None = None
+    ) -> None:
+        """`find_cause` follows an API route's UnavailableError, and may return a better message."""
+        self._routes, self._context, self._find_cause = routes, context, find_cause
         self._bodies: dict[int, bytearray] = defaultdict(bytearray)
         self._responses: dict[int, deque[bytes]] = {}
         methods = self.append_body, self.handle_request, self.read_response, self.discard_request
@@ -57,11 +60,20 @@ class MainProcessService:
         try:
             await self.append_body(request_id, request.body)
             request.body = self._bodies.pop(request_id)
-            chunks = await self._routes.get_route(request).run_handler(self._context, request)
+            chunks = await self._run_handler(request)
         except Exception as error:
             chunks = [encode_error_response(convert_error(error))]
         self._responses[request_id] = deque(chunks)
         return await self.read_response(request_id)
+
+    async def _run_handler(self, request: HttpRequest) -> list[bytes]:
+        try:
+            return await self._routes.get_route(request).run_handler(self._context, request)
+        except UnavailableError as error:
+            is_explained = request.path.startswith("/v1/") and not isinstance(error, OverloadError)
+            if is_explained and self._find_cause and (cause := await self._find_cause()):
+                raise UnavailableError(cause) from error
+            raise
 
     async def read_response(self, request_id: int) -> tuple[bytes, bool]:
         """Return the next chunk, and whether more follow."""

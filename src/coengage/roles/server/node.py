@@ -18,6 +18,7 @@ from coengage.roles.server.app.page_routes import create_traffic_route
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
 from coengage.roles.server.context import ServerContext
+from coengage.roles.server.control_channel import Handlers
 from coengage.roles.server.failover import FAILOVER_PORT_OFFSET
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import create_public_tls_context
@@ -33,6 +34,7 @@ from coengage.roles.server.retriever import Retriever
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.service import SHARD_PORT_OFFSET
 from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.storage_outage import StorageOutageCheck
 from coengage.roles.server.versions.agent import VersionAgent
 from coengage.roles.server.versions.graph_host import GraphHost
 from coengage.roles.server.versions.state import SharedServingState
@@ -84,7 +86,19 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         file_service.application.add_routes([create_traffic_route(context)])
         await stack.enter_async_context(file_service)
         routes = RouteTable(ROUTES)
-        tasks.create_task(pool.run(lambda: {"confirm": agent.confirm, **MainProcessService(routes, context).handlers}))
+        outage_check = StorageOutageCheck(config.cluster, files)
+
+        async def confirm_version() -> bool | str:
+            """Return True, or the cause of a storage outage, or False."""
+            return await agent.confirm() or await outage_check.find_cause() or False
+
+        def create_handlers() -> Handlers:
+            return {
+                "confirm": confirm_version,
+                **MainProcessService(routes, context, outage_check.find_cause).handlers,
+            }
+
+        tasks.create_task(pool.run(create_handlers))
         tasks.create_task(reload_on_signal(config_path, config.security, pool))
         registration = Registration(etcd, config, "server", pool.get_fault)
         tasks.create_task(registration.run())

@@ -16,6 +16,7 @@ import uvloop
 
 from coengage.config import Config
 from coengage.config.cluster import SecurityConfig
+from coengage.core.errors import UnavailableError
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
@@ -160,7 +161,9 @@ class RequestProcess:
     async def _confirm_version(self) -> bool:
         call = self.channel.call("confirm")
         await asyncio.wait([call], timeout=_CONFIRM_TIMEOUT)
-        return call.done() and call.result()
+        if isinstance(result := call.done() and call.result(), str):
+            raise UnavailableError(result)
+        return bool(result)
 
     async def _serve_client(self, connection: socket.socket) -> None:
         await asyncio.get_running_loop().connect_accepted_socket(

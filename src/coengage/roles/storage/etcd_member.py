@@ -1,141 +1,200 @@
-"""Admits a storage node's etcd member to the quorum, and recovers it from an old, empty or corrupt disk."""
+"""Executes the decisions of admission.py: starts a storage node's etcd member whenever that is safe."""
 
 import asyncio
-import contextlib
 import datetime
-import shutil
-import time
+import math
+import random
+from collections.abc import Sequence
+from typing import NoReturn
 
-import aiohttp
-import msgspec
 import structlog
-from aiohttp import web
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import create_directory
-from coengage.etcd.client import EtcdClient
-from coengage.roles.storage.etcd_admission import (
-    MemberState,
-    get_wait_reason,
-    is_cluster_empty,
-)
+from coengage.core.tasks import run_isolated, wait_for_event
+from coengage.roles.storage import migration
+from coengage.roles.storage.admission import Action, Decision, Observation, decide_action, plan_recovery
+from coengage.roles.storage.etcd_admin import EtcdAdmin
+from coengage.roles.storage.etcd_binary import select_member_etcd
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_process import StartMode, check_etcd_ports, get_etcd_directory
-from coengage.roles.storage.etcd_roster import EtcdRoster
-from coengage.roles.storage.etcd_supervisor import EtcdSupervisor, KilledError
-from coengage.roles.storage.etcd_wal import read_log_position
-from coengage.transport.peer_session import create_peer_session
+from coengage.roles.storage.etcd_process import StartMode, check_etcd_ports
+from coengage.roles.storage.etcd_supervisor import EtcdSupervisor, MemberStoppedError
+from coengage.roles.storage.etcd_wal import read_member_id
+from coengage.roles.storage.peers import PeerReport, StoragePeers
+from coengage.roles.storage.recovery import check_recovery
+from coengage.roles.storage.segment_repair import SegmentRepairer
+from coengage.roles.storage.voters import VoterRecord
 
-STATE_PATH = "/etcd/state"
-
-_POLL_INTERVAL = 0.1
-_STATE_TIMEOUT = 1.0
-_CRASH_BACKOFF = 10.0  # Longer than the grace period, so that the peers start without a crashing member.
-_RETRY_INTERVAL = 1.0
-_COPY_START_TIMEOUT = 120.0
-_MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
+_POLL_INTERVAL, _SLOW_POLL_INTERVAL, _SLOW_POLL_DELAY = 0.1, 0.5, 15.0
+_LOG_DELAY = 2.0
 
 logger = structlog.get_logger(__name__)
 
 
 class EtcdMember:
-    """Add `routes` to the node's file service, then call `run`."""
+    def __init__(
+        self, config: Config, disk: EtcdDisk, peers: StoragePeers, admin: EtcdAdmin, repairer: SegmentRepairer
+    ) -> None:
+        self._config, self._disk, self._peers, self._admin, self._repairer = config, disk, peers, admin, repairer
+        self._own_index = peers.own_index
+        self._readmission: VoterRecord | None = None
+        self.supervisor = EtcdSupervisor(config, disk, peers, admin)
+        self.wait_reason: str | None = None  # Why the member is stopped, if it waits for other nodes.
+        self.outage_reason: str | None = None  # Equals `wait_reason` if named nodes keep the cluster from a quorum.
 
-    def __init__(self, config: Config, etcd: EtcdClient) -> None:
-        if config.node.address not in config.cluster.storage_nodes:
-            raise InvalidInputError(f"cluster.storage_nodes does not list this node's address {config.node.address}")
-        self._config = config
-        self._roster = EtcdRoster(config, etcd)
-        self._disk = EtcdDisk(get_etcd_directory(config))
-        self._is_running = False
-        self._crashed_at: float | None = None
-        self.routes = [web.get(STATE_PATH, self._serve_state)]
-        self._supervisor = EtcdSupervisor(config, self._roster, self._disk)
-        self.is_ready = self._supervisor.is_ready
-
-    async def run(self) -> None:
-        await asyncio.to_thread(self._supervisor.find_executable)
+    async def run(self) -> NoReturn:
+        if migration.was_learner(self._disk.directory):
+            self._discard_member()
         while True:
             create_directory(self._disk.directory)
             self._disk.directory.chmod(0o700)
             check_etcd_ports(self._config)
             mode = await self._wait_for_admission()
-            self._is_running, self._crashed_at = True, None
+            self._peers.is_running, self._peers.crash_time = True, -math.inf
+            self._readmission, executable = None, await select_member_etcd(self._config)
             try:
-                await self._supervisor.run_member(mode)
-            except* CorruptFileError as errors:
-                self._crashed_at = None if self._is_disk_full() else time.monotonic()  # A full disk isn't corrupt.
-                logger.error("etcd failed", cause=str(errors.exceptions[0]))
-            except* KilledError:
-                logger.warning("etcd was killed")
-            self._is_running = False
+                await asyncio.to_thread(migration.restore_database_file, self._disk.directory)
+                await run_isolated(self.supervisor.run_member(executable, mode))
+            except (CorruptFileError, OSError) as error:
+                if not self._disk.is_full():  # A full disk isn't corrupt.
+                    self._peers.crash_time = read_clock()
+                logger.error("etcd failed", cause=str(error))
+            except MemberStoppedError as error:
+                logger.warning("etcd was stopped", cause=str(error))
+            self._peers.is_running = False
+            self.supervisor.is_serving.clear()
+            self._repairer.request_catch_up()
+
+    async def give_up_nodes(self, names: Sequence[str]) -> None:
+        """Let the answering nodes continue without those with `names`, which may also be addresses."""
+        observation = self._peers.create_observation(await self._peers.collect_reports(needs_position=True))
+        addresses = self._config.cluster.storage_nodes
+        node_names = [self._disk.get_node_name(index) for index in range(len(addresses))]
+        indexes = {name: index for aliases in (addresses, node_names) for index, name in enumerate(aliases)}
+        if unknown_names := set(names) - indexes.keys():
+            raise InvalidInputError(f"{min(unknown_names)!r} is none of the storage nodes {', '.join(node_names)}")
+        observation = observation._replace(has_quorum=await self._admin.commit_barrier())
+        check_recovery(observation, [indexes[name] for name in names], node_names)
+        if (record := plan_recovery(observation)) is None:
+            raise UnavailableError("the storage nodes are still exchanging their states")
+        logger.warning("an operator gave up storage nodes", names=names)
+        self._disk.adopt_record(record)
 
     async def _wait_for_admission(self) -> StartMode:
         """Return once the member can start without endangering committed data."""
-        started_at, logged_reason = time.monotonic(), None
-        async with create_peer_session(self._config, _STATE_TIMEOUT) as session:
-            while True:
-                waited_seconds = time.monotonic() - started_at
-                try:
-                    return await self._prepare_start(await self._collect_states(session))
-                except (UnavailableError, OSError) as error:
-                    if str(error) != logged_reason and waited_seconds > 2:
-                        logger.warning("etcd is waiting to start", reason=(logged_reason := str(error)))
-                await asyncio.sleep(_POLL_INTERVAL if waited_seconds < 15 else _RETRY_INTERVAL)
+        start_time, logged_reason = read_clock(), None
+        while True:
+            try:
+                if mode := await self._take_step():
+                    return mode
+            except (UnavailableError, OSError) as error:
+                self.wait_reason = str(error)
+            if self.wait_reason:
+                waited_seconds = read_clock() - start_time
+                if self.wait_reason != logged_reason and waited_seconds > _LOG_DELAY:
+                    logger.warning("etcd is waiting to start", reason=(logged_reason := self.wait_reason))
+                await asyncio.sleep(_POLL_INTERVAL if waited_seconds < _SLOW_POLL_DELAY else _SLOW_POLL_INTERVAL)
 
-    async def _prepare_start(self, states: dict[str, MemberState]) -> StartMode:
-        config, cluster = self._config, self._config.cluster
-        own_state = states[config.node.address]
-        if own_state.needs_space:
-            raise UnavailableError(f"its disk has less than {_MIN_FREE_BYTES >> 20} MiB free")
-        if is_cluster_empty(cluster, states) and not own_state.has_crashed:
-            if cluster.bootstrap_until is None or datetime.datetime.now(datetime.UTC) > cluster.bootstrap_until:
-                raise CoengageError(
-                    "all storage nodes are empty: restore their data directories, or create a new cluster "
-                    "(a new directory for `coengage up`, else a future cluster.bootstrap_until)"
+    async def _take_step(self) -> StartMode | None:
+        was_running, is_starting = self._peers.is_running, False
+        try:
+            observation = await self._observe_cluster()
+            decision = decide_action(observation)
+            is_starting = decision.action is Action.START
+        finally:
+            self._peers.is_running = is_starting
+        self.wait_reason = self._describe_wait(decision) if decision.action is Action.WAIT else None
+        self.outage_reason = self.wait_reason if decision.node_indexes and not observation.has_quorum else None
+        match decision.action:
+            case Action.CREATE_CLUSTER:
+                return self._prepare_new_cluster()
+            case Action.START if was_running:
+                return await self._prepare_start(observation)
+            case Action.EXCLUDE_SELF:
+                await self._admin.advance_exclusions(
+                    self._admin.member_clients[_choose_running_peer(observation)], [self._own_index]
                 )
-            return StartMode(is_new_cluster=True)
-        running_count = sum(state.is_running for state in states.values())
-        if running_count >= cluster.majority and await self._roster.commit_barrier():
-            return await self._join_quorum(own_state.has_log and not own_state.is_joining)
-        if reason := get_wait_reason(cluster, config.node.address, states):
-            raise UnavailableError(reason)
-        return StartMode()
+            case Action.DISCARD_LOG:
+                self._discard_member()
+            case Action.COPY_SEGMENTS:
+                await wait_for_event(self._repairer.has_caught_up, _LOG_DELAY)
+            case Action.READMIT_SELF:
+                self._readmission = await self._admin.readmit_self()
+                logger.info("this storage node has copied the log, and is readmitted")
+        return None
 
-    async def _join_quorum(self, is_disk_usable: bool) -> StartMode:
-        if is_disk_usable:
-            return StartMode(serves_clients=False)
-        await self._roster.remove_own_member()
-        logger.warning("etcd's disk is old, empty, corrupt or diverged: rejoining as a learner")
-        await asyncio.to_thread(self._disk.reset_for_joining)
-        return StartMode(member_addresses=await self._roster.add_own_learner())
-
-    async def _collect_states(self, session: aiohttp.ClientSession) -> dict[str, MemberState]:
-        states = {self._config.node.address: await self._read_state()}
-
-        async def request_state(address: str) -> None:
-            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
-                async with session.get(f"http://{address}{STATE_PATH}") as response:
-                    states[address] = msgspec.json.decode(await response.read(), type=MemberState)
-
-        await asyncio.gather(*map(request_state, set(self._config.cluster.storage_nodes) - set(states)))
-        return states
-
-    async def _read_state(self) -> MemberState:
-        mark = self._disk.mark
-        position = await asyncio.to_thread(read_log_position, self._disk.directory)
-        return MemberState(
-            position,
-            self._is_running,
-            mark.is_joining,
-            has_crashed=self._crashed_at is not None and time.monotonic() < self._crashed_at + _CRASH_BACKOFF,
-            needs_space=not self._is_running and self._is_disk_full(),
+    async def _observe_cluster(self) -> Observation:
+        reports = await self._peers.collect_reports(needs_position=True)
+        _check_forks(reports)
+        running_count = sum(report.state.is_running for index, report in reports.items() if index != self._own_index)
+        has_quorum = running_count >= self._config.cluster.majority and await self._admin.commit_barrier()
+        return self._peers.create_observation(reports)._replace(
+            has_quorum=has_quorum,
+            has_segments=self._repairer.has_caught_up.is_set(),
+            readmission=self._readmission,
         )
 
-    def _is_disk_full(self) -> bool:
-        create_directory(self._disk.directory)
-        return shutil.disk_usage(self._disk.directory).free < _MIN_FREE_BYTES
+    def _describe_wait(self, decision: Decision) -> str:
+        indexes, addresses = sorted(decision.node_indexes), self._config.cluster.storage_nodes
+        names = [self._disk.get_node_name(index) for index in indexes]
+        labels = [
+            name if name in addresses else f"{name} ({addresses[index]})"
+            for index, name in zip(indexes, names, strict=True)
+        ]
+        reason = decision.reason.format(nodes=" and ".join(labels) or "the other storage nodes")
+        if decision.is_recoverable:
+            options = " ".join(f"--without {name}" for name in names)
+            return f"{reason}; `coengage recover {options}` gives those writes up"
+        return reason
 
-    async def _serve_state(self, _: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(await self._read_state()))
+    def _prepare_new_cluster(self) -> StartMode:
+        bootstrap_until = self._config.cluster.bootstrap_until
+        if bootstrap_until is None or datetime.datetime.now(datetime.UTC) > bootstrap_until:
+            raise CoengageError(
+                "all storage nodes are empty: restore their data directories, or create a new cluster "
+                "(a new directory for `coengage up`, else a future cluster.bootstrap_until)"
+            )
+        return StartMode(is_new_cluster=True)
+
+    async def _prepare_start(self, observation: Observation) -> StartMode | None:
+        addresses = list(self._config.cluster.storage_nodes)
+        if not observation.states[self._own_index].has_log:
+            self._discard_member()
+            # An empty member must list exactly the current members. Without a quorum, only an attempt shows whether
+            # the member that is being replaced is among them.
+            if (
+                (removal := observation.record.removal)
+                and removal.node_index != self._own_index
+                and random.random() < 0.5
+            ):
+                del addresses[removal.node_index]
+        elif observation.has_quorum:
+            peer = self._admin.member_clients[_choose_running_peer(observation)]
+            await self._admin.read_record(peer)
+            own_member = (await self._admin.list_members(peer)).get(self._own_index)
+            if own_member is None or own_member.member_id != read_member_id(self._disk.directory):
+                logger.warning("etcd's log belongs to another member, or to one that was replaced")
+                self._peers.crash_time = read_clock()
+                return None
+        # Opening the client port later takes a restart of etcd, which would end a quorum that needs this member.
+        record = observation.record
+        is_verified_first = observation.has_quorum or record.is_uncommitted_recovery or record.abandoned
+        return StartMode(member_addresses=addresses, serves_clients=not is_verified_first)
+
+    def _discard_member(self) -> None:
+        self._disk.discard_member()
+        migration.remove_obsolete_files(self._disk.directory)
+
+
+def _choose_running_peer(observation: Observation) -> int:
+    running_indexes = {index for index, state in observation.states.items() if state.is_running}
+    return random.choice(list(running_indexes - {observation.own_index}))
+
+
+def _check_forks(reports: dict[int, PeerReport]) -> None:
+    logs = {
+        index: (report.state.position, report.forks) for index, report in reports.items() if report.forks is not None
+    }
+    migration.check_forks(logs, {index: report.name for index, report in reports.items()})

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from coengage.config import Config
-from coengage.roles.storage.etcd_database import EtcdDatabase
 from coengage.transport.addresses import (
     ETCD_CHECK_PORT_OFFSET,
     ETCD_CLIENT_PORT_OFFSET,
@@ -17,7 +16,7 @@ from coengage.transport.addresses import (
     bind_port,
     get_etcd_url,
 )
-from coengage.transport.security import get_tls_files, resolve_host
+from coengage.transport.security import get_tls_files, resolve_bind_address
 
 _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
 # The Go runtime otherwise wakes every 20 µs while etcd works. See journal/low-rates.md.
@@ -33,7 +32,7 @@ _FIXED_FLAGS = {
     # These bound the database.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
-    "max-wals": 0,  # Unlimited: a checkpoint deletes the files that it replaces.
+    "max-wals": 2,
     # The strict check refuses to replace a member while any other member is down.
     "strict-reconfig-check": "false",
 }
@@ -68,7 +67,7 @@ def get_peer_url(config: Config, address: str) -> str:
 
 def create_etcd_arguments(config: Config, mode: StartMode) -> list[str]:
     address = config.node.address
-    bound_address = f"{resolve_host(config.node.host)}:{config.node.port}"
+    bound_address = f"{resolve_bind_address(config)}:{config.node.port}"
     peer_url = get_peer_url(config, address)
     socket_directory = config.cluster.etcd_socket_directory
     members = mode.member_addresses or config.cluster.storage_nodes
@@ -103,13 +102,11 @@ def create_etcd_arguments(config: Config, mode: StartMode) -> list[str]:
 def check_etcd_ports(config: Config) -> None:
     """Raise CoengageError if a port is in use, so that etcd's failure isn't mistaken for a corrupt disk."""
     for offset in (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, ETCD_CHECK_PORT_OFFSET):
-        bind_port(config.node.host, config.node.port + offset).close()
+        bind_port(resolve_bind_address(config), config.node.port + offset).close()
 
 
 @contextlib.asynccontextmanager
-async def run_etcd(
-    config: Config, executable: Path, mode: StartMode, database: EtcdDatabase
-) -> AsyncIterator[asyncio.subprocess.Process]:
+async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
     environment = ETCD_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
     prctl = ctypes.CDLL(None).prctl
@@ -117,24 +114,20 @@ async def run_etcd(
     def prepare_child() -> None:
         prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         prctl(_PR_SET_TIMERSLACK, _TIMER_SLACK_NANOSECONDS)
-        database.link_memory_file()
 
-    with await asyncio.to_thread(database.load_checkpoint) as memory_file:
-        process = await asyncio.create_subprocess_exec(
-            executable.absolute(),
-            *create_etcd_arguments(config, mode),
-            env=environment,
-            cwd=config.cluster.etcd_socket_directory,
-            pass_fds=[memory_file.fileno()],
-            preexec_fn=prepare_child,
-        )
-        try:
-            yield process
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                process.terminate()  # A leader transfers its leadership, which avoids an election timeout.
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(process.wait(), 1)
-                process.kill()
-            await process.wait()
-            database.remove_link()
+    process = await asyncio.create_subprocess_exec(
+        executable.absolute(),
+        *create_etcd_arguments(config, mode),
+        env=environment,
+        cwd=config.cluster.etcd_socket_directory,
+        preexec_fn=prepare_child,
+    )
+    try:
+        yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()  # A leader transfers its leadership, which avoids an election timeout.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(process.wait(), 1)
+            process.kill()
+        await process.wait()

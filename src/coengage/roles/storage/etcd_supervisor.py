@@ -1,143 +1,148 @@
-"""Runs an admitted etcd member, and stops it when it is isolated, left behind or damaged."""
+"""Runs an admitted etcd member: opens its client port once verified, and stops it if it is damaged or excluded."""
 
 import asyncio
+import collections
 import contextlib
 import dataclasses
 import signal
-import time
-from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import NoReturn
 
 import structlog
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError, UnavailableError
-from coengage.core.tasks import cancel_tasks, create_task_group
-from coengage.etcd.client import EtcdClient
+from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.roles.storage.etcd_binary import find_etcd
-from coengage.roles.storage.etcd_database import EtcdDatabase
-from coengage.roles.storage.etcd_disk import EtcdDisk, HighWaterMark
+from coengage.roles.storage.etcd_admin import EtcdAdmin
+from coengage.roles.storage.etcd_disk import EtcdDisk
+from coengage.roles.storage.etcd_hashes import Verdict, compare_databases
 from coengage.roles.storage.etcd_process import StartMode, run_etcd
-from coengage.roles.storage.etcd_roster import EtcdRoster
 from coengage.roles.storage.etcd_verification import LogVerifier
-from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET
+from coengage.roles.storage.peers import StoragePeers
 
-_REPLACEMENT_POLL_INTERVAL = 0.1
-_RETRY_INTERVAL = 1.0
+_PEER_POLL_INTERVAL = 1.0
+_RETRY_INTERVAL = 0.2
 _CHECK_INTERVAL = 2.5
-_COMPARISON_DELAY = 7.5  # After a restart of all nodes, the last members start within it.
-_COMPARISON_INTERVAL = 300.0
-_MAX_FAILED_CHECKS = 20
+_MIN_COMPARISON_INTERVAL, _COMPARED_BYTES_PER_SECOND = 10.0, 2e6
+_URGENT_INTERVAL_SHARE = 0.2  # After a damage report, or a comparison without a result.
+_DIVERGENCE = "etcd's database differs from the other members'"
+_MAX_FAILED_CHECKS = 30  # About a minute. A count, unlike a timeout, ignores a pause of this process.
 
 logger = structlog.get_logger(__name__)
 
 
-class KilledError(Exception):
-    """A signal ended etcd, which says nothing about its disk."""
-
-
-class _DatabaseReplacedError(Exception):
-    """etcd has received a database from the leader, and must restart to move it into memory."""
+class MemberStoppedError(Exception):
+    """etcd has ended for a cause that says nothing about its disk."""
 
 
 class EtcdSupervisor:
-    def __init__(self, config: Config, roster: EtcdRoster, disk: EtcdDisk) -> None:
-        self._config, self._roster, self._disk = config, roster, disk
-        self._is_database_confirmed = False
-        self.is_ready = asyncio.Event()
+    def __init__(self, config: Config, disk: EtcdDisk, peers: StoragePeers, admin: EtcdAdmin) -> None:
+        self._config, self._disk, self._peers, self._admin = config, disk, peers, admin
+        self._own_member = admin.member_clients[peers.own_index]
+        self._database_size = 0
+        self._is_current = asyncio.Event()
+        self.is_serving = asyncio.Event()
+        self.is_damage_reported = asyncio.Event()
 
-    def find_executable(self) -> None:
-        self._executable = find_etcd(self._config)
+    async def run_member(self, executable: Path, mode: StartMode) -> None:
+        """Run until MemberStoppedError or CorruptFileError."""
+        if not mode.serves_clients:
+            await self._run_process(executable, mode)
+        await self._run_process(executable, dataclasses.replace(mode, serves_clients=True))
 
-    async def run_member(self, mode: StartMode) -> NoReturn:
-        """Raise KilledError, ExcludedError or CorruptFileError, possibly in an ExceptionGroup."""
-        self._is_database_confirmed = False
-        while True:
-            try:
-                await self.run_process(mode, self._maintain_database if mode.serves_clients else self._compare_database)
-                mode = dataclasses.replace(mode, serves_clients=True)
-            except* _DatabaseReplacedError:
-                logger.info("etcd restarts with the leader's database")
-                mode, self._is_database_confirmed = dataclasses.replace(mode, serves_clients=False), False
+    async def _run_process(self, executable: Path, mode: StartMode) -> None:
+        self._is_current.clear()
+        async with run_etcd(self._config, executable, mode) as process, create_task_group() as tasks:
+            monitors = _raise_on_exit(process), self._monitor_member(), self._monitor_peers()
+            monitor_tasks = list(map(tasks.create_task, monitors))
+            await self._is_current.wait()
+            await (self._monitor_database() if mode.serves_clients else self._wait_until_verified())
+            await cancel_tasks(*monitor_tasks)
 
-    async def run_process(self, mode: StartMode, use_member: Callable[[EtcdClient], Awaitable[None]]) -> None:
-        """Run etcd until `use_member` returns."""
-        self._database = EtcdDatabase(self._disk.directory)
-        self._verifier, self._is_current = LogVerifier(self._disk.directory, self._database), asyncio.Event()
-        async with (
-            run_etcd(self._config, self._executable, mode, self._database) as process,
-            EtcdClient(self._config, [self._config.node.address], ETCD_CHECK_PORT_OFFSET) as own_member,
-            asyncio.TaskGroup() as tasks,
-        ):
-            watchers = [tasks.create_task(_raise_on_exit(process))]
-            watchers.append(tasks.create_task(_raise_on_replacement(self._database)))
-            watchers.append(tasks.create_task(self._monitor_member(own_member)))
-            await use_member(own_member)
-            await cancel_tasks(*watchers)
-
-    async def _compare_database(self, _: EtcdClient) -> None:
-        await self._is_current.wait()
-        self._is_database_confirmed = await self._roster.compare_databases()
-
-    async def _maintain_database(self, own_member: EtcdClient) -> None:
-        await self._is_current.wait()
-        async with create_task_group() as tasks:
-            tasks.create_task(self._database.maintain_checkpoint())
-            await asyncio.sleep(_COMPARISON_DELAY)
-            while not self._is_database_confirmed:
-                await self._compare_database(own_member)
-                await asyncio.sleep(_COMPARISON_INTERVAL)
-
-    async def _monitor_member(self, own_member: EtcdClient) -> None:
-        while True:
-            await self._wait_until_current(own_member)
-            self._is_current.set()
-            self.is_ready.set()
-            await asyncio.sleep(get_aligned_delay(_CHECK_INTERVAL))
-
-    async def _wait_until_current(self, own_member: EtcdClient) -> None:
-        failed_count = 0
-        while failed_count < _MAX_FAILED_CHECKS:
-            try:
-                return await self._check_member(own_member)
-            except UnavailableError:
-                failed_count = failed_count + 1 if await self._roster.commit_barrier() else 0
+    async def _wait_until_verified(self) -> None:
+        while self._disk.record.is_uncommitted_recovery or self._disk.record.abandoned:
             await asyncio.sleep(_RETRY_INTERVAL)
-        raise CorruptFileError("the member does not catch up, although the others have a quorum")
+        while (verdict := await self._compare_database()) is Verdict.UNKNOWN:
+            await asyncio.sleep(_RETRY_INTERVAL)
+        if verdict is Verdict.DAMAGED:
+            raise CorruptFileError(_DIVERGENCE)
 
-    async def _check_member(self, own_member: EtcdClient) -> None:
-        """Promote the member if it is a learner, and advance the high-water mark."""
-        status = await own_member.call("maintenance/status", {}, timeout=2)
-        if time.monotonic() >= self._verifier.due_time:
-            await self._verify_files(int(status.get("raftAppliedIndex", 0)))
-        if status.get("isLearner"):
-            await self._roster.promote_learner(status["header"]["member_id"])
-        revision = (await own_member.range("/", timeout=2)).revision
-        mark = HighWaterMark(status["header"]["cluster_id"], int(status["raftAppliedIndex"]), revision)
-        if self._disk.mark.is_joining:  # A restart can cancel `promote_learner` after it has taken effect.
-            logger.info("etcd has caught up and votes again")
-        if mark != self._disk.mark:
-            with contextlib.suppress(OSError):  # An older mark stays valid.
-                await asyncio.to_thread(self._disk.write_mark, mark)
+    async def _monitor_database(self) -> NoReturn:
+        logger.info("etcd has caught up and serves clients")
+        self.is_serving.set()
+        await asyncio.to_thread(self._disk.remove_discarded_members)
+        while True:
+            self.is_damage_reported.clear()
+            if (verdict := await self._compare_database()) is Verdict.DAMAGED:
+                await self._stop_if_dispensable(CorruptFileError(_DIVERGENCE))
+            interval = max(_MIN_COMPARISON_INTERVAL, self._database_size / _COMPARED_BYTES_PER_SECOND)
+            await asyncio.sleep(_URGENT_INTERVAL_SHARE * interval)
+            if verdict is Verdict.INTACT:
+                await wait_for_event(self.is_damage_reported, (1 - _URGENT_INTERVAL_SHARE) * interval)
 
-    async def _verify_files(self, applied_index: int) -> None:
-        try:
-            await asyncio.to_thread(self._verifier.verify_files, applied_index)
-        except CorruptFileError as error:
-            if await self._roster.reserve_departure():
-                raise
-            logger.error("etcd keeps running, because the quorum needs it", cause=str(error))
+    async def _compare_database(self) -> Verdict:
+        verdict = await compare_databases(self._config, self._admin.member_clients, self._peers.own_index)
+        if verdict is Verdict.DISPUTED:
+            logger.error("the etcd databases differ, and none has a majority: start all storage nodes")
+        return verdict
+
+    async def _stop_if_dispensable(self, error: CorruptFileError) -> None:
+        if await self._admin.acquire_restart_lock():
+            raise error
+        logger.error("etcd keeps running, because the quorum needs it", cause=str(error))
+
+    async def _monitor_peers(self) -> NoReturn:
+        """Exclude the nodes that a majority has not reached for EXCLUSION_TIMEOUT."""
+        while True:
+            with contextlib.suppress(UnavailableError, OSError):
+                reports = (await self._peers.collect_reports()).values()
+                record = self._disk.record
+                if self._peers.own_index in record.nonvoters:
+                    raise MemberStoppedError("the other storage nodes have excluded this one")
+                counts = collections.Counter(
+                    index for report in reports if report.state.is_running for index in report.absent_indexes
+                )
+                absent_indexes = {index for index, count in counts.items() if count >= self._config.cluster.majority}
+                is_unfinished = record.removal or record.abandoned or record.is_uncommitted_recovery
+                if is_unfinished or absent_indexes - record.excluded:
+                    await self._admin.advance_exclusions(self._own_member, absent_indexes)
+                    await self._peers.collect_reports()  # Spreads the new record.
+            await asyncio.sleep(get_aligned_delay(_PEER_POLL_INTERVAL))
+
+    async def _monitor_member(self) -> NoReturn:
+        verifier, failed_count = LogVerifier(self._disk.directory), 0
+        while True:
+            try:
+                await self._check_member(verifier)
+            except (UnavailableError, OSError) as error:
+                with contextlib.suppress(OSError):
+                    failed_count = failed_count + 1 if await self._admin.commit_barrier() else 0
+                if failed_count >= _MAX_FAILED_CHECKS:
+                    raise CorruptFileError("etcd does not catch up, although the others have a quorum") from error
+                await asyncio.sleep(_RETRY_INTERVAL)
+            else:
+                self._is_current.set()
+                await asyncio.sleep(get_aligned_delay(_CHECK_INTERVAL))
+                failed_count = 0
+
+    async def _check_member(self, verifier: LogVerifier) -> None:
+        status = await self._own_member.call("maintenance/status", {}, timeout=2)
+        self._database_size = int(status["dbSize"])
+        if read_clock() >= verifier.due_time:
+            self._disk.repair_state_file()
+            try:
+                await asyncio.to_thread(verifier.verify_files, int(status.get("raftAppliedIndex", 0)))
+            except CorruptFileError as error:
+                await self._stop_if_dispensable(error)
+        record, _ = await self._admin.read_record(self._own_member)
+        if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version:
+            raise MemberStoppedError("the other storage nodes are excluding this one")
 
 
-async def _raise_on_replacement(database: EtcdDatabase) -> None:
-    while not database.is_on_disk():
-        await asyncio.sleep(_REPLACEMENT_POLL_INTERVAL)
-    raise _DatabaseReplacedError
-
-
-async def _raise_on_exit(process: asyncio.subprocess.Process) -> None:
+async def _raise_on_exit(process: asyncio.subprocess.Process) -> NoReturn:
     exit_code = await process.wait()
     if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
-        raise KilledError
+        raise MemberStoppedError("etcd was killed")
     raise CorruptFileError(f"{exit_code=}")

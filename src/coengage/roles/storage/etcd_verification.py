@@ -6,9 +6,9 @@ from pathlib import Path
 
 import xxhash
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError
-from coengage.roles.storage.etcd_database import EtcdDatabase
-from coengage.roles.storage.etcd_wal import LogCursor, get_first_index, list_log_files
+from coengage.roles.storage.etcd_wal import LogCursor, get_first_index, is_snapshot_intact, list_log_files
 
 _CPU_SHARE, _MAX_INTERVAL = 0.002, 30.0
 _READ_BYTES = 1 << 20
@@ -24,11 +24,12 @@ class _VerifiedPrefix:
 class LogVerifier:
     """For one run of etcd. Its methods block."""
 
-    def __init__(self, etcd_directory: Path, database: EtcdDatabase) -> None:
-        self._directory, self._database = etcd_directory, database
+    def __init__(self, etcd_directory: Path) -> None:
+        self._directory = etcd_directory
+        self._has_snapshot_file = False
         self._prefixes: dict[Path, _VerifiedPrefix] = {}
         self._required_index = 0
-        self.due_time = 0.0  # Monotonic.
+        self.due_time = 0.0  # A `read_clock` value.
 
     def verify_files(self, applied_index: int) -> None:
         """Raise CorruptFileError if a file is damaged."""
@@ -38,19 +39,23 @@ class LogVerifier:
             if damage := self._find_damage():
                 raise CorruptFileError(f"etcd's files are damaged: {damage}")
         self._required_index = applied_index  # For the next call, because etcd may apply an entry before writing it.
-        self.due_time = time.monotonic() + min((time.thread_time() - start_cpu_time) / _CPU_SHARE, _MAX_INTERVAL)
+        self.due_time = read_clock() + min((time.thread_time() - start_cpu_time) / _CPU_SHARE, _MAX_INTERVAL)
 
     def _find_damage(self) -> str | None:
         try:
             paths = list_log_files(self._directory)
             self._prefixes = {path: _extend_prefix(path, self._prefixes.get(path, _VerifiedPrefix())) for path in paths}
             (self._directory / "member/snap/db").lstat()  # etcd opens it to send its database to another member.
+            snapshot_path = max(self._directory.glob("member/snap/*.snap"), default=None)
+            self._has_snapshot_file |= snapshot_path is not None
+            if self._has_snapshot_file and not (snapshot_path and is_snapshot_intact(snapshot_path)):
+                return "the newest snapshot file is missing or fails its checksum"
         except (OSError, CorruptFileError) as error:
             return str(error)
         cursors = [prefix.cursor for prefix in self._prefixes.values()]
-        first_indexes, replay_index = list(map(get_first_index, paths)), self._database.snapshot.position.entry_index
-        if not paths or first_indexes[0] > replay_index:
-            return "no log file covers the checkpoint"
+        first_indexes = list(map(get_first_index, paths))
+        if not paths or first_indexes[0] > max(cursor.snapshot_index for cursor in cursors):
+            return "no log file covers the newest snapshot"
         required_indexes = [*(index - 1 for index in first_indexes[1:]), self._required_index]
         for path, cursor, first, required in zip(paths, cursors, first_indexes, required_indexes, strict=True):
             if max(cursor.position.entry_index, first - 1) < required:

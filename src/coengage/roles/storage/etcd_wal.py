@@ -1,12 +1,10 @@
-"""Reads, copies and trims etcd's write-ahead log. etcd reports the log's end only after it has started to vote.
+"""Reads etcd's write-ahead log. etcd reports the log's end only after it has started to vote.
 
 A log file is a sequence of frames: a 64-bit length word, a Protocol Buffers record, and padding.
 """
 
 import contextlib
-import itertools
 import mmap
-import os
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -19,8 +17,7 @@ _LENGTH_WORD = struct.Struct("<Q")
 _MAX_RECORD_BYTES = 16 << 20
 _SNAPSHOT_FILE_CHECKSUM, _SNAPSHOT_FILE_DATA = 1, 2
 _RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
-_METADATA_RECORD, _METADATA_CLUSTER_ID = 1, 2
-_STATE_RECORD, _STATE_TERM, _STATE_COMMIT_INDEX = 3, 1, 3
+_METADATA_RECORD, _METADATA_MEMBER_ID = 1, 1
 _CHECKSUM_RECORD = 4  # Starts a file. A record's checksum covers the data of all records up to it.
 _ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
 _POSITION_FIELDS = {_ENTRY_RECORD: (2, 3), _SNAPSHOT_RECORD: (2, 1)}  # The field numbers of the term and the index.
@@ -33,17 +30,6 @@ class LogPosition(NamedTuple):
     entry_index: int = 0
 
 
-class RaftSnapshot(NamedTuple):
-    """A position from which etcd can replay its log, and the file with the membership at that position."""
-
-    position: LogPosition = LogPosition()
-    content: bytes = b""
-
-    @property
-    def file_name(self) -> str:
-        return f"{self.position.term:016x}-{self.position.entry_index:016x}.snap"
-
-
 @dataclass
 class LogCursor:
     """The end of the records that were read from one log file."""
@@ -51,6 +37,7 @@ class LogCursor:
     offset: int = 0
     checksum: int = 0
     position: LogPosition = field(default_factory=LogPosition)
+    snapshot_index: int = 0
 
     def read_intact_records(self, file: BinaryIO) -> Iterator[tuple[bytes, int, bytes]]:
         """Yield the frame, type and data of each record from `offset` up to the first that is torn or corrupt."""
@@ -65,6 +52,8 @@ class LogCursor:
                 if len(body) < size + padding or google_crc32c.extend(checksum, data) != record[_RECORD_CHECKSUM]:
                     return
                 self.position = max(self.position, _decode_position(record_type, data))
+                if record_type == _SNAPSHOT_RECORD:
+                    self.snapshot_index = _decode_position(record_type, data).entry_index
                 self.offset, self.checksum = file.tell(), record[_RECORD_CHECKSUM]
                 yield header + body, record_type, data
 
@@ -77,53 +66,31 @@ def get_first_index(log_path: Path) -> int:
     return int(log_path.stem.partition("-")[2], 16)
 
 
-def list_snapshot_files(etcd_directory: Path) -> dict[LogPosition, Path]:
-    paths = etcd_directory.glob("member/snap/*.snap")
-    return {LogPosition(*(int(part, 16) for part in path.stem.split("-"))): path for path in paths}
+def is_snapshot_intact(path: Path) -> bool:
+    with contextlib.suppress(LookupError, TypeError):
+        fields = _decode_fields(path.read_bytes())
+        return bool(google_crc32c.value(fields[_SNAPSHOT_FILE_DATA]) == fields[_SNAPSHOT_FILE_CHECKSUM])
+    return False
 
 
-def read_newest_snapshot(etcd_directory: Path) -> RaftSnapshot:
-    """Return the newest snapshot from which etcd would start: intact, committed, and durably recorded in the log."""
-    paths, commit_index = list_snapshot_files(etcd_directory), read_commit_index(etcd_directory)
-    for log_path, record_type, data in _read_records_backward(etcd_directory):
-        if record_type != _SNAPSHOT_RECORD:
-            continue
-        with contextlib.suppress(LookupError, TypeError, FileNotFoundError), log_path.open("rb") as log_file:
-            position = _decode_position(record_type, data)
-            fields = _decode_fields(content := paths[position].read_bytes())
-            is_intact = google_crc32c.value(fields[_SNAPSHOT_FILE_DATA]) == fields[_SNAPSHOT_FILE_CHECKSUM]
-            if is_intact and position.entry_index <= commit_index:
-                os.fsync(log_file)
-                return RaftSnapshot(position, content)
-    return RaftSnapshot()
-
-
-def remove_log_prefix(etcd_directory: Path, snapshot_index: int) -> None:
-    """Delete the log files that a replay from `snapshot_index` doesn't read."""
-    for path, next_path in itertools.pairwise(list_log_files(etcd_directory)):
-        if get_first_index(next_path) > snapshot_index:
-            return
-        path.unlink()
+def read_member_id(etcd_directory: Path) -> int | None:
+    """Return the ID of the member that wrote the log."""
+    with contextlib.suppress(LookupError, OSError), list_log_files(etcd_directory)[-1].open("rb") as file:
+        for _, record_type, data in LogCursor().read_intact_records(file):
+            if record_type == _METADATA_RECORD:
+                return int(_decode_fields(data)[_METADATA_MEMBER_ID])
+    return None
 
 
 def read_log_position(etcd_directory: Path) -> LogPosition:
     """Return the position of the last readable entry or snapshot, or (0, 0) if there is none."""
     position = LogPosition()
-    for _, record_type, data in _read_records_backward(etcd_directory):
+    for record_type, data in _read_records_backward(etcd_directory):
         with contextlib.suppress(LookupError, TypeError):
             position = max(position, _decode_position(record_type, data))
             if record_type == _ENTRY_RECORD:
                 return position
     return position
-
-
-def read_commit_index(etcd_directory: Path) -> int:
-    """Return the last recorded commit index. etcd does not sync it, so later entries may be committed too."""
-    for _, record_type, data in _read_records_backward(etcd_directory):
-        if record_type == _STATE_RECORD:
-            with contextlib.suppress(LookupError, TypeError):
-                return _decode_fields(data)[_STATE_COMMIT_INDEX]
-    return 0
 
 
 def _split_length_word(word: int) -> tuple[int, int]:
@@ -138,13 +105,13 @@ def _decode_position(record_type: int, data: bytes) -> LogPosition:
     return LogPosition(*(fields[number] for number in _POSITION_FIELDS[record_type]))
 
 
-def _read_records_backward(etcd_directory: Path) -> Iterator[tuple[Path, int, bytes]]:
-    """Yield the file, type and data of each readable record, without verifying it."""
+def _read_records_backward(etcd_directory: Path) -> Iterator[tuple[int, bytes]]:
+    """Yield the type and data of each readable record, without verifying it."""
     for path in reversed(list_log_files(etcd_directory)):
         for frame in _read_frames_backward(path):
             with contextlib.suppress(LookupError):  # A power loss can tear the last frames.
                 record = _decode_fields(frame)
-                yield path, record[_RECORD_TYPE], record[_RECORD_DATA]
+                yield record[_RECORD_TYPE], record[_RECORD_DATA]
 
 
 def _read_frames_backward(path: Path) -> Iterator[bytes]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from coengage.config import Config
 from coengage.core.errors import CorruptFileError
@@ -16,11 +16,13 @@ class StorageFileClient(FileClient):
     def __init__(self, config: Config, store: FileStore) -> None:
         super().__init__(config)
         self._store = store
+        self.check_own_copy: Callable[[], Awaitable[None]] | None = None  # Follows each `put` to the own disk.
 
     async def put(self, address: str, file: FileReference, chunks: Sequence[Buffer], *, sync: bool) -> None:
         if address != self._own_address:
             return await super().put(address, file, chunks, sync=sync)
-        return await asyncio.to_thread(self._store.write, file.name, chunks, sync=sync)
+        await asyncio.to_thread(self._store.write, file.name, chunks, sync=sync)
+        return await self.check_own_copy() if self.check_own_copy else None
 
     async def read_ranges(
         self,

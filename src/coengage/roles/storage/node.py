@@ -9,9 +9,15 @@ from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.roles.storage.disk_health import DiskMonitor
+from coengage.roles.storage.etcd_admin import EtcdAdmin
+from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_member import EtcdMember
+from coengage.roles.storage.health_routes import HealthRoutes
 from coengage.roles.storage.local_files import StorageFileClient
+from coengage.roles.storage.migration import check_salvage, remove_obsolete_files
+from coengage.roles.storage.peers import StoragePeers
 from coengage.roles.storage.routes import add_log_routes
+from coengage.roles.storage.segment_repair import SegmentRepairer
 from coengage.transport.cluster_clock import ClockService
 from coengage.transport.files.service import FileService
 
@@ -19,18 +25,31 @@ from coengage.transport.files.service import FileService
 async def run_node(config: Config) -> None:
     sys.setswitchinterval(0.001)  # The relay waits this long for a merge's GIL after each system call.
     gc.freeze()
+    check_salvage(config.node.data_directory)
     merged_directory = config.log.merged_directory
     mounts = {MERGED_DIRECTORY: merged_directory / config.node.name} if merged_directory else {}
     service = FileService(config, config.node.data_directory / "files", mounts)
     # Unmerged segments, new or repaired, leave space for the merges that free the disk.
     service.store.extra_reserved_bytes[WRITTEN_DIRECTORY] = config.node.reserved_disk_mib << 20
-    async with EtcdClient(config) as etcd, StorageFileClient(config, service.store) as files:
-        member = EtcdMember(config, etcd)
-        service.application.add_routes([*member.routes, ClockService().route])
+    disk = EtcdDisk(config)
+    async with (
+        EtcdClient(config) as etcd,
+        StorageFileClient(config, service.store) as files,
+        StoragePeers(config, disk) as peers,
+        EtcdAdmin(config, disk, peers) as admin,
+    ):
+        repairer = SegmentRepairer(config, etcd, files, service.store, disk.is_voter)
+        member = EtcdMember(config, disk, peers, admin, repairer)
+        health_routes = HealthRoutes(config, member, repairer)
+        health_routes.add_routes(service.application)
+        files.check_own_copy = health_routes.check_copy_counts
+        service.application.add_routes([peers.route, ClockService().route])
         add_log_routes(service, config, etcd, files)
+        disk_monitor = DiskMonitor(service.store, config.node.data_directory)
         async with service, asyncio.TaskGroup() as tasks:
-            disk = DiskMonitor(service.store, config.node.data_directory)
-            tasks.create_task(disk.run())
-            tasks.create_task(member.run())
-            await member.is_ready.wait()
-            await Registration(etcd, config, "storage", disk.get_fault).run()
+            for work in (disk_monitor.run(), repairer.run(), member.run()):
+                tasks.create_task(work)
+            await member.supervisor.is_serving.wait()
+            await repairer.has_caught_up.wait()
+            remove_obsolete_files(disk.directory)
+            await Registration(etcd, config, "storage", disk_monitor.get_fault).run()

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.config import Config
-from coengage.core.errors import CorruptFileError
+from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
@@ -123,6 +123,15 @@ class FileClient:
     async def read_traffic(self, address: str) -> object:
         """Return the fields of a server's `ServerTraffic`."""
         return await self._call("GET", address, "traffic")
+
+    async def read_health(self, address: str) -> object:
+        """Return a storage node's `StorageHealth`, as builtin types."""
+        return await self._call("GET", address, "health")
+
+    async def give_up_nodes(self, address: str, node_names: Sequence[str]) -> None:
+        """Send `coengage recover` to a storage node."""
+        if refusal := await self._call("POST", address, "recovery", data=msgspec.msgpack.encode(node_names)):
+            raise InvalidInputError(refusal)
 
     async def get(self, file: FileReference) -> memoryview:
         """Return the verified content of `file`."""

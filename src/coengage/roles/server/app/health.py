@@ -1,8 +1,8 @@
-"""The nodes' states and the cluster's problems, as pure functions of what etcd holds."""
+"""The nodes' states and the cluster's problems, as pure functions of what etcd and the storage nodes report."""
 
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Literal, NamedTuple, get_args
 
@@ -12,7 +12,7 @@ from coengage.config import Config
 from coengage.config.cluster import Role
 from coengage.etcd.membership import Members, NodeInfo
 from coengage.log.restore_state import RestoreState
-from coengage.log.status import LogStatus
+from coengage.log.status import LogStatus, StorageHealth
 from coengage.log.write.backpressure import MAX_SEGMENT_COUNT
 from coengage.publication.progress import INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
@@ -43,6 +43,7 @@ class ClusterState:
     restore: RestoreState | None = None
     is_stale: bool = False
     is_pool_degraded: bool = False  # On the server that answers.
+    storage_health: dict[str, StorageHealth | None] = field(default_factory=dict)  # By address. None: no answer.
 
     @cached_property
     def nodes(self) -> list[NodeStatus]:
@@ -54,6 +55,9 @@ class ClusterState:
         storage_names = {node.address: node.name for node in by_age if node.role == "storage"}
         for address in set(self.config.cluster.storage_nodes) - {node.address for node in self.members.live}:
             nodes.append(NodeStatus(storage_names.get(address, address), "storage", address, "down"))
+        for node in nodes:
+            if node.role == "storage" and node.address in self.storage_health:
+                _apply_storage_health(node, self.storage_health[node.address])
         return sorted(nodes, key=lambda node: (get_args(Role).index(node.role), len(node.name), node.name))
 
     def list_names(self, role: Role, *states: NodeState) -> list[str]:
@@ -70,6 +74,14 @@ def _describe_live_node(node: NodeInfo, controller: ControllerStatus) -> NodeSta
     elif node.name == controller.leader:
         status.detail = "leader"
     return status
+
+
+def _apply_storage_health(node: NodeStatus, health: StorageHealth | None) -> None:
+    """Correct the state from the node's lease, which outlasts a crash and the replacement of its disk."""
+    if health and health.pending_step:
+        node.name, node.state, node.detail = health.name, "loading", health.pending_step
+    elif health is None and node.state == "up":
+        node.state, node.detail = "down", "does not answer this server"
 
 
 def _describe_server(report: ServerReport, current: VersionRecord | None) -> tuple[NodeState, str]:
@@ -141,6 +153,8 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
             yield Problem(f"{node.name} is down")
         elif node.state == "failing":
             yield Problem(f"{node.name} is failing: {node.detail}")
+        elif node.role == "storage" and node.state == "loading":
+            yield Problem(f"{node.name} has not caught up: {node.detail}")
 
 
 def list_problems(state: ClusterState) -> list[Problem]:

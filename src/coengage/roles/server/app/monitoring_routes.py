@@ -16,6 +16,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.results import Readiness
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.membership import remove_node
+from coengage.log.recovery import Recovery, request_recovery
 from coengage.publication.commands import read_status
 from coengage.roles.server.app.health import describe_unserved_shards
 from coengage.roles.server.app.openapi import create_document
@@ -33,6 +34,10 @@ class Health(Struct):
 
 class NodeName(Struct, forbid_unknown_fields=True):
     name: Annotated[str, Meta(min_length=1, max_length=1000)]
+
+
+class RecoveryRequest(Struct, forbid_unknown_fields=True):
+    without: Annotated[list[str], Meta(min_length=1, description="The names or addresses of storage nodes.")]
 
 
 class NodeRemoval(Struct):
@@ -81,6 +86,11 @@ async def get_status(context: ServerContext) -> Status:
 async def remove_down_node(context: ServerContext, body: NodeName) -> NodeRemoval:
     """Stop listing a server, worker or controller that is down."""
     return NodeRemoval(await remove_node(context.etcd, body.name))
+
+
+async def recover_storage(context: ServerContext, body: RecoveryRequest) -> Recovery:
+    """Give up the storage nodes that the cluster waits for, with any acknowledged write that only they have."""
+    return await request_recovery(context.files, context.config.cluster.storage_nodes, body.without)
 
 
 async def check_liveness(context: ServerContext) -> Health:

@@ -86,7 +86,9 @@ class ServerCollector(Collector):
 
 
 def collect_log_metrics(log: LogStatus) -> Iterator[Metric]:
-    missing_count = sum(log.segment_count if count is None else count for count in log.missing_segment_counts.values())
+    missing_count = sum(
+        max(log.segment_count, 1) if count is None else count for count in log.missing_segment_counts.values()
+    )
     yield create_gauge("log_bytes", "The size of one copy of the event log.", log.byte_count)
     yield create_gauge("log_segments", "Segments in the event log.", log.segment_count)
     yield create_gauge("log_missing_copies", "Segment copies that are missing or unreachable.", missing_count)

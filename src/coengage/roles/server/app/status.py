@@ -9,11 +9,13 @@ from msgspec import Meta, Struct
 from coengage.core.errors import UnavailableError
 from coengage.etcd.membership import read_members
 from coengage.log.restore_state import read_restore_state
-from coengage.log.status import LogStatus, read_log_status
+from coengage.log.status import LogStatus, combine_log_status, read_log_status, read_storage_health
 from coengage.publication.commands import read_status
 from coengage.publication.records import BuildStatus, VersionRecord
 from coengage.roles.server.app.health import ClusterState, NodeStatus, list_problems
 from coengage.roles.server.context import ServerContext
+
+_LIVE_NODE_TIMEOUT, _DOWN_NODE_TIMEOUT = 1.0, 0.1
 
 
 class Availability(Struct, frozen=True):
@@ -88,6 +90,13 @@ async def read_cluster_status(context: ServerContext) -> Status:
             f"{config.node.name} cannot reach a majority of the storage nodes, so it refuses writes, builds "
             f"and reads without min_version ({error})"
         ) from error
+    # Only a node that still has its lease is worth the full timeout.
+    live_addresses, addresses = {node.address for node in members.live}, config.cluster.storage_nodes
+    timeouts = {
+        address: _LIVE_NODE_TIMEOUT if address in live_addresses else _DOWN_NODE_TIMEOUT for address in addresses
+    }
+    storage_health = await read_storage_health(context.files, timeouts)
+    log = combine_log_status(storage_health, log)
     status = Status(
         server=config.node.name,
         time=time.time(),
@@ -99,7 +108,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
     )
     if controller.current:
         set_version_fields(status, controller.current, context)
-    state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded)
+    state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded, storage_health)
     set_health_fields(status, state)
     return status
 

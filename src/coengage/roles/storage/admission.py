@@ -1,0 +1,202 @@
+"""Decides when a stopped etcd member may start: a state machine without I/O or clocks.
+
+A restarted node can't tell whether its disk is old. A committed write is lost only if running members that lack it
+form a majority. So a member starts either after the others have committed without it, or, if they have no quorum,
+in the order of the logs of all nodes that may have voted. See journal/storage-recovery.md.
+"""
+
+import enum
+from collections.abc import Collection, Mapping
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+
+from coengage.roles.storage.etcd_wal import LogPosition
+from coengage.roles.storage.voters import VoterRecord
+
+_BOOTSTRAP_TERM = 1  # The first leader has term 2.
+
+
+class MemberState(msgspec.Struct, frozen=True):
+    """What a storage node tells its peers about its etcd member."""
+
+    record: VoterRecord
+    position: LogPosition
+    is_running: bool = False  # Also while the node confirms its decision to start.
+    has_crashed: bool = False  # etcd failed on this disk within the last seconds.
+    needs_space: bool = False  # etcd is stopped, and its disk is too full to start it.
+
+    @property
+    def has_log(self) -> bool:
+        return self.position.entry_index > 0 and not self.has_crashed
+
+    @property
+    def usable_position(self) -> LogPosition:
+        return self.position if self.has_log else LogPosition()
+
+
+States: TypeAlias = Mapping[int, MemberState]  # Of the nodes that answered, by node index.
+
+
+class Observation(NamedTuple):
+    node_count: int
+    own_index: int
+    states: States  # The own state has the newest of their records.
+    has_quorum: bool = False  # The other members have committed an entry since the own state last changed.
+    has_segments: bool = False  # The node has copied the committed segments since its member stopped.
+    readmission: VoterRecord | None = None  # Committed by this node since its member stopped.
+
+    @property
+    def majority(self) -> int:
+        return self.node_count // 2 + 1
+
+    @property
+    def record(self) -> VoterRecord:
+        return self.states[self.own_index].record
+
+    @property
+    def voters(self) -> States:
+        nonvoters = self.record.nonvoters
+        return {index: state for index, state in self.states.items() if index not in nonvoters}
+
+    @property
+    def absent_indexes(self) -> frozenset[int]:
+        return frozenset(range(self.node_count)).difference(self.states)
+
+
+class Action(enum.Enum):
+    WAIT = enum.auto()
+    CREATE_CLUSTER = enum.auto()
+    EXCLUDE_SELF = enum.auto()
+    DISCARD_LOG = enum.auto()
+    COPY_SEGMENTS = enum.auto()
+    READMIT_SELF = enum.auto()
+    # The node first reports `is_running`, and starts only if a later observation gives START again. Of two nodes that
+    # decide at once, one then sees the other. A node without a usable log starts an empty member.
+    START = enum.auto()
+
+
+class Decision(NamedTuple):
+    action: Action
+    reason: str = ""  # Of WAIT. "{nodes}" stands for the names of `node_indexes`.
+    node_indexes: frozenset[int] = frozenset()
+    is_recoverable: bool = False  # Giving up `node_indexes` ends the wait.
+
+
+def decide_action(observation: Observation) -> Decision:
+    states, record = observation.states, observation.record
+    own_state = states[observation.own_index]
+    if observation.own_index in record.nonvoters and own_state.position.entry_index:
+        return Decision(Action.DISCARD_LOG)
+    if own_state.needs_space:
+        return _wait_for_space({observation.own_index})
+    has_had_leader = record.version > (0, 0) or any(state.position.term > _BOOTSTRAP_TERM for state in states.values())
+    if not has_had_leader and not observation.absent_indexes and not own_state.has_crashed:
+        return Decision(Action.CREATE_CLUSTER)
+    if behind := {index for index, state in states.items() if state.record.recovery_count < record.recovery_count}:
+        return Decision(Action.WAIT, "{nodes} must restart after `coengage recover`", frozenset(behind))
+    readmission = observation.readmission
+    if readmission and not _is_synced(readmission, states, observation.majority, observation.own_index):
+        return Decision(
+            Action.WAIT, "no majority has saved the readmission without {nodes}", observation.absent_indexes
+        )
+    return _join_quorum(observation) if observation.has_quorum else _form_quorum(observation)
+
+
+def find_awaited_nodes(observation: Observation) -> frozenset[int]:
+    """Return the nodes that may hold, or may have held, a committed write that no answering node has."""
+    record, voters, absent_indexes = observation.record, observation.voters, observation.absent_indexes
+    awaited_indexes = absent_indexes - record.nonvoters
+    if sum(_knows_exclusions(observation, state) for state in voters.values()) < observation.majority:
+        awaited_indexes |= absent_indexes
+    if record.is_uncommitted_recovery:
+        return awaited_indexes
+    empty_indexes = {index for index, state in voters.items() if not state.has_log}
+    if len(empty_indexes) > observation.node_count - observation.majority:
+        awaited_indexes |= empty_indexes
+    # A member exits when it is removed, although its log is intact.
+    for index in filter(record.is_removing, voters):
+        if voters[index].position > max(state.usable_position for state in voters.values()):
+            awaited_indexes |= {index}
+    return awaited_indexes
+
+
+def can_recover(observation: Observation) -> bool:
+    has_log = any(state.has_log for state in observation.voters.values())
+    return has_log and len(observation.states) >= observation.majority
+
+
+def plan_recovery(observation: Observation) -> VoterRecord | None:
+    """Return the record with which all answering nodes vote, or None until they have acted on the current record."""
+    record = observation.record
+    for index, state in observation.states.items():
+        if state.record.version != record.version or (index in record.nonvoters and state.position.entry_index):
+            return None
+    return VoterRecord(
+        record.recovery_count + 1,
+        abandoned=observation.absent_indexes,
+        removal=record.removal,
+        cluster_id=record.cluster_id,
+    )
+
+
+def can_remove_member(record: VoterRecord, position: LogPosition, states: States, majority: int) -> bool:
+    """Return whether a majority without `record.removal` runs, and has the log up to the committed `position`."""
+    running_states = {
+        index: state for index, state in states.items() if state.is_running and state.position >= position
+    }
+    return record.removal is not None and _is_synced(record, running_states, majority, record.removal.node_index)
+
+
+def _is_synced(record: VoterRecord, states: States, majority: int, changed_index: int) -> bool:
+    """Return whether a majority without `changed_index` has saved `record`, so that no old minority can hide it."""
+    peer_indexes = states.keys() - record.nonvoters - {changed_index}
+    return sum(states[index].record.version >= record.version for index in peer_indexes) >= majority
+
+
+def _join_quorum(observation: Observation) -> Decision:
+    own_index, record = observation.own_index, observation.record
+    is_leaving = own_index in record.abandoned or record.is_removing(own_index)
+    has_unused_member = own_index in record.excluded or observation.readmission
+    if is_leaving or not (observation.states[own_index].has_log or has_unused_member):
+        return Decision(Action.EXCLUDE_SELF)
+    if not observation.has_segments:
+        return Decision(Action.COPY_SEGMENTS)
+    return Decision(Action.READMIT_SELF if own_index in record.excluded else Action.START)
+
+
+def _form_quorum(observation: Observation) -> Decision:
+    """Start the most advanced log first, and others only up to a majority. Every election then needs its vote."""
+    if awaited_indexes := find_awaited_nodes(observation):
+        reason = "waiting for {nodes}, whose data may include acknowledged writes that the other storage nodes lack"
+        return Decision(Action.WAIT, reason, awaited_indexes, can_recover(observation))
+    own_index, record, voters = observation.own_index, observation.record, observation.voters
+    best_position = max(state.usable_position for state in voters.values())
+    best_indexes = {index for index, state in voters.items() if state.usable_position == best_position}
+    best_indexes = {index for index in best_indexes if not record.is_removing(index)} or best_indexes
+    if all(voters[index].needs_space for index in best_indexes):
+        return _wait_for_space(best_indexes)
+    startable = [
+        (not record.is_removing(index), state.usable_position, index)
+        for index, state in voters.items()
+        if (index == own_index or not state.is_running)
+        and not state.needs_space
+        and _knows_exclusions(observation, state)
+    ]
+    running_indexes = {index for index, state in observation.states.items() if state.is_running} - {own_index}
+    voter_count = len(running_indexes - best_indexes) + max(len(running_indexes & best_indexes), 1)
+    is_next = bool(startable) and max(startable)[-1] == own_index and voter_count < observation.majority
+    if best_position.entry_index and (own_index in best_indexes or is_next):
+        return Decision(Action.START)
+    return Decision(Action.WAIT, "the storage nodes with the newest logs form the quorum first")
+
+
+def _knows_exclusions(observation: Observation, state: MemberState) -> bool:
+    """Return False if the member in `state` could elect an excluded member whose process still runs."""
+    states, record = observation.states, observation.record
+    are_stopped = all(index in states and not states[index].is_running for index in record.excluded)
+    return are_stopped or state.usable_position >= record.exclusion_position
+
+
+def _wait_for_space(node_indexes: Collection[int]) -> Decision:
+    return Decision(Action.WAIT, "the disk of {nodes} is too full to start etcd", frozenset(node_indexes))

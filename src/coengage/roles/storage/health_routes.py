@@ -1,0 +1,67 @@
+"""A storage node's routes for its health and recovery, and the rule that only a voter's copies count."""
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from coengage.config import Config
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.tasks import wait_for_event
+from coengage.etcd.client import DAMAGE_REPORT_PATH
+from coengage.log.status import StorageHealth
+from coengage.roles.storage.etcd_member import EtcdMember
+from coengage.roles.storage.segment_repair import SegmentRepairer
+
+_CATCH_UP_WAIT = 1.0  # A node that lacks nothing catches up within this time of a quorum's return.
+
+
+class HealthRoutes:
+    def __init__(self, config: Config, member: EtcdMember, repairer: SegmentRepairer) -> None:
+        self._name, self._member, self._repairer = config.node.name, member, repairer
+
+    def add_routes(self, application: web.Application) -> None:
+        @web.middleware
+        async def check_upload(request: web.Request, handler: Handler) -> web.StreamResponse:
+            response = await handler(request)
+            if request.method == "PUT":
+                await self.check_copy_counts()
+            return response
+
+        application.middlewares.append(check_upload)
+        application.add_routes(
+            [
+                web.get("/v1/health", self._serve_health),
+                web.post("/v1/recovery", self._give_up_nodes),
+                web.post(DAMAGE_REPORT_PATH, self._receive_damage_report),
+            ]
+        )
+
+    async def check_copy_counts(self) -> None:
+        """Raise UnavailableError unless the copy that this node has just saved counts toward a majority."""
+        if not self._repairer.has_caught_up.is_set():
+            await wait_for_event(self._repairer.has_caught_up, _CATCH_UP_WAIT)
+        if not self._repairer.has_caught_up.is_set():
+            raise UnavailableError(f"{self._name} has not caught up")
+
+    async def _serve_health(self, _: web.Request) -> web.Response:
+        member, repairer = self._member, self._repairer
+        log, missing_count = repairer.get_measurement()
+        if member.supervisor.is_serving.is_set() and repairer.has_caught_up.is_set():
+            pending_step = None
+        elif missing_count and not repairer.has_caught_up.is_set():
+            pending_step = ": ".join(filter(None, [f"copying {missing_count} segments", repairer.last_error]))
+        else:
+            pending_step = member.wait_reason or "catching up"
+        health = StorageHealth(self._name, pending_step, member.outage_reason, log, missing_count)
+        return web.Response(body=msgspec.msgpack.encode(health))
+
+    async def _give_up_nodes(self, request: web.Request) -> web.Response:
+        try:
+            await self._member.give_up_nodes(msgspec.msgpack.decode(await request.read(), type=list[str]))
+        except InvalidInputError as refusal:
+            return web.Response(body=msgspec.msgpack.encode(str(refusal)))
+        return web.Response(body=msgspec.msgpack.encode(None))
+
+    async def _receive_damage_report(self, _: web.Request) -> web.Response:
+        self._member.supervisor.is_damage_reported.set()
+        return web.Response()

@@ -1,0 +1,112 @@
+"""The storage nodes' exchange of their states, which needs no quorum and spreads the newest voter record."""
+
+import asyncio
+import contextlib
+import math
+from typing import Self
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from coengage.config import Config
+from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
+from coengage.core.identity import process_membership
+from coengage.roles.storage.admission import MemberState, Observation
+from coengage.roles.storage.etcd_disk import EtcdDisk
+from coengage.roles.storage.etcd_wal import LogPosition, read_log_position
+from coengage.roles.storage.migration import Fork, read_forks
+from coengage.roles.storage.voters import VoterRecord
+from coengage.transport.peer_session import create_peer_session
+
+STATE_PATH = "/etcd/state"
+EXCLUSION_TIMEOUT = 10.0
+
+_REQUEST_TIMEOUT = 1.0
+_CRASH_BACKOFF = 10.0  # For this long, the peers start without a member that has crashed.
+
+
+class _StateRequest(msgspec.Struct):
+    sender_index: int
+    record: VoterRecord
+    needs_position: bool  # Reading it takes up to a second of CPU.
+
+
+class PeerReport(msgspec.Struct, frozen=True):
+    name: str
+    state: MemberState
+    absent_indexes: frozenset[int]  # The nodes that have not answered this node for EXCLUSION_TIMEOUT.
+    forks: frozenset[Fork] | None
+
+
+class StoragePeers:
+    def __init__(self, config: Config, disk: EtcdDisk) -> None:
+        self._config, self._disk = config, disk
+        self._addresses = config.cluster.storage_nodes
+        self._session = create_peer_session(config, _REQUEST_TIMEOUT)
+        self._initial_recovery_count = disk.record.recovery_count
+        self._failure_times: dict[int, float] = {}  # When each silent peer's first unanswered request was sent.
+        self.own_index = self._addresses.index(config.node.address)
+        self.route = web.post(STATE_PATH, self._serve_report)
+        self.is_running = False
+        self.crash_time = -math.inf
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._session.close()
+
+    async def collect_reports(self, *, needs_position: bool = False) -> dict[int, PeerReport]:
+        """Return the reports of this node and of the peers that answer, by node index."""
+        reports: dict[int, PeerReport] = {}
+        body = msgspec.json.encode(_StateRequest(self.own_index, self._disk.record, needs_position))
+
+        async def request_report(index: int) -> None:
+            self._failure_times.setdefault(index, read_clock())
+            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+                async with self._session.post(f"http://{self._addresses[index]}{STATE_PATH}", data=body) as response:
+                    reports[index] = msgspec.json.decode(await response.read(), type=PeerReport)
+                self._failure_times.pop(index, None)
+
+        await asyncio.gather(*map(request_report, set(range(len(self._addresses))) - {self.own_index}))
+        for report in reports.values():
+            self._disk.adopt_record(report.state.record)
+        reports[self.own_index] = await self._create_report(needs_position)
+        for index, report in reports.items():
+            self._disk.set_node_name(index, report.name)
+        return reports
+
+    def create_observation(self, reports: dict[int, PeerReport]) -> Observation:
+        states = {index: report.state for index, report in reports.items()}
+        states[self.own_index] = msgspec.structs.replace(states[self.own_index], record=self._get_record())
+        return Observation(len(self._addresses), self.own_index, states)
+
+    def _get_record(self) -> VoterRecord:
+        if (record := self._disk.record).recovery_count > self._initial_recovery_count:
+            process_membership.is_restart_requested.set()
+            raise UnavailableError("this node restarts after `coengage recover`")
+        return record
+
+    async def _create_report(self, needs_position: bool) -> PeerReport:
+        directory, now = self._disk.directory, read_clock()
+        position = await asyncio.to_thread(read_log_position, directory) if needs_position else LogPosition()
+        state = MemberState(
+            self._get_record(),
+            position,
+            self.is_running,
+            has_crashed=now < self.crash_time + _CRASH_BACKOFF,
+            needs_space=not self.is_running and self._disk.is_full(),
+        )
+        absent_indexes = frozenset(
+            index for index, time in self._failure_times.items() if now - time >= EXCLUSION_TIMEOUT
+        )
+        return PeerReport(self._config.node.name, state, absent_indexes, read_forks(directory))
+
+    async def _serve_report(self, http_request: web.Request) -> web.Response:
+        request = msgspec.json.decode(await http_request.read(), type=_StateRequest)
+        self._failure_times.pop(request.sender_index, None)
+        with contextlib.suppress(OSError):  # A node with a full disk still reports its log.
+            self._disk.adopt_record(request.record)
+        return web.json_response(body=msgspec.json.encode(await self._create_report(request.needs_position)))

@@ -1,0 +1,72 @@
+"""The storage nodes' side of `coengage recover`, which gives up the writes that only absent nodes have."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import replace
+
+import structlog
+
+from coengage.config import Config
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.etcd.client import EtcdClient, Operation, Put
+from coengage.etcd.cluster_record import CLUSTER_ID_KEY
+from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.maintenance.listing import list_segment_files
+from coengage.publication.records import Publication
+from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
+from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes
+from coengage.transport.files.client import FileClient
+
+SKIPPED_VERSION_COUNT = 1_000_000  # Per recovery. One version a minute takes almost two years to use them.
+
+logger = structlog.get_logger(__name__)
+
+
+def check_recovery(observation: Observation, given_up_indexes: Collection[int], node_names: Sequence[str]) -> None:
+    """Raise InvalidInputError unless the cluster waits for the nodes at `given_up_indexes`, and can continue then."""
+    awaited_indexes = find_awaited_nodes(observation)
+    if observation.has_quorum:
+        raise InvalidInputError("the storage nodes have a quorum, and wait for no node")
+    for index in set(given_up_indexes) - awaited_indexes:
+        if index in observation.states and observation.states[index].has_log:
+            raise InvalidInputError(f"{node_names[index]} answers and has its data: the cluster doesn't wait for it")
+    if remaining_indexes := awaited_indexes.difference(given_up_indexes):
+        names = " and ".join(node_names[index] for index in sorted(remaining_indexes))
+        raise InvalidInputError(f"the cluster also waits for {names}: start each, or give it up with --without")
+    if not can_recover(observation):
+        raise InvalidInputError(
+            f"recovery needs {observation.majority} running storage nodes, one of them with data: "
+            "start empty nodes at the lost nodes' addresses, or restore a backup into a new cluster"
+        )
+
+
+def skip_versions(publication: Publication, recovery_count: int) -> Publication:
+    """Return `publication` with its current graph under a number above all that a lost history can have issued."""
+    version = publication.last_version + SKIPPED_VERSION_COUNT * recovery_count
+    current = replace(publication.current, version=version) if publication.current else None
+    return replace(publication, current=current, candidate=None, switching=False, last_version=version)
+
+
+async def prepare_recovery(
+    config: Config, etcd: EtcdClient, abandoned_indexes: Collection[int], recovery_count: int
+) -> list[Operation]:
+    """Drop the segments that no remaining node has, and return the writes that must precede any client's request."""
+    addresses = [
+        address for index, address in enumerate(config.cluster.storage_nodes) if index not in abandoned_indexes
+    ]
+    catalog = await read_catalog(etcd)
+    async with FileClient(config) as files:
+        listings = await list_segment_files(files, addresses, len(catalog.segments))
+    if len(listings) < len(addresses):
+        raise UnavailableError(f"only {len(listings)} of the {len(addresses)} remaining storage nodes list their files")
+    for segment in catalog.segments:
+        if not any(segment.name in listing for listing in listings.values()):
+            logger.error(
+                "gave up a segment", name=segment.name, row_count=segment.row_count, offset=segment.last_offset
+            )
+            await etcd.delete(SEGMENTS_PREFIX + segment.name)
+    logger.warning("the log continues without the storage nodes that were given up", offset=catalog.revision)
+    publication = decode_optional(await etcd.range(PUBLICATION_KEY), Publication) or Publication()
+    writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count)))]
+    if cluster_id := await etcd.get(CLUSTER_ID_KEY):  # Its new revision fences and restarts every running node.
+        writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))
+    return [*writes, MARK_CHANGED]
