@@ -62,7 +62,7 @@ def create_error(response: Response, url: str) -> CoengageError:
     try:
         problem = msgspec.json.decode(response.body)
         detail = str(problem["detail"])
-    except (ValueError, LookupError, TypeError):
+    except (msgspec.DecodeError, ValueError, LookupError, TypeError):
         problem, detail = {}, f"HTTP status {response.status}: {response.body[:200]!r}"
     error: CoengageError
     if response.status in RETRYABLE_STATUSES:

@@ -38,7 +38,7 @@ def read_delimited_file(file: InputFile, selector: ColumnSelector) -> Iterator[C
 
 
 class DelimitedReader:
-    """Arrow parses one block at a time. Its streaming reader has threads that can abort Python at exit."""
+    """Arrow parses one block at a time. With its streaming reader, Python sometimes aborted at exit."""
 
     def __init__(self, text: TextIO, selector: ColumnSelector, separator: str | None, quoting: str | None) -> None:
         self._text, self._selector, self._quoting = text, selector, quoting
@@ -89,9 +89,8 @@ class DelimitedReader:
 
     def _detect_backslash_quoting(self, data: bytes, is_final: bool) -> None:
         dialect = Dialect(self._delimiter, "backslash")
-        if not self._dialect.is_well_formed(data, is_final=is_final) and dialect.is_well_formed(
-            data, is_final=is_final
-        ):
+        is_standard = self._dialect.is_well_formed(data, is_final=is_final)
+        if not is_standard and dialect.is_well_formed(data, is_final=is_final):
             self._dialect, self._quoting = dialect, dialect.quoting
 
     def _parse_block(self, data: bytes, first_row: int) -> tuple[Chunk, int]:
@@ -176,7 +175,8 @@ class DelimitedReader:
             return [line.count(self._delimiter) + 1 for line in re.findall("[^\r\n]+", text)]
 
         expected = len(self._header.names)
-        if self._delimiter != "\t" and max(count_cells(block)) > expected:  # Quotes protect a separator elsewhere.
+        # Quotes are not literal if they enclose neighboring cells, or protect a separator.
+        if f'"{self._delimiter}"' in block or (self._delimiter != "\t" and max(count_cells(block)) > expected):
             return
         for row, record in zip(chunk.rows, self._dialect.split_records(block), strict=True):
             if len(counts := count_cells(record[0])) > 1 and set(counts) == {expected}:

@@ -80,7 +80,7 @@ def read_json_objects(file: InputFile, selector: ColumnSelector) -> Iterator[Chu
             else:
                 try:
                     records = msgspec.json.Decoder().decode_lines(block)
-                except (ValueError, RecursionError):
+                except (msgspec.DecodeError, ValueError, RecursionError):
                     values, end = scan_values(block, is_final=not new_text)
                     records = list(values.values())
                 chunk = converter.create_chunk(records)
