@@ -19,6 +19,9 @@ with the unit `ms`, `s`, `m`, `h` or `d`. `coengage up` and `coengage init` fill
 `[security]`. A build may replace the defaults of `[ranking]` with tuned values, but never a value that you set.
 A node, `evaluate` or `Recommender.fit` gives a warning for each key in its file that it doesn't read.
 
+For `node`, `up`, `backup` and `restore`, an environment variable `COENGAGE_SECTION__KEY` overrides the file, as in
+`COENGAGE_BUILD__REFRESH_INTERVAL=30m`. Lists and tables are TOML: `COENGAGE_EVENTS__WEIGHTS='{view = 1, buy = 4}'`.
+
 ```toml
 [build]
 refresh_interval = "30m"

@@ -53,7 +53,7 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
     if supervised:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGCONT)  # A paused node must resume to read its stdin.
         threading.Thread(target=_exit_with_supervisor, daemon=True).start()
-    config = load_config(config_path)
+    config = load_config(config_path, os.environ)
     check_credentials(config, role)
     _configure_process()
     configure_logging(config.node.name)

@@ -1,6 +1,7 @@
 """Reloads the public port's API keys and certificate on SIGHUP."""
 
 import asyncio
+import os
 import signal
 from pathlib import Path
 from typing import NoReturn
@@ -18,7 +19,7 @@ _logger = structlog.get_logger(__name__)
 
 
 def _load_security(config_path: Path, initial: SecurityConfig) -> SecurityConfig:
-    loaded = load_config(config_path).security
+    loaded = load_config(config_path, os.environ).security
     if any(loaded.api_keys.values()) != any(initial.api_keys.values()):
         raise InvalidInputError("turning security.api_keys on or off needs a restart")
     if (create_public_tls_context(loaded) is None) != (initial.tls_certificate is None):

@@ -27,7 +27,7 @@ from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET, get_etcd_url
 
 Version: TypeAlias = tuple[int, ...]  # Empty if unknown.
 
-# etcd 3.4 added learners. The excluded versions can answer a linearizable read with stale data after a process pause
+# From 3.4 on, the excluded versions can answer a linearizable read with stale data after a process pause
 # (https://github.com/etcd-io/etcd/issues/20418). Each range is from its first version to its second, exclusive.
 _UNSUPPORTED_RANGES = [((), (3, 4, 0)), ((3, 4, 20), (3, 4, 42)), ((3, 5, 0), (3, 5, 28)), ((3, 6, 0), (3, 6, 9))]
 _SUPPORTED_VERSIONS = ">=3.4,<3.4.20|>=3.4.42,<3.5|>=3.5.28,<3.6|>=3.6.9"

@@ -1,0 +1,109 @@
+{{- range $role, $values := .Values.roles }}
+{{- $labels := dict "app.kubernetes.io/name" "coengage" "app.kubernetes.io/instance" $.Release.Name "app.kubernetes.io/component" $role | toJson }}
+{{- $hasTls := and (eq $role "server") $.Values.publicTlsSecret }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $.Release.Name }}-{{ $role }}
+spec:
+  replicas: {{ $values.replicas }}
+  serviceName: {{ $.Release.Name }}-nodes
+  podManagementPolicy: Parallel # No storage node or server becomes ready alone.
+  {{- if eq $role "storage" }}
+  updateStrategy: { type: OnDelete } # Only `coengage status` shows when the next storage node may restart.
+  {{- end }}
+  selector: { matchLabels: {{ $labels }} }
+  template:
+    metadata: { labels: {{ $labels }} }
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        runAsGroup: 10001
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      nodeSelector: {{ $values.nodeSelector | default dict | toJson }}
+      tolerations: {{ $values.tolerations | default list | toJson }}
+      {{- if eq $role "storage" }}
+      affinity: # One machine must not hold a majority of the copies.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: {{ $labels }} } }
+      {{- else }}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: {{ $labels }} }
+      {{- end }}
+      containers:
+        - name: coengage
+          image: {{ required "set image to a build of deploy/Dockerfile" $.Values.image | quote }}
+          args: [node, {{ $role }}, --config, /etc/coengage/cluster.toml]
+          env:
+            - { name: COENGAGE_NODE__NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: COENGAGE_NODE__HOST, value: "$(COENGAGE_NODE__NAME).{{ $.Release.Name }}-nodes" }
+            - { name: COENGAGE_NODE__BIND_ADDRESS, value: 0.0.0.0 }
+            - { name: COENGAGE_NODE__DATA_DIRECTORY, value: /var/lib/coengage }
+            - { name: COENGAGE_SECURITY__SECRETS_DIRECTORY, value: /etc/coengage }
+            {{- if $hasTls }}
+            - { name: COENGAGE_SECURITY__TLS_CERTIFICATE, value: /etc/coengage-tls/tls.crt }
+            - { name: COENGAGE_SECURITY__TLS_KEY, value: /etc/coengage-tls/tls.key }
+            {{- end }}
+            {{- range $section, $keys := $.Values.settings }}
+            {{- range $key, $value := $keys }}
+            - name: COENGAGE_{{ upper $section }}__{{ upper $key }}
+              value: {{ kindIs "string" $value | ternary $value (toJson $value) | replace "$" "$$" | quote }}
+            {{- end }}
+            {{- end }}
+          {{- if eq $role "server" }}
+          readinessProbe:
+            httpGet: { path: /readyz, port: 8400, scheme: {{ if $hasTls }}HTTPS{{ else }}HTTP{{ end }} }
+            periodSeconds: 2
+          {{- else if eq $role "storage" }}
+          readinessProbe: { tcpSocket: { port: 8501 } }
+          {{- end }}
+          resources: {{ $values.resources | toJson }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/coengage }
+            - { name: temporary, mountPath: /tmp }
+            - { name: cluster, mountPath: /etc/coengage, readOnly: true }
+            {{- if $hasTls }}
+            - { name: tls, mountPath: /etc/coengage-tls, readOnly: true }
+            {{- end }}
+      volumes:
+        - { name: temporary, emptyDir: {} }
+        - { name: cluster, secret: { secretName: {{ $.Values.clusterSecret | quote }}, defaultMode: 0440 } }
+        {{- if $hasTls }}
+        - { name: tls, secret: { secretName: {{ $.Values.publicTlsSecret | quote }}, defaultMode: 0440 } }
+        {{- end }}
+        {{- if not $values.diskSize }}
+        - { name: data, emptyDir: {} }
+        {{- end }}
+  {{- if $values.diskSize }}
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: {{ $values.diskSize | quote }} } }
+        {{- with $values.storageClassName }}
+        storageClassName: {{ . | quote }}
+        {{- end }}
+  {{- end }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $.Release.Name }}-{{ $role }}
+spec:
+  maxUnavailable: 1
+  selector: { matchLabels: {{ $labels }} }
+{{- end }}
