@@ -109,9 +109,11 @@ def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Ag
 
     order = sort_lexically(user_indexes, item_indexes, type_indexes, timestamps - timestamps.min(initial=0))
     columns = [column[order] for column in (user_indexes, item_indexes, type_indexes, timestamps)]
-    event_starts = np.flatnonzero(mark_run_starts(*columns))
-    user_indexes, item_indexes, type_indexes, timestamps = (column[event_starts] for column in columns)
-    times = np.minimum.reduceat(times[order], event_starts)  # A retry must not make its event newer.
+    event_starts, times = np.flatnonzero(mark_run_starts(*columns)), times[order]
+    if len(event_starts) < len(order):
+        columns = [column[event_starts] for column in columns]
+        times = np.minimum.reduceat(times, event_starts)  # A retry must not make its event newer.
+    user_indexes, item_indexes, type_indexes, timestamps = columns
 
     pair_hashes = hash_columns(0, users.hashes[user_indexes], items.hashes[item_indexes])
     checksum = int(hash_columns(0, pair_hashes, types.hashes[type_indexes], timestamps).sum())

@@ -1,5 +1,6 @@
 """Sorts and groups integer keys. NumPy sorts packed (key, position) words with SIMD, far faster than it argsorts."""
 
+from collections.abc import Iterator, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -8,20 +9,37 @@ from numpy.typing import NDArray
 Integers: TypeAlias = NDArray[np.integer[Any]]
 
 
+def _pack_digits(keys: Sequence[Integers], digit_bits: int) -> Iterator[NDArray[np.uint64]]:
+    """Yield the digits of the concatenated `keys`, least significant first. Bits above `digit_bits` are arbitrary."""
+    digit, used_bits = np.empty(0, np.uint64), 0
+    for key in reversed(keys):
+        key_bits, shift = int(key.max(initial=0)).bit_length(), 0
+        while shift < key_bits:
+            part = key.astype(np.uint64)
+            part >>= shift
+            if used_bits:
+                part <<= used_bits
+                part |= digit
+            bit_count = min(key_bits - shift, digit_bits - used_bits)
+            digit, used_bits, shift = part, (used_bits + bit_count) % digit_bits, shift + bit_count
+            if used_bits == 0:
+                yield digit
+    if used_bits:
+        yield digit
+
+
 def sort_lexically(*keys: Integers) -> NDArray[np.int64]:
     """Return the stable ascending order of non-negative `keys`. The first key is the most significant."""
     positions = np.arange(len(keys[0]), dtype=np.uint64)
     position_bits = len(positions).bit_length()
     order = None
-    for key in reversed(keys):
-        for shift in range(0, int(key.max(initial=0)).bit_length(), 64 - position_bits):
-            words = (key if order is None else key[order]).astype(np.uint64)
-            words >>= shift
-            words <<= position_bits
-            words |= positions
-            words.sort()
-            words &= (1 << position_bits) - 1
-            order = words.view(np.int64) if order is None else order[words.view(np.int64)]
+    for digit in _pack_digits(keys, 64 - position_bits):
+        words = digit if order is None else digit[order]
+        words <<= position_bits
+        words |= positions
+        words.sort()
+        words &= (1 << position_bits) - 1
+        order = words.view(np.int64) if order is None else order[words.view(np.int64)]
     return positions.view(np.int64) if order is None else order
 
 

@@ -41,7 +41,7 @@ from coengage.index.encoders import (
     encode_item_ids,
     encode_user_ids,
 )
-from coengage.model.encoder import encode_nodes
+from coengage.model.encoder import Encoder, encode_nodes
 from coengage.model.quantizer import NO_CODE, assign_item_codes, assign_user_codes
 
 
@@ -106,16 +106,15 @@ def _write_cluster_terms(store: Store, inputs: EncodeInputs, codes: NDArray[np.u
 
 
 def _embed_partition(
-    store: Store, inputs: EncodeInputs, node_type: NodeType, partition: int
+    store: Store, graph: ListInputs, encoder: Encoder, node_type: NodeType, partition: int
 ) -> tuple[Nodes, NDArray[np.float32]]:
     """Return a partition's nodes and their embeddings."""
-    graph = inputs.graph
     nodes = read_columns(store, graph.nodes[node_type][partition], Nodes)
     neighbors = [read_lists(store, file) for file in graph.ranks[partition].neighbors[node_type]]
     features = create_encoder_features(
         node_type, graph.plan.get_indexes(node_type, partition), nodes.degrees, neighbors
     )
-    return nodes, encode_nodes(read_encoder(store, graph.plan, inputs.models.encoder), features)
+    return nodes, encode_nodes(encoder, features)
 
 
 def _write_id_files(
@@ -138,11 +137,12 @@ def encode_slots(store: Store, inputs: EncodeInputs, task: int) -> EncodeResult:
     """Encode one partition, or all partitions of one slot, because an ID table covers whole slots."""
     partition_count = max(inputs.graph.plan.partition_count // SLOT_COUNT, 1)
     partitions = range(task * partition_count, (task + 1) * partition_count)
+    encoder = read_encoder(store, inputs.graph.plan, inputs.models.encoder)
     quantizer, result = read_quantizer(store, inputs.models), EncodeResult([], [], [])
     for node_type in NodeType:
         parts, codes = [], []
         for partition in partitions:
-            nodes, vectors = _embed_partition(store, inputs, node_type, partition)
+            nodes, vectors = _embed_partition(store, inputs.graph, encoder, node_type, partition)
             parts.append(nodes)
             if node_type == NodeType.USER:
                 codes.append(assign_user_codes(quantizer, vectors, hash_rows(nodes.ids, 0)))
