@@ -23,6 +23,9 @@ a comparison of members, which is the price of this change: the database in memo
 A majority isn't always right: a damaged leader copies its database to a rejoining member, and both then outvote the intact
 one. So after a mismatch, each member's values are read, and a member with a failed checksum gets no say.
 
+We first asked for the hash at an explicit revision. On 3.5.30, that missed all damage in an idle cluster, because etcd
+answers for a compacted revision from a cache.
+
 ## Migration
 
 A checkpoint of 0.4.0 is a bbolt file and one of etcd's snapshot files. The first start writes both back, and etcd replays

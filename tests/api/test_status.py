@@ -5,7 +5,7 @@ import pytest
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.membership import Members, NodeInfo
-from coengage.log.status import ErasureStatus, LogStatus
+from coengage.log.status import ErasureStatus, LogStatus, StorageHealth, combine_log_status
 from coengage.publication.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
 from coengage.roles.server.app.health import ClusterState, list_problems
 from coengage.roles.server.app.monitoring_routes import ReadinessCheck
@@ -63,6 +63,11 @@ def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy
             {"log": LogStatus(1, 1, 1, {}, erasure=ErasureStatus(0, 2, due_at=1e9))},
             {"the erasure of deleted users is overdue: 2 are pending": ()},
         ),
+        ({"storage_health": {"storage-1:1": None}}, {"storage-1 is down": ()}),
+        (
+            {"storage_health": {"storage-1:1": StorageHealth("storage-1", "copying 3 segments", None, None, 3)}},
+            {"storage-1 has not caught up: copying 3 segments": ()},
+        ),
         ({"is_stale": True}, {"graph is stale": ()}),
         ({"is_stale": True, "stale_policy": "refuse"}, {"graph is stale": ("reads",)}),
     ],
@@ -86,3 +91,10 @@ async def test_readiness_needs_the_other_shards_only_at_start(monkeypatch):
     context.check_ready.side_effect = UnavailableError("no lease")
     with pytest.raises(UnavailableError, match="no lease"):
         await readiness.check_ready()
+
+
+def test_log_figures_come_only_from_the_storage_nodes_that_answer():
+    stored = LogStatus(1, 1, 1, {"a:1": 0, "b:1": 0})
+    health = {"a:1": StorageHealth("a", None, None, LogStatus(5, 6, 7, {}), 2), "b:1": None}
+    assert combine_log_status(health, stored) == LogStatus(5, 6, 7, {"a:1": 2, "b:1": None})
+    assert combine_log_status({"a:1": None, "b:1": None}, stored) is None

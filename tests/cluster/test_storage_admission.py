@@ -30,7 +30,7 @@ def decide(entry_indexes, record=None, **fields):
     ("entry_indexes", "record", "action", "awaited_indexes"),
     [
         ([0, 0, 0], None, Action.CREATE_CLUSTER, set()),
-        ([0, 0], None, Action.WAIT, {0, 1, 2}),
+        ([0, 0], None, Action.WAIT, {2}),
         ([9, 9], None, Action.WAIT, {2}),
         ([9, 3, 0], None, Action.START, set()),
         ([3, 9, 0], None, Action.WAIT, set()),

@@ -3,6 +3,7 @@
 import random
 import shutil
 
+import psutil
 import pytest
 
 from coengage.core.errors import UnavailableError
@@ -70,6 +71,29 @@ async def test_writes_continue_while_any_one_node_is_paused(cluster, client):
         finally:
             cluster.resume_node(index)
         cluster.wait_until_ready()
+
+
+async def test_survivor_names_the_paused_majority_which_resumes_by_itself(cluster, client):
+    for index in (1, 2):
+        cluster.pause_node(index)
+    try:
+        cluster.wait_for_outage(0, "and storage-2")
+        cluster.resume_node(1)
+        await client.put("/key", b"new value", timeout=30)
+    finally:
+        for index in (1, 2):
+            cluster.resume_node(index)
+    assert await read_values(cluster, range(3)) == [b"new value"] * 3
+
+
+async def test_node_is_not_up_while_its_etcd_is_paused(cluster, client):
+    (process,) = psutil.Process(cluster.nodes[0].process.pid).children()
+    process.suspend()
+    try:
+        cluster.wait_for_health(0, lambda health: health.pending_step == "etcd does not answer", "the failed check")
+    finally:
+        process.resume()
+    cluster.wait_until_ready()
 
 
 async def test_log_position_equals_the_one_that_etcd_reports(cluster):

@@ -93,6 +93,10 @@ def decide_action(observation: Observation) -> Decision:
     has_had_leader = record.version > (0, 0) or any(state.position.term > _BOOTSTRAP_TERM for state in states.values())
     if not has_had_leader and not observation.absent_indexes and not own_state.has_crashed:
         return Decision(Action.CREATE_CLUSTER)
+    if not has_had_leader and observation.absent_indexes:
+        return Decision(
+            Action.WAIT, "waiting for {nodes}: the other storage nodes are empty", observation.absent_indexes
+        )
     if behind := {index for index, state in states.items() if state.record.recovery_count < record.recovery_count}:
         return Decision(Action.WAIT, "{nodes} must restart after `coengage recover`", frozenset(behind))
     readmission = observation.readmission

@@ -20,6 +20,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_process import get_peer_url
 from coengage.transport.security import create_tls_context, get_tls_files
 
+_CURRENT_REVISION = 0
 _TIMEOUT = 2.0
 _BYTES_PER_SECOND = 20e6  # Extends the timeout.
 _RETRY_DELAY = 0.2  # A member may lag, or be in the middle of a compaction.
@@ -51,21 +52,23 @@ async def _compare_once(config: Config, members: list[EtcdClient], own_index: in
     except UnavailableError:
         return Verdict.UNKNOWN
     timeout = _TIMEOUT + int(status["dbSize"]) / _BYTES_PER_SECOND
-    # etcd refuses a compacted revision, even the current one of an idle cluster. 0 stands for the current one.
-    for revision in (int(status["header"]["revision"]), 0):
-        hashes = await asyncio.gather(
-            *(_read_hash(config, address, revision, timeout) for address in config.cluster.storage_nodes)
-        )
-        if own_hash := hashes[own_index]:
-            values = {
-                index: item.value for index, item in enumerate(hashes) if item and item.revisions == own_hash.revisions
-            }
-            are_equal = len(set(values.values())) == 1
-            damaged_indexes = (
-                set() if are_equal else {index for index in values if await _has_damaged_value(members[index])}
-            )
-            return judge_hashes(values, damaged_indexes, own_index, config.cluster.majority)
-    return Verdict.UNKNOWN
+    addresses = config.cluster.storage_nodes
+    if (own_hash := await _read_hash(config, addresses[own_index], _CURRENT_REVISION, timeout)) is None:
+        return Verdict.UNKNOWN
+    # An idle cluster's current revision is compacted. For that number, etcd 3.4 has no hash, and 3.5 a cached one.
+    compacted_revision, revision = own_hash.revisions
+    revision = revision if revision > compacted_revision else _CURRENT_REVISION
+    hashes = {own_index: own_hash.value}
+
+    async def read_peer_hash(index: int) -> None:
+        peer_hash = await _read_hash(config, addresses[index], revision, timeout)
+        if peer_hash and peer_hash.revisions == own_hash.revisions:
+            hashes[index] = peer_hash.value
+
+    await asyncio.gather(*map(read_peer_hash, set(range(len(addresses))) - {own_index}))
+    suspected_indexes = list(hashes) if len(set(hashes.values())) > 1 else []
+    damaged_indexes = {index for index in suspected_indexes if await _has_damaged_value(members[index])}
+    return judge_hashes(hashes, damaged_indexes, own_index, config.cluster.majority)
 
 
 def judge_hashes(hashes: dict[int, int], damaged_indexes: set[int], own_index: int, majority: int) -> Verdict:

@@ -29,6 +29,7 @@ from coengage.roles.storage.voters import VoterRecord
 
 _POLL_INTERVAL, _SLOW_POLL_INTERVAL, _SLOW_POLL_DELAY = 0.1, 0.5, 15.0
 _LOG_DELAY = 2.0
+_OUTAGE_TIMEOUT = 1.0  # A running member names the peers that have been silent for this long.
 
 logger = structlog.get_logger(__name__)
 
@@ -42,7 +43,7 @@ class EtcdMember:
         self._readmission: VoterRecord | None = None
         self.supervisor = EtcdSupervisor(config, disk, peers, admin)
         self.wait_reason: str | None = None  # Why the member is stopped, if it waits for other nodes.
-        self.outage_reason: str | None = None  # Equals `wait_reason` if named nodes keep the cluster from a quorum.
+        self._outage_reason: str | None = None  # Equals `wait_reason` if named nodes keep the cluster from a quorum.
 
     async def run(self) -> NoReturn:
         if migration.was_learner(self._disk.directory):
@@ -66,6 +67,17 @@ class EtcdMember:
             self._peers.is_running = False
             self.supervisor.is_serving.clear()
             self._repairer.request_catch_up()
+
+    def is_voter(self) -> bool:
+        return self._own_index not in self._disk.record.nonvoters
+
+    def describe_outage(self) -> str | None:
+        """Return the nodes without which the cluster has no quorum, and why."""
+        absent_indexes = self._peers.get_absent_indexes(_OUTAGE_TIMEOUT)
+        answering_count = len(self._config.cluster.storage_nodes) - len(absent_indexes)
+        if self._peers.is_running and answering_count < self._config.cluster.majority:
+            return self._describe_wait(Decision(Action.WAIT, "waiting for {nodes}", absent_indexes))
+        return self._outage_reason
 
     async def give_up_nodes(self, names: Sequence[str]) -> None:
         """Let the answering nodes continue without those with `names`, which may also be addresses."""
@@ -106,7 +118,7 @@ class EtcdMember:
         finally:
             self._peers.is_running = is_starting
         self.wait_reason = self._describe_wait(decision) if decision.action is Action.WAIT else None
-        self.outage_reason = self.wait_reason if decision.node_indexes and not observation.has_quorum else None
+        self._outage_reason = self.wait_reason if decision.node_indexes and not observation.has_quorum else None
         match decision.action:
             case Action.CREATE_CLUSTER:
                 return self._prepare_new_cluster()

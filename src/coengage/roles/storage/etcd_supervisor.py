@@ -43,6 +43,7 @@ class EtcdSupervisor:
         self._own_member = admin.member_clients[peers.own_index]
         self._database_size = 0
         self._is_current = asyncio.Event()
+        self.is_responsive = False  # etcd answered the last request that needs no quorum.
         self.is_serving = asyncio.Event()
         self.is_damage_reported = asyncio.Event()
 
@@ -128,7 +129,12 @@ class EtcdSupervisor:
                 failed_count = 0
 
     async def _check_member(self, verifier: LogVerifier) -> None:
-        status = await self._own_member.call("maintenance/status", {}, timeout=2)
+        try:
+            status = await self._own_member.call("maintenance/status", {}, timeout=2)
+        except UnavailableError:
+            self.is_responsive = False
+            raise
+        self.is_responsive = True
         self._database_size = int(status["dbSize"])
         if read_clock() >= verifier.due_time:
             self._disk.repair_state_file()

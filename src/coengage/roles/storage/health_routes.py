@@ -40,19 +40,19 @@ class HealthRoutes:
         """Raise UnavailableError unless the copy that this node has just saved counts toward a majority."""
         if not self._repairer.has_caught_up.is_set():
             await wait_for_event(self._repairer.has_caught_up, _CATCH_UP_WAIT)
-        if not self._repairer.has_caught_up.is_set():
+        if not (self._repairer.has_caught_up.is_set() and self._member.is_voter()):
             raise UnavailableError(f"{self._name} has not caught up")
 
     async def _serve_health(self, _: web.Request) -> web.Response:
         member, repairer = self._member, self._repairer
         log, missing_count = repairer.get_measurement()
         if member.supervisor.is_serving.is_set() and repairer.has_caught_up.is_set():
-            pending_step = None
+            pending_step = None if member.supervisor.is_responsive else "etcd does not answer"
         elif missing_count and not repairer.has_caught_up.is_set():
             pending_step = ": ".join(filter(None, [f"copying {missing_count} segments", repairer.last_error]))
         else:
             pending_step = member.wait_reason or "catching up"
-        health = StorageHealth(self._name, pending_step, member.outage_reason, log, missing_count)
+        health = StorageHealth(self._name, pending_step, member.describe_outage(), log, missing_count)
         return web.Response(body=msgspec.msgpack.encode(health))
 
     async def _give_up_nodes(self, request: web.Request) -> web.Response:

@@ -78,6 +78,9 @@ class StoragePeers:
             self._disk.set_node_name(index, report.name)
         return reports
 
+    def get_absent_indexes(self, timeout: float) -> frozenset[int]:
+        return frozenset(index for index, time in self._failure_times.items() if read_clock() - time >= timeout)
+
     def create_observation(self, reports: dict[int, PeerReport]) -> Observation:
         states = {index: report.state for index, report in reports.items()}
         states[self.own_index] = msgspec.structs.replace(states[self.own_index], record=self._get_record())
@@ -90,19 +93,18 @@ class StoragePeers:
         return record
 
     async def _create_report(self, needs_position: bool) -> PeerReport:
-        directory, now = self._disk.directory, read_clock()
+        directory = self._disk.directory
         position = await asyncio.to_thread(read_log_position, directory) if needs_position else LogPosition()
         state = MemberState(
             self._get_record(),
             position,
             self.is_running,
-            has_crashed=now < self.crash_time + _CRASH_BACKOFF,
+            has_crashed=read_clock() < self.crash_time + _CRASH_BACKOFF,
             needs_space=not self.is_running and self._disk.is_full(),
         )
-        absent_indexes = frozenset(
-            index for index, time in self._failure_times.items() if now - time >= EXCLUSION_TIMEOUT
+        return PeerReport(
+            self._config.node.name, state, self.get_absent_indexes(EXCLUSION_TIMEOUT), read_forks(directory)
         )
-        return PeerReport(self._config.node.name, state, absent_indexes, read_forks(directory))
 
     async def _serve_report(self, http_request: web.Request) -> web.Response:
         request = msgspec.json.decode(await http_request.read(), type=_StateRequest)
