@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta, Struct
 from prometheus_client import generate_latest
 
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.results import Readiness
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.membership import remove_node
@@ -23,7 +23,7 @@ from coengage.roles.server.app.openapi import create_document
 from coengage.roles.server.app.prometheus import ServerCollector
 from coengage.roles.server.app.status import Status, StatusReader
 from coengage.roles.server.context import ServerContext
-from coengage.roles.server.http.responses import Content
+from coengage.roles.server.http.responses import Content, HttpError
 
 METRICS_ETCD_TIMEOUT_SECONDS = 2.5
 
@@ -90,7 +90,10 @@ async def remove_down_node(context: ServerContext, body: NodeName) -> NodeRemova
 
 async def recover_storage(context: ServerContext, body: RecoveryRequest) -> Recovery:
     """Give up the storage nodes that the cluster waits for, with any acknowledged write that only they have."""
-    return await request_recovery(context.files, context.config.cluster.storage_nodes, body.without)
+    try:
+        return await request_recovery(context.files, context.config.cluster.storage_nodes, body.without)
+    except InvalidInputError as refusal:
+        raise HttpError(409, str(refusal)) from refusal
 
 
 async def check_liveness(context: ServerContext) -> Health:

@@ -59,7 +59,7 @@ ROUTES = (
     ),
     Route("GET", "/v1/status", ANY_KEY, monitoring.get_status),
     Route("POST", "/v1/nodes/remove", ADMIN, monitoring.remove_down_node),
-    Route("POST", "/v1/recover", ADMIN, monitoring.recover_storage),
+    Route("POST", "/v1/recover", ADMIN, monitoring.recover_storage, error_statuses=(409,)),
     Route("GET", "/metrics", ANY_KEY, monitoring.get_metrics, response_types={"text/plain": str}),
     Route("GET", "/healthz", PUBLIC, monitoring.check_liveness),
     Route("GET", "/readyz", PUBLIC, monitoring.check_readiness),
