@@ -43,7 +43,7 @@ longer mean restorable. The price is one read of the whole backup per run.
 
 The log erases deleted users in paced passes, so a plain copy of its segments isn't clean. The backup decodes the slots of
 the deletions since the previous backup, and encodes a segment again only if it holds such an event. With deletions spread over all users, that is
-every segment, at about 0.55 s of CPU per million events. A log of billions of events therefore needs hours per backup.
+every segment, at about 0.55 s of CPU per million events. That extrapolates to 1.5 CPU hours for 10 billion events.
 Files per block wouldn't help once a deletion falls in every slot. Reusing the log's own purged segments would, but a backup would then keep a
 deleted user for up to two erasure periods.
 

@@ -22,7 +22,7 @@ Problems are pure functions of the cluster's state, and each names the operation
 majority, `/v1/status` still answers 503, now with the consequences in plain words. A 200 from a server that is cut off would keep clients
 from asking another.
 
-Paused servers, a controller and storage nodes were listed as down after 8.3 to 10.1 s, and the problems were gone 1.2 s after they resumed.
+By their leases alone, paused servers, a controller and storage nodes were listed as down after 8.3 to 10.1 s, and the problems were gone 1.2 s after they resumed.
 Still not listed: another server's pool lag, a load that hangs without an error, and a stalled disk on a worker.
 
 ## Traffic on the page
