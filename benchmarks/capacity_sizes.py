@@ -16,8 +16,7 @@ from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.pipeline import build_graph
 from coengage.config import parse_config
 from coengage.evaluation.synthetic import Population
-from coengage.retrieval.engine import Engine
-from coengage.retrieval.live_writer import LiveWriter
+from coengage.retrieval.local_engine import LocalEngine
 
 LIVE_EVENTS_PER_SECOND = 30_000
 LIVE_SECONDS = 60, 240, 960
@@ -47,11 +46,11 @@ def measure_file_sizes(manifest):
 def measure_live_bytes(population, manifest, directory):
     """Yield the live state's memory after each of LIVE_SECONDS."""
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        writer = LiveWriter(Engine(manifest, 0, directory, Path(file.name)))
+        engine = LocalEngine(manifest, directory, live_path=Path(file.name))
         for second in range(1, max(LIVE_SECONDS) + 1):
             now_ms = END_TIME_MS + 1000 * second
             events = generate_events(population, LIVE_EVENTS_PER_SECOND, now_ms, second)
-            assert not list(writer.apply_events(convert_to_logged(events, second, now_ms), now_ms))
+            engine.apply_events(convert_to_logged(events, second, now_ms), now_ms)
             if second in LIVE_SECONDS:
                 yield second, Path(file.name).stat().st_blocks * 512
 

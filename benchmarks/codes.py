@@ -135,7 +135,7 @@ def measure_neighbor_search(workload, embeddings):
 def measure_codes(workload, manifest, directory):
     """`cpu_us` is a whole request without JSON. `ingest_cpu_us` applies EVENTS_PER_REQUEST events."""
     engine, live_events = LocalEngine(manifest, directory), read_event_table(workload.live_events)
-    engine.engines[0].warm()
+    engine.engines[0].shard.touch_pages()
     event_cpu_us = measure_cpu_us(lambda: EngineRanker(engine).apply_events(live_events, NOW_MS), len(live_events), 1)
 
     def measure_sources(sources, min_score=0.0):

@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections import defaultdict
 from pathlib import Path
 
 import click
@@ -11,14 +12,16 @@ import pyarrow as pa
 from benchmarks.request_load import sample_users
 from benchmarks.serving import EVENTS_PER_REQUEST
 from coengage.build.local_build import build_locally
-from coengage.config import Config
+from coengage.config import Config, parse_config
 from coengage.core.array_file import map_arrays
 from coengage.core.manifest import Manifest
+from coengage.core.rows import Rows
 from coengage.evaluation.synthetic import Population
 from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
-from coengage.retrieval.engine import pack_requests
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Envelope
+from coengage.retrieval.routing import pack_requests
+from coengage.retrieval.warmup import compile_kernels
 from tests.support.serving_files import write_file
 
 BUILT_SHARD_COUNT = 16
@@ -27,33 +30,29 @@ REQUESTS_PER_STEP = 6000
 STEP_MS = 100
 
 
-def load_graph(population, directory):
+def load_graph(population, directory, config=None):
     path = directory / "manifest.json"
     if not path.exists():
         chunks = (population.generate_chunk(chunk, END_TIME_MS) for chunk in range(population.chunk_count))
         events = pa.concat_tables(chunk.cast(EVENT_SCHEMA) for chunk in chunks)
-        manifest = build_locally(events, Config(), directory, shard_count=BUILT_SHARD_COUNT, cut_time_ms=END_TIME_MS)
+        manifest = build_locally(
+            events, config or Config(), directory, shard_count=BUILT_SHARD_COUNT, cut_time_ms=END_TIME_MS
+        )
         path.write_text(manifest.model_dump_json())
     return Manifest.model_validate_json(path.read_text())
 
 
-def regroup_files(manifest, directory, shard_count, replicate_ids, hot_rows):
-    """Return a manifest of the same graph with fewer shards, or without the replicated IDs or hot rows."""
+def regroup_files(manifest, directory, shard_count):
+    """Return a manifest of the same graph with fewer shards."""
     step = manifest.shard_count // shard_count
     shard_files, common_files = [[] for _ in range(shard_count)], []
     for shard, files in enumerate(manifest.shard_files):
         shard_files[shard // step] += files
     for file in manifest.common_files:
-        arrays = map_arrays(directory / file.name)
-        if "item_ids.shape" in arrays and not replicate_ids:
-            shard_files[arrays["item_ids.shape"][1] * shard_count // 256].append(file)
-        elif "cluster_shape" in arrays:
+        if "cluster_shape" in (arrays := map_arrays(directory / file.name)):
             arrays |= {name: arrays[name][::step] for name in ("user_boundaries", "item_boundaries")}
-            if not hot_rows:
-                arrays |= {"hot_items": arrays["hot_items"][:0], "hot_offsets": arrays["hot_offsets"][:1]}
-            common_files.append(write_file(directory, "regrouped-common", arrays))
-        else:
-            common_files.append(file)
+            file = write_file(directory, f"common-{shard_count}", arrays)
+        common_files.append(file)
     return manifest.model_copy(update={"shard_files": shard_files, "common_files": common_files})
 
 
@@ -62,64 +61,61 @@ def convert_to_logged(events, offset, now_ms):
     return pa.table([*events.cast(EVENT_SCHEMA).columns, *constants], schema=LOGGED_EVENT_SCHEMA)
 
 
-def serve_batch(engines, front, records, now_ms):
-    """Return the bytes that the batch sends between shards."""
-    exchange = front.recommend_packed(records, {}, lambda: Envelope(1), now_ms, lambda responses: None)
-    replies, byte_count = None, 0
-    try:
-        while True:
-            messages = exchange.send(replies)
-            replies = {shard: engines[shard].answer(message) for shard, message in messages.items()}
-            byte_count += sum(map(len, [*messages.values(), *replies.values()]))
-    except StopIteration:
-        return byte_count
+def serve_requests(local_engine, records, shards, batch_size):
+    """Answer each of `records` on the server of its element of `shards`, and return the CPU time."""
+    batches = []
+    for engine in local_engine.engines:
+        own_records = records[shards == engine.shard.number]
+        batches += [
+            (engine, own_records[start : start + batch_size]) for start in range(0, len(own_records), batch_size)
+        ]
+    start_time, envelope = time.thread_time(), Envelope(1)
+    for engine, batch in batches:
+        for group in engine.group_requests(batch):
+            local_engine.run(engine.respond(group, lambda: envelope))
+    return time.thread_time() - start_time
 
 
-def measure_engine(local_engine, population, batch_size, seconds):
-    """Simulate traffic, and return the medians of its second half. Requests are made in every fourth step."""
-    step_count, samples = seconds * 1000 // STEP_MS, []
+def measure_engine(local_engine, population, batch_sizes, seconds, route):
+    """Simulate traffic, and return the median microseconds of its second half. Every server applies every event."""
+    step_count, samples = seconds * 1000 // STEP_MS, defaultdict(list)
     for step in range(step_count):
         now_ms = END_TIME_MS + step * STEP_MS
         events = population.generate_live_events(int(REQUESTS_PER_STEP * EVENTS_PER_REQUEST), now_ms, STEP_MS, step)
-        events = convert_to_logged(events, step + 1, now_ms)
-        users = sample_users(population.user_count, REQUESTS_PER_STEP * (step % 4 == 0), step).tolist()
-        records, _ = pack_requests([f"{population.user_prefix}{user}".encode() for user in users])
-        start_time = time.thread_time()
+        events, start_time = convert_to_logged(events, step + 1, now_ms), time.thread_time()
         local_engine.apply_events(events, now_ms)
-        middle_time, engines = time.thread_time(), local_engine.engines
-        byte_count = sum(
-            serve_batch(engines, engines[0], records[start : start + batch_size], now_ms // 4)
-            for start in range(0, len(records), batch_size)
-        )
-        if users and step >= step_count // 2:
-            request_seconds, event_seconds = time.thread_time() - middle_time, middle_time - start_time
-            samples.append(
-                [1e6 * request_seconds / len(users), 1e6 * event_seconds / len(events), byte_count / len(users)]
+        if step >= step_count // 2:
+            samples["event"].append((time.thread_time() - start_time) / len(events))
+            users = sample_users(population.user_count, REQUESTS_PER_STEP, step).tolist()
+            user_ids, batch_size = (
+                [f"{population.user_prefix}{user}".encode() for user in users],
+                batch_sizes[step % len(batch_sizes)],
             )
-    names = "request_microseconds", "event_microseconds", "shard_bytes_per_request"
-    return dict(zip(names, np.median(samples, axis=0).round(2).tolist(), strict=True))
+            shards = local_engine.engines[0].shard.find_shards(Rows.from_buffers(user_ids)) * route
+            cpu_seconds = serve_requests(local_engine, pack_requests(user_ids, []), shards, batch_size)
+            samples[f"request_in_batch_of_{batch_size}"].append(cpu_seconds / len(users))
+    return {name: round(1e6 * np.median(values), 2) for name, values in sorted(samples.items())}
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--directory", type=Path, required=True, help="Holds the graph, which is built on first use.")
 @click.option("--nodes", default=10_000_000)
 @click.option("--shards", "shard_counts", default=[1, 8], multiple=True, help="A divisor of 16. Repeatable.")
-@click.option("--batch-size", default=64)
-@click.option("--seconds", default=20, help="Simulated time, at 60,000 requests/s.")
+@click.option("--batch-size", "batch_sizes", default=[1, 8, 64], multiple=True, help="Repeatable.")
+@click.option("--seconds", default=10, help="Simulated time, at 60,000 requests/s.")
 @click.option("--string-ids", is_flag=True)
-@click.option("--replicate-ids/--no-replicate-ids", default=True)
-@click.option("--hot-rows/--no-hot-rows", default=True)
-def main(directory, nodes, shard_counts, batch_size, seconds, string_ids, replicate_ids, hot_rows):
+@click.option("--route/--no-route", default=True, help="Whether a request arrives at its user's shard.")
+@click.option("--replicated-memory", help="The build's serving.replicated_memory.")
+def main(directory, nodes, shard_counts, batch_sizes, seconds, string_ids, route, replicated_memory):
     population = Population(nodes, string_ids=string_ids)
-    manifest = load_graph(population, directory)
+    manifest = load_graph(population, directory, parse_config({"serving": {"replicated_memory": replicated_memory}}))
+    compile_kernels()
     for shard_count in shard_counts:
-        local_engine = LocalEngine(regroup_files(manifest, directory, shard_count, replicate_ids, hot_rows), directory)
+        local_engine = LocalEngine(regroup_files(manifest, directory, shard_count), directory)
         for engine in local_engine.engines:
-            engine.warm()
-        print(
-            json.dumps({"shards": shard_count} | measure_engine(local_engine, population, batch_size, seconds)),
-            flush=True,
-        )
+            engine.shard.touch_pages()
+        result = measure_engine(local_engine, population, batch_sizes, seconds, route)
+        print(json.dumps({"shards": shard_count} | result), flush=True)
 
 
 if __name__ == "__main__":

@@ -59,9 +59,9 @@ MUTATIONS = {
     ),
     "mixed_versions": Mutation(
         "single_version",
-        "roles/server/shards/read_kernels.py",
-        "served.version == frame.version",
-        "served.version >= frame.version",
+        "roles/server/shards/service.py",
+        "self._versions.get(version)",
+        "self._versions.get(max([version, *self._versions]))",
     ),
     "unlimited_lease": Mutation(
         "monotonic_versions", "roles/server/versions/state.py", "read_clock() < self.lease_deadline", "self.version > 0"
@@ -82,7 +82,7 @@ MUTATIONS = {
         node_groups=EACH_SERVER[:2] + CONTROLLERS,
     ),
     "no_stale_refusal": Mutation("staleness", "roles/server/retriever.py", '== "refuse"', "is None", "refuse"),
-    "ignored_hide": Mutation("hidden_items", "retrieval/live_writer.py", 'hide["is_hidden"]', "False"),
+    "ignored_hide": Mutation("hidden_items", "retrieval/live/writer.py", "key, is_hidden[row]", "key, False"),
     "ignored_directives": Mutation(
         "deleted_users", "roles/server/versions/live_feed.py", "if chunk.deletions.num_rows:", "if False:"
     ),

@@ -183,7 +183,7 @@ class Recommender:
                 for name, value in (("offset", self._offset), ("acknowledged_at", self._last_deletion_ms)):
                     deletions = deletions.append_column(name, pa.repeat(value, len(ids)))
                 self._tombstones.add_deletions(deletions)
-                self._engine.apply_deletions(deletions.select(DELETION_SCHEMA.names))
+                self._engine.apply_deletions(deletions.select(DELETION_SCHEMA.names), self._last_deletion_ms)
             return Acknowledgement(len(ids), self._offset)
 
     def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:

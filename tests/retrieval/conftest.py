@@ -32,7 +32,7 @@ class Deployment:
         self.engine.apply_hides(create_hides(item_ids, is_hidden))
 
     def delete_users(self, user_ids, offset=None):
-        self.engine.apply_deletions(create_deletions(user_ids, offset))
+        self.engine.apply_deletions(create_deletions(user_ids, offset), NOW_MS)
 
 
 @pytest.fixture(params=[1, 3], ids=["one-shard", "three-shards"])

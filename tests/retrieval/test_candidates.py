@@ -1,15 +1,17 @@
 """Candidate lists, including faults that comparable systems have had."""
 
 import json
+import random
 
 import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
 from coengage.index.formats import NO_INDEX
+from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
 from tests.support.live_events import NOW_MS
-from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes
+from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes, write_graph
 
 
 def name_items(numbers, prefix="item"):
@@ -43,15 +45,127 @@ def test_small_catalog_gives_a_short_list_without_padding(deploy):
     assert deploy(graph).get_items("reader") == items[1:]
 
 
-def test_thousand_newest_items_of_version_and_live_events_are_excluded(deploy):
-    graph = create_catalog_graph()
-    graph.histories["outsider"] = [(f"popular-{number}", 1, 2000 - number) for number in range(1100)]
-    deployment = deploy(graph)
-    for start in range(0, 3000, 500):
-        deployment.send_events([("user-0", f"popular-{2999 - number}") for number in range(start, start + 500)])
-    assert deployment.get_items("outsider", sources=FALLBACK) == name_items(range(1000, 1200), "popular")
-    items = deployment.get_items("user-0", sources=FALLBACK)
-    assert len(items) == 200 and not set(items) & set(name_items(range(1000), "popular"))
+def test_ten_thousand_newest_items_of_version_and_live_events_are_excluded(deploy):
+    items = name_items(range(22_000))
+    history = [(item_id, 1, 20_000 - number) for number, item_id in enumerate(items[:10_100])]
+    deployment = deploy(Graph(items, {"reader": history}, popular=dict.fromkeys(items, 1)))
+    assert deployment.get_items("reader") == items[10_000:10_200]
+    deployment.send_events([("reader", item_id) for item_id in items[10_000:][::-1]])
+    assert not set(items[:20_000]) & set(response := deployment.get_items("reader", count=1000))
+    assert len(response) == 1000
+
+
+def create_two_interest_graph(histories):
+    banners = name_items(range(300), "banner")
+    lists = {"tent": {"stove": 1}, "lamp": {"desk": 1}} | {banner: {"desk": 1} for banner in banners}
+    return Graph(["stove", "desk", *lists], histories, lists)
+
+
+@pytest.mark.parametrize("time_step", [0, 1000])
+def test_negligible_events_do_not_displace_a_purchase(deploy, time_step):
+    impressions = [(f"banner-{number}", 0.004, NOW_MS - 500_000 + time_step * number) for number in range(300)]
+    graph = create_two_interest_graph({"stored": [("tent", 16, 1000), *impressions]})
+    deployment = deploy(graph, event_weights={"purchase": 4, "impression": 0.001})
+    deployment.send_events([("live", "tent")], event_type="purchase", timestamp=1000)
+    rows = [{"user_id": "live", "item_id": item_id, "timestamp": time_ms} for item_id, _, time_ms in impressions]
+    deployment.send_events(rows, event_type="impression")
+    assert [deployment.get_items(user_id, sources=U2I2I) for user_id in ("stored", "live")] == [["stove", "desk"]] * 2
+
+
+def test_only_the_ratio_of_event_weights_matters(deploy):
+    responses = []
+    for weight in (0.005, 1, 200):
+        deployment = deploy(create_two_interest_graph({}), event_weights={"click": weight, "purchase": 10 * weight})
+        deployment.send_events([("ana", "lamp"), {"user_id": "ana", "item_id": "tent", "event_type": "purchase"}])
+        responses.append(deployment.recommend("ana", sources=U2I2I))
+    assert responses[0] == responses[1] == responses[2]
+    assert responses[0]["items"] == ["stove", "desk"] and responses[0]["scores"][0] > 3 * responses[0]["scores"][1]
+
+
+def test_seeds_are_ordered_by_the_earlier_of_timestamp_and_acknowledgement(deploy):
+    deployment = deploy(create_two_interest_graph({"stored": [("tent", 1, NOW_MS - 5000)]}))
+    deployment.send_events([("future", "lamp")], NOW_MS - 9000, timestamp=2 * NOW_MS)
+    deployment.send_events([("late", "tent"), ("future", "tent")], timestamp=NOW_MS - 5000)
+    deployment.send_events([("late", "lamp"), ("stored", "lamp")], timestamp=NOW_MS - 30 * 86_400_000)
+    for user_id in ("late", "stored", "future"):
+        assert deployment.get_items(user_id, sources=U2I2I) == ["stove", "desk"]
+
+
+def test_retry_of_an_event_that_the_version_has_read_changes_nothing(deploy):
+    deployment = deploy(
+        create_two_interest_graph({"ana": [("lamp", 1, NOW_MS - 90_000_123), ("desk", 1, NOW_MS - 7000)]})
+    )
+    deployment.send_events([("ana", "tent")], timestamp=NOW_MS - 5000)
+    expected = deployment.recommend("ana", sources=U2I2I, exclude_seen=False)
+    deployment.send_events([("ana", "lamp")], timestamp=NOW_MS - 90_000_123)
+    assert deployment.recommend("ana", sources=U2I2I, exclude_seen=False) == expected
+    deployment.send_events([("ana", "lamp")], timestamp=NOW_MS - 90_000_123, event_type="purchase")
+    assert deployment.get_items("ana", sources=U2I2I, exclude_seen=False) == expected["items"][::-1]
+
+
+def test_trending_follows_event_weights_and_times(deploy):
+    deployment, users = deploy(ranking=RankingConfig()), name_items(range(30), "user")
+    deployment.send_events([(user_id, "month-old") for user_id in users], timestamp=NOW_MS - 30 * 86_400_000)
+    deployment.send_events([(user_id, "clicked") for user_id in users[:11]])
+    deployment.send_events([(user_id, "bought") for user_id in users[:10]], event_type="purchase")
+    deployment.send_events([(user_id, "ignored") for user_id in users], event_type="removed-type")
+    assert deployment.get_items("unknown", count=3) == ["bought", "clicked", "popular-0"]
+
+
+@pytest.mark.parametrize(("counter_count", "min_share"), [(1 << 23, 1), (1 << 12, 0.85)])
+def test_trending_finds_the_highest_counts_among_many_items(deploy, monkeypatch, counter_count, min_share):
+    monkeypatch.setattr("coengage.retrieval.live.state.MAX_COUNTER_COUNT", counter_count)
+    items = name_items(range(20_000))
+    user_counts = [300 - rank if rank < 250 else 2 + rank % 3 for rank in range(len(items))]
+    events = [
+        (f"{item_id}-user-{number}", item_id)
+        for item_id, count in zip(items, user_counts, strict=True)
+        for number in range(count)
+    ]
+    random.Random(0).shuffle(events)
+    deployment = deploy(Graph(items[::2], {}, cluster_count=5000))
+    deployment.send_events(events)
+    assert len(set(deployment.get_items("unknown")) & set(items[:200])) >= 200 * min_share
+
+
+def test_exclusions_and_hidden_items_make_the_lists_be_read_deeper(deploy):
+    seeds, items, popular = name_items(range(10), "seed"), name_items(range(5000)), name_items(range(300), "popular")
+    lists = {
+        seed: {item_id: 1 / (rank + 1) for rank, item_id in enumerate(items[row::10])} for row, seed in enumerate(seeds)
+    }
+    graph = Graph(
+        seeds + items + popular, {"reader": [(seed, 1, 0) for seed in seeds]}, lists, popular=dict.fromkeys(popular, 1)
+    )
+    deployment = deploy(graph, ranking=RankingConfig(popular_weight=0.001))
+    assert set(deployment.get_items("reader", exclude_items=items[:3000])) <= set(items[3000:])
+    deployment.hide_items(items[:4000])
+    assert set(deployment.get_items("reader")) <= set(items[4000:])
+
+
+def test_hidden_items_do_not_exhaust_the_popular_list(deploy):
+    items = name_items(range(41_000))
+    deployment = deploy(Graph(items, {}, popular=dict.fromkeys(items, 1)))
+    deployment.hide_items(items[:40_000])
+    assert deployment.get_items("new-user", count=1000) == items[40_000:]
+
+
+def test_request_with_every_limit_at_its_maximum(deploy):
+    items, new_ids = name_items(range(40_000)), [f"{number:0256}" for number in range(4096)]
+    lists = {seed: dict.fromkeys(items[20_000 + row :: 77], 1) for row, seed in enumerate(items[:512])}
+    graph = Graph(
+        items, {"reader": [(item_id, 1, 0) for item_id in items[:10_000]]}, lists, popular=dict.fromkeys(items, 1)
+    )
+    graph.cluster_lists[0] = dict.fromkeys(items[-2000:], 1)
+    deployment = deploy(graph, ranking=RankingConfig(entry_budget=32768, seed_rank_limit=256, popular_weight=1))
+    deployment.send_events([("reader", f"new-{number}") for number in range(11_000)])
+    request = Request(
+        b"reader",
+        1000,
+        seed_items=[item.encode() for item in items[256:512]],
+        exclude_items=[item.encode() for item in new_ids],
+    )
+    bodies = deployment.engine.recommend([request] * 9, NOW_MS)
+    assert len(set(bodies)) == 1 and len(set(json.loads(bodies[0])["items"]) - set(items[:10_000])) == 1000
 
 
 def test_unknown_user_gets_fallback_then_neighbors_and_becomes_a_source(deploy):
@@ -119,8 +233,8 @@ def test_explanation_names_seeds_and_cluster(deploy):
     assert (reasons["item-499"], reasons["item-0"], reasons["popular-0"]) == (["other-seed", "seed"], ["seed"], [])
 
 
-def test_rank_returns_the_indexes_of_the_responses(deploy):
-    engine = deploy().engine
+def test_rank_returns_the_indexes_of_the_responses(tmp_path):
+    engine = LocalEngine(write_graph(create_catalog_graph(), tmp_path), tmp_path)
     requests = [b"reader", Request(b"unknown", count=3)] * 300
     candidates = engine.rank(requests, NOW_MS)
     responses = [json.loads(body) for body in engine.recommend(requests, NOW_MS)]
@@ -134,7 +248,7 @@ def test_rank_returns_the_indexes_of_the_responses(deploy):
 def test_http_response_has_the_body_length(deploy):
     engine = deploy().engine
     envelope = Envelope(2**62, stale=True, pool_degraded=True, http_head=b"HTTP/1.1 200 OK\r\ncontent-length: ")
-    responses = engine.run(engine.engines[0].recommend([b"reader", Request(count=1)], lambda: envelope, NOW_MS))
+    responses = engine.run(engine.engines[0].recommend([b"reader", Request(count=1)], lambda: envelope))
     assert responses.degraded_count == 2
     for response in responses.bodies:
         head, body = response.split(b"\r\n\r\n")
@@ -155,6 +269,6 @@ def test_surplus_head_items_rank_below_other_candidates(deploy):
     graph = create_catalog_graph()
     head = name_items(range(20), "popular")  # 1% of the items.
     graph.item_lists["seed"] = dict.fromkeys(head, 1) | dict.fromkeys(name_items(range(6)), 0.5)
-    deployment = deploy(graph, ranking=RankingConfig(head_limit=0.3))
+    deployment = deploy(graph, ranking=RankingConfig(head_limit=3 / 200))
     deployment.hide_items(["item-0"])
     assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:3] + name_items(range(1, 6)) + head[3:5]

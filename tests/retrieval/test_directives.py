@@ -1,10 +1,9 @@
 import numpy as np
 import pyarrow as pa
-import pytest
 
-from coengage.core.errors import UnavailableError
 from coengage.core.ids import hash_ids
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
+from tests.support.serving_files import create_catalog_graph
 
 
 def test_hidden_items_are_absent_from_every_route_until_unhidden(deploy):
@@ -19,7 +18,7 @@ def test_hidden_items_are_absent_from_every_route_until_unhidden(deploy):
         assert len(items) == 200 and not set(items) & set(hidden)
     similar_items = deployment.engine.find_similar_items(b"seed", 10).ids
     assert len(similar_items) == 10 and not set(similar_items) & set(hidden)
-    assert deployment.engine.find_similar_items(b"other-seed", 10).ids == []
+    assert deployment.engine.find_similar_items(b"other-seed", 10).ids == ["item-499", "seed"]
     deployment.hide_items([*hidden, "never-hidden"], is_hidden=False)
     assert deployment.recommend("reader") == expected
 
@@ -39,11 +38,33 @@ def test_item_can_be_hidden_before_its_first_event(deploy):
     assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
 
 
-def test_hide_beyond_the_capacity_is_reported(deploy, monkeypatch):
-    deployment = deploy()
-    monkeypatch.setattr("coengage.retrieval.live_writer.MAX_RECORD_BYTES", 100)
-    with pytest.raises(UnavailableError, match="exceed 100 bytes"):
-        deployment.hide_items([f"new-{number}" for number in range(10)])
+def test_hides_apply_after_hidden_items_have_filled_the_live_state(deploy):
+    deployment, hidden = deploy(engine_options={"live_bytes": 1 << 16}), [f"new-{number}" for number in range(5000)]
+    deployment.send_events([("user-0", "visible"), ("user-1", "hidden-last")])
+    deployment.hide_items([*hidden, "item-0", "hidden-last"])
+    assert not deployment.recommend("reader")["pool_degraded"]
+    deployment.send_events([("user-0", hidden[0]), ("user-1", hidden[-1])])
+    assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
+    assert deployment.get_items("reader", sources=U2I2I)[0] == "item-1"
+
+
+def test_item_leaves_with_its_last_user_and_returns_with_a_new_one(deploy):
+    graph = create_catalog_graph()
+    graph.histories |= {user_id: [("item-0", 1, 0)] for user_id in ("user-0", "user-1")}
+    graph.item_lists["item-0"] = {"item-1": 1}
+    deployment = deploy(graph)
+
+    def list_appearances():
+        similar_items = [deployment.engine.find_similar_items(item_id, 9).ids for item_id in (b"seed", b"item-0")]
+        return ["item-0" in deployment.get_items("reader"), "item-0" in similar_items[0], bool(similar_items[1])]
+
+    deployment.send_events([("live-user", "item-0")])
+    for user_id in ("user-0", "user-1", "live-user"):
+        assert all(list_appearances())
+        deployment.delete_users([user_id, user_id])
+    assert not any(list_appearances())
+    deployment.send_events([("user-2", "item-0")])
+    assert all(list_appearances())
 
 
 def find_colliding_ids():
@@ -86,4 +107,4 @@ def test_deleted_user_starts_again_with_later_events(deploy):
     deployment = deploy()
     deployment.delete_users(["reader"], offset=5)
     deployment.send_events([("reader", "other-seed")], offset=6)
-    assert deployment.get_items("reader", sources=U2I2I) == ["item-499", "seed"]
+    assert deployment.get_items("reader", sources=U2I2I) == ["item-499"]  # Only the deleted user had "seed".

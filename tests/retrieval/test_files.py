@@ -1,10 +1,14 @@
 import json
+from pathlib import Path
 
 import numpy as np
 import pytest
 
+from coengage import Recommender
 from coengage.core.array_file import encode_arrays, map_arrays
 from coengage.core.errors import CorruptFileError
+from coengage.core.rows import NeighborLists
+from coengage.index.lists import choose_index_bits, decode_list, encode_lists
 from coengage.index.validation import validate_shard
 from coengage.retrieval.local_engine import LocalEngine
 from tests.support.live_events import NOW_MS, create_events
@@ -27,10 +31,11 @@ def test_encoded_files_are_valid(tmp_path, shard_count, replicate_ids):
     [
         ("common", "format_version", 0, 99, "format_version"),
         ("common", "item_boundaries", 1, 5, "item_boundaries"),
-        ("common", "hot_items", 0, 10**6, "hot_items"),
-        ("common", "popular", 9, 255, "row 0 of popular"),
+        ("hot-lists", "hot_lists.ranks", 3, 0, "wrong ranks"),
+        ("common", "popular_items", 9, 700, "popular_items"),
+        ("users-0-128", "histories.data", 4, 9, "row 0 of histories"),
         ("clusters", "cluster_lists.range", 1, 5, "parts of cluster_lists"),
-        ("item-lists-0-128", "item_lists.offsets", 1, 10**9, "wrong row size"),
+        ("item-lists-0-128", "item_lists.offsets", 1, 10**9, "wrong offsets"),
         ("item-lists-0-128", "item_lists.data", 5, 9, "row 0 of item_lists"),
         ("item-ids-0-128", "item_ids.cells", 1, 9, "malformed ID"),
         ("item-ids-0-128", "item_ids.directory", 3, 10**6, "wrong directory"),
@@ -62,6 +67,25 @@ def test_missing_part_is_rejected(tmp_path):
         validate_shard(manifest, 0, tmp_path)
 
 
+def test_graph_saved_by_release_0_4_gives_the_same_responses():
+    directory = Path(__file__).with_name("serving_files_v2")
+    recommender, expected = Recommender.load(directory), json.loads((directory / "responses.json").read_text())
+    validate_shard(recommender.manifest, 0, directory)
+    for user_id, scores in expected["scores"].items():
+        result = recommender.recommend(user_id)
+        assert dict(zip(result.items, result.scores, strict=True)) == pytest.approx(scores, abs=2e-6)
+    assert recommender.get_similar_items("item-3").items == expected["similar_items"]
+    assert recommender.get_similar_users("user-3").users == expected["similar_users"]
+
+
+@pytest.mark.parametrize("index_count", [2**24, 2**24 + 1, 2**26, 2**32 - 1])
+def test_list_entries_keep_their_indexes_and_weights(index_count):
+    indexes, weights = np.array([index_count - 1, 0, 77], np.uint32), np.array([8, 2, 0.5], np.float32)
+    table = encode_lists(NeighborLists(np.array([0, 0, 3]), indexes, weights), index_count)
+    decoded = decode_list(table["data"].data, table["offsets"][1], choose_index_bits(index_count))
+    assert (decoded[0].tolist(), decoded[1].tolist()) == (indexes.tolist(), pytest.approx(weights, rel=0.04))
+
+
 def move_rows(path, distance):
     """Insert a hole of `distance` bytes before the item lists in the file at `path`."""
     arrays = copy_arrays(path)
@@ -82,11 +106,14 @@ def test_indexes_above_2_to_31_and_offsets_above_2_to_32(tmp_path, shard_count, 
     for path in (tmp_path / "build").glob("item-lists-*"):
         move_rows(path, 2**32 + 1)
     engines = [LocalEngine(manifest, tmp_path) for manifest in (small, large)]
-    events = create_events(zip(graph.histories, ["item-1", "item-2", "new-item"] * 20, strict=True))
+    events = create_events(zip(graph.histories, ["item-1"] * 10 + ["item-2"] * 20 + ["new-item"] * 30, strict=True))
     results = []
     for engine in engines:
         engine.apply_events(events, NOW_MS)
         user_ids = [user_id.encode() for user_id in graph.histories]
         results.append(engine.recommend(user_ids, NOW_MS) + [engine.find_similar_users(user, 9) for user in user_ids])
-    assert results[0] == results[1] and len(json.loads(results[1][0])["items"]) == 200
+    for small_body, large_body in zip(*(result[: len(user_ids)] for result in results), strict=True):
+        expected = json.loads(small_body)  # The rounding of counts depends on the item's index.
+        assert json.loads(large_body) == expected | {"scores": pytest.approx(expected["scores"], abs=2e-6)}
+    assert results[0][len(user_ids) :] == results[1][len(user_ids) :] and len(json.loads(results[1][0])["items"]) == 200
     assert min(find_item_indexes(engines[1], graph.items)) == first_index

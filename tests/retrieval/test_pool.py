@@ -1,11 +1,12 @@
 """A user who was active in the last 60 seconds is a user-to-user source, or the response reports degradation."""
 
-from coengage.retrieval.live_writer import LiveWriter
 from coengage.retrieval.requests import U2I2I, U2U2I
 from tests.support.live_events import NOW_MS, create_events
 from tests.support.serving_files import Graph, create_catalog_graph
 
-SINGLE_CLUSTER = Graph([], {"reader": []}, cluster_count=1, branch_count=1)
+SINGLE_CLUSTER = Graph(
+    [], {"reader": []} | {f"user-{number}": [] for number in range(3000)}, cluster_count=1, branch_count=1
+)
 
 
 def create_distinct_engagements(count, prefix="user"):
@@ -79,10 +80,11 @@ def test_retried_events_count_once(deploy):
     assert deployment.recommend("reader")["scores"][0] > expected["scores"][0]
 
 
-def test_backfill_makes_nobody_active(deploy):
-    deployment = deploy()
-    deployment.send_events([("user-0", "seed"), ("user-1", "new-item")], backfill=True)
+def test_users_without_a_code_are_sources_only_for_each_other(deploy):
+    deployment = deploy(SINGLE_CLUSTER)
+    deployment.send_events([("first-visitor", "promotion"), ("second-visitor", "new-item")])
     assert draw_items(deployment, [0]) == set()
+    assert deployment.get_items("second-visitor", sources=U2U2I) == ["promotion"]
 
 
 def test_replay_fills_the_pool_by_time_and_the_seeds_by_offset(deploy):
@@ -100,27 +102,17 @@ def test_wrong_acknowledgement_time_hides_nobody(deploy):
         {"user_id": f"user-{number}", "item_id": f"new-{number}", "acknowledged_at": NOW_MS + error_ms}
         for number, error_ms in enumerate([-86_400_000, 86_400_000])
     ]
-    for engine in deployment.engine.engines:
-        deployment.engine.run(LiveWriter(engine).apply_events(create_events(rows), NOW_MS, NOW_MS - 5000))
+    deployment.engine.apply_events(create_events(rows), NOW_MS, NOW_MS - 5000)
     assert draw_items(deployment, [0]) == {"new-0", "new-1"}
 
 
-def test_full_live_state_evicts_the_oldest_users(deploy):
-    deployment = deploy(engine_options={"live_bytes": 2 << 20})
-    deployment.send_events([("idle", "seed"), ("regular", "seed"), ("user-0", "evicted-item")])
-    for step in range(1, 41):
-        events = [*create_distinct_engagements(1000, f"step-{step}"), ("regular", f"item-{step}")]
-        deployment.send_events(events, NOW_MS + 1_000_000 * step)
-    assert deployment.get_items("idle", sources=U2I2I) == []
-    assert deployment.get_items("regular", sources=U2I2I)[:2] == ["item-0", "item-41"]
-    items = draw_items(deployment, [40_000])
-    assert len(items) > 100 and items <= {item_id for _, item_id in events}
-
-
-def test_evicted_item_id_is_reported(deploy):
-    deployment = deploy(engine_options={"live_bytes": 2 << 20})
-    deployment.send_events([("user-0", "evicted-item")])
-    deployment.send_events([(f"outsider-{number}", "other-seed") for number in range(30)])
-    deployment.send_events([(f"outsider-{number % 30}", f"new-item-{number:0100}") for number in range(15_000)])
-    response = deployment.recommend("reader", sources=U2U2I)
-    assert (response["items"], response["pool_degraded"]) == ([], True)
+def test_full_live_state_keeps_earlier_events_and_is_reported(deploy):
+    live_bytes = 1 << 20
+    deployment, user_count = deploy(engine_options={"live_bytes": live_bytes}), 0
+    deployment.send_events([("reader", "item-0")], event_type="purchase")
+    while not (response := deployment.recommend("reader", now_ms := NOW_MS + 1000 * user_count))["pool_degraded"]:
+        assert deployment.get_items(f"{user_count - 1:0256}", sources=U2I2I) or not user_count
+        deployment.send_events([(f"{user_count + number:0256}", "seed") for number in range(100)], now_ms)
+        user_count += 100
+    assert "item-0" not in response["items"]
+    assert user_count > live_bytes / 400

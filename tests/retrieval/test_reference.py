@@ -1,3 +1,4 @@
+import json
 import random
 
 import pytest
@@ -7,7 +8,7 @@ from hypothesis import strategies as st
 from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
-from tests.support.live_events import NOW_MS, create_events
+from tests.support.live_events import NOW_MS, create_events, create_hides
 from tests.support.retrieval_reference import ReferenceEngine
 from tests.support.serving_files import generate_graph, write_graph
 
@@ -32,15 +33,17 @@ def generate_traffic(graph, seed, event_count):
     generator = random.Random(seed)
     users = [*graph.histories, *(f"new-user-{number}" for number in range(event_count))]
     items = generator.sample(graph.items + NEW_ITEMS, len(graph.items))
+    live_items = items[:200]  # All can trend, so that no tie decides which do.
     now_ms = NOW_MS
     for elapsed_ms in (0, 2_000, 70_000, 850_000):
         now_ms += elapsed_ms
         events = [
             {
                 "user_id": choose_skewed(generator, users) if generator.random() < 0.5 else generator.choice(users),
-                "item_id": choose_skewed(generator, items),
+                "item_id": choose_skewed(generator, live_items),
                 "event_type": generator.choice(["click", "purchase", "added-later"]),
-                "timestamp": now_ms - generator.randrange(50),
+                "timestamp": generator.choice([now_ms] * 8 + [now_ms - 10**8, now_ms + 10**8, 5000])
+                - generator.randrange(50),
             }
             for _ in range(event_count)
         ]
@@ -67,23 +70,54 @@ def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count)
     for events, now_ms, requests in generate_traffic(graph, seed, event_count):
         engine.apply_events(events, now_ms)
         reference.apply_events(events, now_ms)
+        if now_ms > NOW_MS:
+            hidden_items = random.Random(now_ms).sample(graph.items + NEW_ITEMS, 60)
+            engine.apply_hides(create_hides(hidden_items))
+            reference.hide_items(hidden_items)
         for request, body in zip(requests, engine.recommend(requests, now_ms), strict=True):
             reference.check_response(request, body, now_ms)
 
 
-@pytest.mark.parametrize(
-    ("shard_count", "replicate_ids", "event_count"),
-    [(4, True, 3000), (4, False, 3000), (16, False, 3000), (2, True, 100), (3, False, 0), (40, False, 0)],
-)
-def test_responses_do_not_depend_on_shard_count(tmp_path, shard_count, replicate_ids, event_count):
+@settings(max_examples=8, phases=[Phase.generate])
+@given(seed=st.integers(0, 1000), ranking=RANKINGS)
+def test_response_is_a_prefix_of_the_response_for_a_larger_count(tmp_path_factory, seed, ranking):
+    graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
+    engine = LocalEngine(write_graph(graph, directory, ranking=ranking), directory)
+    engine.apply_hides(create_hides(graph.items[::7]))
+    for events, now_ms, requests in generate_traffic(graph, seed, 300):
+        engine.apply_events(events, now_ms)
+        for request in requests[-6:]:
+            counts = 1000, 1, 10, 199, 200, 350
+            longest, *others = map(
+                json.loads, engine.recommend([request._replace(count=count) for count in counts], now_ms)
+            )
+            for count, response in zip(counts[1:], others, strict=True):
+                assert all(response[name] == longest[name][:count] for name in ("items", "scores", "sources"))
+
+
+@pytest.mark.parametrize("shard_count", [2, 3, 16, 40])
+def test_responses_depend_on_neither_shard_count_nor_replication(tmp_path, shard_count):
     graph = generate_graph(shard_count)
-    single = LocalEngine(write_graph(graph, tmp_path, build_id="single"), tmp_path)
-    sharded = LocalEngine(write_graph(graph, tmp_path, shard_count, replicate_ids=replicate_ids), tmp_path)
-    for events, now_ms, requests in generate_traffic(graph, shard_count, event_count):
-        single.apply_events(events, now_ms)
-        sharded.apply_events(events, now_ms)
-        assert sharded.recommend(requests, now_ms) == single.recommend(requests, now_ms)
-        assert sharded.explain(requests[-1], now_ms) == single.explain(requests[-1], now_ms)
+    manifest = write_graph(graph, tmp_path, build_id="single")
+    single, reference = LocalEngine(manifest, tmp_path), ReferenceEngine(manifest, tmp_path)
+    sharded, *others = (
+        LocalEngine(
+            write_graph(
+                graph, tmp_path, shard_count, build_id=f"{ids}-{lists}", replicate_ids=ids, replicate_lists=lists
+            ),
+            tmp_path,
+        )
+        for ids, lists in [(False, False), (True, False), (True, True)]
+    )
+    for events, now_ms, requests in generate_traffic(graph, shard_count, 3000 if 16 % shard_count == 0 else 0):
+        for engine in (reference, sharded, *others):
+            engine.apply_events(events, now_ms)
+        bodies = sharded.recommend(requests, now_ms)
+        for request, body in zip(requests, bodies, strict=True):  # Counts are rounded in the order of the shards.
+            reference.check_response(request, body, now_ms)
+        for other in others if events else [single, *others]:
+            assert other.recommend(requests, now_ms) == bodies
+            assert other.explain(requests[-1], now_ms) == sharded.explain(requests[-1], now_ms)
     for item_id, user_id in zip(graph.items, graph.histories, strict=False):
         assert sharded.find_similar_items(item_id.encode(), 20) == single.find_similar_items(item_id.encode(), 20)
         assert sharded.find_similar_users(user_id.encode(), 20) == single.find_similar_users(user_id.encode(), 20)

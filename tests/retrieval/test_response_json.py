@@ -1,24 +1,28 @@
+import ctypes
 import json
 
 import numpy as np
+import pytest
 
-from coengage.jit.intrinsics import get_address
-from coengage.jit.memory import fill_struct
-from coengage.retrieval.planning import REQUEST
-from coengage.retrieval.requests import Envelope
-from coengage.retrieval.response_json import WRITER, encode_fragments, write_responses
-from coengage.retrieval.selection import RESULT
+from coengage.index.formats import ROW_PADDING
+from coengage.retrieval.engine import Engine, RequestGroup
+from coengage.retrieval.requests import ALL_SOURCES, Envelope
+from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
+from coengage.retrieval.shard import Shard
+from tests.support.serving_files import Graph, write_graph
 
 
-def test_every_score_and_source_mask_is_written_exactly():
-    scores, text, fragments = np.arange(1_000_000), b"\1\0a".ljust(16), encode_fragments(Envelope(1))
-    results, output, vector = np.zeros(len(scores), RESULT), np.zeros(16 << 20, np.uint8), np.zeros(2, np.int64)
-    results["text"], results["score_and_sources"] = get_address(text), 8 * scores + scores % 7 + 1
-    request = fill_struct(REQUEST, results=results.ctypes.data, results_end=results.ctypes.data + results.nbytes)
-    writer = fill_struct(
-        WRITER, fragments=get_address(fragments), output=output.ctypes.data, vectors=vector.ctypes.data
-    )
-    write_responses(writer.ctypes.data, request.ctypes.data, 0, 1)
-    response = json.loads(output[vector[0] - output.ctypes.data :][: vector[1]].tobytes())
-    assert response["scores"] == (scores / 1e6).tolist()
-    assert response["sources"] == (scores % 7 + 1).tolist()
+def test_every_score_and_source_mask_is_written_exactly(tmp_path):
+    engine = Engine(Shard(write_graph(Graph(["a"], {}), tmp_path, 2), 0, tmp_path))
+    for scores in np.arange(1_000_000).reshape(2, 500, 1000):
+        sources, exchange = (
+            scores % ALL_SOURCES + 1,
+            engine.respond(RequestGroup(1, range(500), b""), lambda: Envelope(1)),
+        )
+        columns = np.full(500, 1000), np.zeros(scores.size), (scores << SOURCE_BIT_COUNT | sources).ravel()
+        next(exchange)
+        with pytest.raises(StopIteration) as stop:
+            exchange.send({1: np.concatenate(columns).astype(np.uint32).tobytes() + bytes(ROW_PADDING)})
+        responses = [json.loads(ctypes.string_at(*vector)) for vector in stop.value.value.vectors.tolist()]
+        assert [response["scores"] for response in responses] == (scores / 1e6).tolist()
+        assert [response["sources"] for response in responses] == sources.tolist()

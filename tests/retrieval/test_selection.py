@@ -4,22 +4,31 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.index.formats import ENTRY, MAX_ITEM_COUNT
 from coengage.jit.intrinsics import compile_entry
-from coengage.jit.memory import Allocator
-from coengage.retrieval.accumulator import create_accumulator, reset_accumulator, stage_entries, sum_entries
-from coengage.retrieval.selection import RESULT, select_results
+from coengage.jit.memory import allocate_array
+from coengage.jit.types import Array, Float32, Int32, UInt32
+from coengage.retrieval.scoring.accumulator import (
+    create_accumulator,
+    label_entries,
+    reset_accumulator,
+    stage_weighted_keys,
+    sum_entries,
+)
+from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, select_results
 
-ALLOCATOR = Allocator()
-ACCUMULATOR = create_accumulator(MAX_ITEM_COUNT, ALLOCATOR)  # Shared, so that stale contents would show.
+ENTRY = np.dtype([("index", np.uint32), ("level", np.int64)])
+ACCUMULATOR = create_accumulator()  # Shared, so that stale contents would show.
 
 
 @compile_entry
-def rank_entries(accumulator, entries, ends, count, results):
+def rank_entries(accumulator, keys, weights, bounds, result_keys, result_values):
     reset_accumulator(accumulator)
-    stage_entries(accumulator, entries, ends[3], 1.0)
-    sum_entries(accumulator, 1 + ends[0], 1 + ends[1], 1 + ends[2])
-    return select_results(accumulator, count, results)
+    for part in range(4):
+        stage_weighted_keys(accumulator, keys[bounds[part] : bounds[part + 1]], weights[bounds[part] :], 1.0)
+        if part < 3:
+            label_entries(accumulator, 1 + bounds[part], 1 << part)
+    sum_entries(accumulator, 1 + bounds[3])
+    return select_results(accumulator, len(result_keys), result_keys, result_values)
 
 
 @given(
@@ -40,8 +49,13 @@ def test_results_match_a_stable_sort(seed, lengths, key_stride, max_level, count
         for key, level in part.tolist():
             scores[key], sources[key] = scores.get(key, -1) + level**2 + 1, sources.get(key, 0) | source
     keys = sorted((key for key in scores if key not in excluded), key=lambda key: -(scores[key] // 1024))
-    expected = [(key, 8 * (scores[key] // 1024 + 1) + sources[key]) for key in keys[:count]]
+    expected = [(key, 2**SOURCE_BIT_COUNT * (scores[key] // 1024 + 1) + sources[key]) for key in keys[:count]]
 
-    results = np.zeros(count, RESULT)
-    result_count = rank_entries(ACCUMULATOR, entries.ctypes.data, tuple(ends), count, results.ctypes.data)
-    assert results[["key", "score_and_sources"]][:result_count].tolist() == expected
+    inputs = (
+        Array.convert(UInt32, entries["index"]),
+        Array.convert(Float32, entries["level"] ** 2),
+        Array.convert(int, [0, *ends]),
+    )
+    results = allocate_array(UInt32, count), allocate_array(Int32, count)
+    result_count = rank_entries(ACCUMULATOR, *inputs, *results)
+    assert list(zip(*(column.values[:result_count].tolist() for column in results), strict=True)) == expected

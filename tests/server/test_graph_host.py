@@ -12,10 +12,11 @@ async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(
     feeds = [create_autospec(LiveFeed, instance=True) for _ in range(2)]
     monkeypatch.setattr(graph_host, "LiveFeed", Mock(side_effect=feeds))
     monkeypatch.setattr(graph_host, "open_version", AsyncMock())
-    monkeypatch.setattr(graph_host, "LoadedVersion", lambda *_: Mock(get_pool_lag=lambda: 0))
+    monkeypatch.setattr(graph_host, "LoadedVersion", lambda *_: Mock(get_log_lag=lambda: 0))
     tailer = Mock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=AsyncMock()))
-    host = graph_host.GraphHost(ServingConfig(), Mock(), AsyncMock(), Mock(), tailer, Mock(), tasks=asyncio)
+    host = graph_host.GraphHost(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio))
     for version, feed in enumerate(feeds, 1):
+        feed.has_late_stream.return_value = False
         await host.load(version, Mock(build_id="build", shard_count=1), 0, Path("image"))
         await host.replay(version)
         await host.unload(version)

@@ -1,85 +1,217 @@
+"""The feeds of several servers, whose activities pass through real sockets."""
+
 import asyncio
+import contextlib
 import itertools
+import json
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as HttpServer
 
+from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.rows import Rows
+from coengage.core.slots import compute_slot
 from coengage.log.tail.tailer import LogChunk
+from coengage.retrieval.live import activity_log
 from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
+from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.versions import live_feed
+from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, ActivityService
+from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
-from tests.support.serving_files import generate_graph, write_graph
+from tests.support.serving_files import create_catalog_graph, write_graph
+from tests.support.waiting import wait_until_async
 
-GRAPH = generate_graph(0, 20, 200)
+GRAPH = create_catalog_graph()
 USERS = [f"new-{index}" for index in range(20)]
+SECOND_SHARD_USERS = [
+    user_id for user_id in (f"new-{index}" for index in range(4000)) if compute_slot(user_id.encode()) >= 128
+]
 
 
-class UnreliablePeers:
-    """Every third read fails."""
+class Server:
+    """A feed, and its view of the other servers. Every third read of the other shard's item IDs fails."""
 
-    def __init__(self, engines):
-        self.engines, self.versions = engines, []
+    def __init__(self, cluster, shard, directory):
+        self.cluster, self.read_versions, self.now_ms, service = cluster, [], NOW_MS, ActivityService()
+        directory.mkdir()
+        (directory / "live").touch()
+        (directory / "freshness").write_bytes(bytes(FRESHNESS_BYTES))
+        location = VersionLocation(
+            1, cluster.manifest, shard, directory.parent, directory / "live", directory / "freshness"
+        )
+        self.loaded, writable = (LoadedVersion(location, ServingConfig()) for _ in range(2))
+        self.pacer, clock = Pacer(lambda: 0, 1, 1), Mock(get_time_ms=lambda: self.now_ms)
+        self.pacer.choose_thread_count = lambda: 2
+        resources = live_feed.FeedResources(
+            cluster.manifest.event_weights, clock, self.pacer, self, service, cluster.session, asyncio
+        )
+        self.feed, application = live_feed.LiveFeed(writable, resources), web.Application()
+        application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
+        self.http = HttpServer(application)
 
-    async def read_shards(self, version, kind, messages):
-        self.versions.append(version)
-        if len(self.versions) % 3 == 1:
+    async def read_shards(self, version, messages):
+        self.read_versions.append(version)
+        if len(self.read_versions) % 3 == 1:
             raise UnavailableError("injected failure")
-        return {shard: self.engines[shard].answer(message) for shard, message in messages.items()}, False
+        return {
+            shard: self.cluster.engine.engines[shard].shard.answer_read(data) for shard, data in messages.items()
+        }, False
+
+    def get_addresses(self, version, shard):
+        return [f"127.0.0.1:{server.http.port}" for server in self.cluster.servers if server.loaded.shard == shard]
+
+    async def apply_log(self, chunks, offset):
+        for chunk in chunks:
+            is_own = self.loaded.local_shard.find_shards(Rows.from_arrow(chunk.events["user_id"])) == self.loaded.shard
+            await self.feed.apply_chunk(chunk._replace(events=chunk.events.filter(is_own)))
+        await self.feed.apply_chunk(LogChunk(read_at=read_clock(), offset=offset))
+
+    async def wait_for_streams(self, offset):
+        async def poll_log():
+            await self.apply_log([], offset)
+            return self.loaded.applied_at[0] == self.loaded.applied_at[1]
+
+        await wait_until_async(poll_log, "current streams")
+
+    def recommend(self, user_id="", **options):
+        exchange = self.loaded.engine.recommend([Request(user_id.encode(), **options)], lambda: Envelope(0))
+        return json.loads(self.cluster.engine.run(exchange).bodies[0])
+
+    def get_trending_scores(self):
+        response = self.recommend(sources=FALLBACK, count=2)
+        return dict(zip(response["items"], response["scores"], strict=True))
+
+
+class Cluster:
+    def __init__(self, directory, session, stack):
+        self.directory, self.session, self.stack, self.servers = directory, session, stack, []
+        self.manifest = write_graph(GRAPH, directory, 2, replicate_ids=False)
+        self.engine = LocalEngine(self.manifest, directory)
+
+    async def start_server(self, shard):
+        server = Server(self, shard, self.directory / f"server-{len(self.servers)}")
+        await self.stack.enter_async_context(server.http)
+        self.stack.push_async_callback(server.feed.close)
+        self.servers.append(server)
+        server.feed.resume(1)
+        return server
 
 
 @pytest.fixture
-def create_engine(tmp_path, monkeypatch):
+async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(live_feed, "_MAX_INLINE_EVENTS", len(USERS))
     monkeypatch.setattr(live_feed, "_RETRY_DELAY", 0.01)
-    manifest = write_graph(GRAPH, tmp_path, 2, replicate_ids=False)
-    return lambda: LocalEngine(manifest, tmp_path)
+    monkeypatch.setattr(activity_log, "MAX_FRAME_LENGTH", 50)
+    async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:
+        yield Cluster(tmp_path, session, stack)
 
 
-def create_feed(engine, peers, thread_count=2, is_busy=False):
-    pacer = Mock(choose_thread_count=lambda: thread_count, is_busy=lambda: is_busy)
-    return live_feed.LiveFeed(Mock(engine=engine, version=1), peers, Mock(get_time_ms=lambda: NOW_MS), pacer)
+def create_chunk(items, offset, users=USERS, **fields):
+    return LogChunk(events=create_events(itertools.product(users, items), offset=offset, **fields))
 
 
-def create_chunk(items):
-    return LogChunk(events=create_events(itertools.product(USERS, items)))
+async def test_overlapping_chunks_are_applied_in_order(cluster):
+    servers = [await cluster.start_server(shard) for shard in range(2)]
+    chunks = [
+        create_chunk(GRAPH.items[index % 2 :][: 6 - index % 6], 2 * index + 1, timestamp=NOW_MS - index)
+        for index in range(11)
+    ]
+    chunks.insert(8, LogChunk(deletions=create_deletions(USERS[:5], 16)))
+    for chunk in chunks:
+        cluster.engine.apply_deletions(chunk.deletions, NOW_MS)
+        cluster.engine.apply_events(chunk.events, NOW_MS)
+    for server in servers:
+        await server.apply_log(chunks, 30)
+    for user_id in USERS:
+        server = servers[compute_slot(user_id.encode()) // 128]
+        await server.wait_for_streams(30)
+        (expected,) = cluster.engine.recommend(
+            [Request(user_id.encode(), sources=U2I2I | U2U2I, exclude_seen=False)], NOW_MS
+        )
+        assert server.recommend(user_id, sources=U2I2I | U2U2I, exclude_seen=False) == json.loads(expected)
 
 
-async def test_overlapping_chunks_are_applied_in_order(create_engine):
-    actual, expected, peers = create_engine(), create_engine(), UnreliablePeers(create_engine().engines)
-    chunks = [create_chunk(GRAPH.items[3 * index :][: 3 - index % 3]) for index in range(11)]
-    chunks.insert(8, LogChunk(deletions=create_deletions(USERS[:5])))
-    for engine in expected.engines:
-        writer = live_feed.LiveWriter(engine)
-        for chunk in chunks:
-            expected.run(writer.apply_deletions(chunk.deletions))
-            expected.run(writer.apply_events(chunk.events, NOW_MS))
-    for engine in actual.engines:
-        feed = create_feed(engine, peers)
-        for chunk in [*chunks, LogChunk(read_at=read_clock())]:
-            await feed.apply_chunk(chunk)
-    requests = [user.encode() for user in USERS]
-    assert actual.recommend(requests, NOW_MS) == expected.recommend(requests, NOW_MS)
+@pytest.mark.parametrize(("method", "value"), [("choose_thread_count", 1), ("is_busy", True)])
+async def test_chunks_do_not_overlap_on_a_small_or_busy_server(cluster, method, value):
+    server = await cluster.start_server(0)
+    setattr(server.pacer, method, lambda: value)
+    await server.feed.apply_chunk(create_chunk(GRAPH.items[:9], 1))
+    assert server.read_versions == [1, 1]
 
 
-@pytest.mark.parametrize("options", [{"thread_count": 1}, {"is_busy": True}])
-async def test_chunks_do_not_overlap_on_a_small_or_busy_server(create_engine, options):
-    peers = UnreliablePeers(create_engine().engines)
-    await create_feed(create_engine().engines[0], peers, **options).apply_chunk(create_chunk(GRAPH.items))
-    assert peers.versions == [1, 1]
-
-
-async def test_paused_feed_retries_only_after_resuming_with_the_new_version(create_engine):
-    peers = UnreliablePeers(create_engine().engines)
-    feed = create_feed(create_engine().engines[0], peers)
-    await feed.apply_chunk(create_chunk(GRAPH.items))
-    feed.pause()
-    completion = asyncio.create_task(feed.apply_chunk(LogChunk(read_at=read_clock())))
-    while not peers.versions:
+async def test_paused_feed_retries_only_after_resuming_with_the_new_version(cluster):
+    server = await cluster.start_server(0)
+    await server.feed.apply_chunk(create_chunk(GRAPH.items[:9], 1))
+    server.feed.pause()
+    completion = asyncio.create_task(server.apply_log([], 1))
+    while not server.read_versions:
         await asyncio.sleep(0.01)
     await asyncio.sleep(0.1)
     assert not completion.done()
-    feed.resume(3)
+    server.feed.resume(3)
     await completion
-    assert peers.versions == [1, 3]
+    assert server.read_versions == [1, 3]
+
+
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "stalled"])
+async def test_each_offset_is_applied_once_across_a_failover(cluster, is_closed):
+    first, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    chunks = [
+        create_chunk(["trend", f"item-{offset % 2}"], offset, SECOND_SHARD_USERS[20 * offset :][:20])
+        for offset in range(1, 6)
+    ]
+    await first.apply_log(chunks[:3], 3)
+    await receiver.wait_for_streams(3)
+    second = await cluster.start_server(1)
+    await second.apply_log(chunks, 5)
+    if is_closed:
+        await first.feed.close()
+    await receiver.wait_for_streams(5)
+    assert list(receiver.get_trending_scores()) == ["trend", "item-1"]
+    assert receiver.get_trending_scores() == second.get_trending_scores()
+
+
+async def test_deletion_reaches_the_pool_although_the_next_replica_never_applied_the_events(cluster):
+    first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:1]
+    await first.apply_log([create_chunk(["seed", "private"], 1, users)], 1)
+    await receiver.wait_for_streams(1)
+    assert receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"] == ["private"]
+    await first.feed.close()
+    await (await cluster.start_server(1)).apply_log([LogChunk(deletions=create_deletions(users, 2))], 2)
+    await receiver.wait_for_streams(2)
+    assert receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"] == []
+
+
+async def test_missing_stream_degrades_the_pool_but_does_not_delay_readiness(cluster):
+    server = await cluster.start_server(0)
+
+    async def is_ready():
+        await server.apply_log([], 1)
+        return not server.feed.has_late_stream(0) and not server.loaded.is_lagging()
+
+    await wait_until_async(is_ready, "readiness")
+    assert server.loaded.is_pool_degraded()
+
+
+async def test_late_subscriber_gets_the_last_minute_and_a_sample_of_older_counts(cluster, monkeypatch):
+    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 10)
+    sender, users, later_ms = await cluster.start_server(1), SECOND_SHARD_USERS, NOW_MS + 62_000
+    await sender.apply_log([create_chunk(["large"], 1, users[:1200]), create_chunk(["small"], 2, users[:400])], 2)
+    sender.now_ms = later_ms
+    await sender.apply_log([], 3)
+    events = [(user_id, item_id) for user_id in users[1200:1260] for item_id in ("seed", f"own-{user_id}")]
+    await sender.apply_log([LogChunk(events=create_events(events, offset=4, acknowledged_at=later_ms))], 4)
+    receiver = await cluster.start_server(0)
+    receiver.now_ms = later_ms
+    await receiver.wait_for_streams(4)
+    assert receiver.get_trending_scores() == pytest.approx(sender.get_trending_scores(), rel=0.02)
+    assert set(receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"]) == {
+        item_id for _, item_id in events[1::2]
+    }

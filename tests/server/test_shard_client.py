@@ -1,28 +1,26 @@
 import asyncio
 import contextlib
-import ctypes
 import random
 import socket
+import struct
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import uvloop
 
 from coengage.config import Config
-from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.index.formats import ITEM_IDS
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.messages import MALFORMED, OVERRUN, READ_IDS, encode_message
-from coengage.roles.server.frames import FRAME
+from coengage.retrieval.messages import RANK_REQUESTS, READ_IDS, encode_message
+from coengage.retrieval.shard import Shard
 from coengage.roles.server.shards import client as shard_client
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.hedge_delay import HedgeDelay
-from coengage.roles.server.shards.read_kernels import FRESH, GRAPH_READ, LIVE_READ
-from coengage.roles.server.shards.service import SHARD_PORT_OFFSET, ShardService
-from coengage.roles.server.shards.streams import PeerStreams
+from coengage.roles.server.shards.peer import FRESH, READ, SHARD_PORT_OFFSET
+from coengage.roles.server.shards.service import ShardService
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.credentials import write_credentials
 from coengage.transport.peer_transport import PeerTransport
@@ -31,45 +29,53 @@ from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until_async
 
 VERSION = 7
-ANSWER_FUNCTION = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 5)
+LIVE_READ, GRAPH_READ = (bytes([kind, 0, 0, 0]) for kind in (RANK_REQUESTS, READ_IDS))  # Starts of messages.
+FRAME = struct.Struct("<IQqHH")
 
 
 class Replica:
-    """A shard service whose reply is its name followed by the message, or else `error_code`."""
+    """A shard service whose reply is its name followed by the rest of the message, unless it raises `error`."""
 
-    def __init__(self, name, shard, version=VERSION, is_replayed=True, is_lagging=False, error_code=None):
-        self.name, self.error_code, self.read_count = name, error_code, 0
-        self.output, self.answer_function = np.empty(32 << 20, np.uint8), ANSWER_FUNCTION(self.answer_message)
-        self.loaded = SimpleNamespace(version=version, shard=shard, max_lag=0 if is_lagging else 1000, engine=Mock())
-        self.loaded.applied_at = np.array([read_clock() * is_replayed])
-        self.loaded.engine.shard = SimpleNamespace(context_address=0, output_address=self.output.ctypes.data)
+    def __init__(self, name, shard, version=VERSION, is_replayed=True, is_lagging=False, error=None):
+        self.name, self.error, self.read_count, self.services = name, error, 0, []
+        self.loaded = SimpleNamespace(
+            shard=shard,
+            engine=self,
+            is_replayed=lambda: is_replayed,
+            is_lagging=lambda: is_lagging,
+            is_pool_degraded=lambda: is_lagging,
+        )
+        self.versions = {version: self.loaded}
 
-    def answer_message(self, context, message, size, output):
-        reply = self.name + ctypes.string_at(message, size)
-        ctypes.memmove(output, reply, len(reply))
+    def answer(self, message):
         self.read_count += 1
-        return self.error_code or len(reply)
+        if self.error is UnavailableError:
+            yield {1: b""}
+        if self.error:
+            raise self.error
+        return self.name + message[len(LIVE_READ) :]
+
+    def create_service(self):
+        self.services.append(ShardService(self.versions, ShardClient(Config(), Mock())))
+        return self.services[-1]
 
     async def start(self, port=0, config=None):
-        self.streams = PeerStreams()
-        self.service = ShardService(self.streams)
-        address = ctypes.cast(self.answer_function, ctypes.c_void_p).value
-        with patch("coengage.roles.server.shards.service._get_function_address", return_value=address):
-            self.service.set_versions([self.loaded])
         listener = socket.create_server(("127.0.0.1", port))
         self.port = listener.getsockname()[1]
-        self.server = await PeerTransport(config or Config()).listen(self.service.create_protocol, listener)
+        self.server = await PeerTransport(config or Config()).listen(self.create_service, listener)
 
     def stop(self):
         self.server.close()
-        for stream in self.streams._streams:
-            self.streams.shut_down_stream(stream)
+        for service in self.services:
+            service.transport.abort()
 
     def pause(self):
-        asyncio.get_running_loop().remove_reader(self.streams._epoll.fileno())
+        for service in self.services:
+            service.transport.pause_reading()
 
     def resume(self):
-        asyncio.get_running_loop().add_reader(self.streams._epoll.fileno(), self.streams._handle_events)
+        for service in self.services:
+            service.transport.resume_reading()
 
 
 @contextlib.asynccontextmanager
@@ -82,7 +88,7 @@ async def connect_client(*shards, config=None):
     client.set_routes({VERSION: [ShardRoute(mapped, mapped) for mapped in addresses]})
 
     def read_shards(kind=LIVE_READ, message=b"?"):
-        return client.read_shards(VERSION, kind, dict.fromkeys(range(len(shards)), message))
+        return client.read_shards(VERSION, dict.fromkeys(range(len(shards)), kind + message))
 
     try:
         yield read_shards
@@ -90,7 +96,6 @@ async def connect_client(*shards, config=None):
         await asyncio.sleep(0.01)
         for replica in replicas:
             replica.stop()
-        await wait_until_async(AsyncMock(side_effect=lambda: not client.streams._streams), "closed streams")
 
 
 async def wait_for_reply(read_shards, expected_reply):
@@ -112,29 +117,28 @@ async def test_a_replica_without_the_requested_state_is_never_used(options):
             assert await read_shards() == ({0: b"b?"}, False)
 
 
-@pytest.mark.parametrize("error_code", [MALFORMED, OVERRUN])
-async def test_a_failed_answer_is_repeated_on_another_replica(error_code):
-    failing = Replica(b"a", 0, error_code=error_code)
+@pytest.mark.parametrize("error", [ValueError, UnavailableError])
+async def test_a_failed_answer_is_repeated_on_another_replica(error):
+    failing = Replica(b"a", 0, error=error)
     async with connect_client([failing, Replica(b"b", 0)]) as read_shards:
         while failing.read_count < 2:
             assert await read_shards() == ({0: b"b?"}, False)
 
 
 async def test_a_real_engine_answers_over_a_socket_as_it_does_in_its_process(tmp_path):
-    engine = Engine(write_graph(generate_graph(1), tmp_path, 1), 0, tmp_path)
+    engine = Engine(Shard(write_graph(generate_graph(1), tmp_path, 1), 0, tmp_path))
     message = encode_message(READ_IDS, ITEM_IDS, 3, np.arange(3, dtype=np.uint32).tobytes())
-    expected, replica = engine.answer(message), Replica(b"a", 0)
+    expected, replica = engine.shard.answer_read(message), Replica(b"a", 0)
     async with connect_client([replica]) as read_shards:
         replica.loaded.engine = engine
-        replica.service.set_versions([replica.loaded])
-        assert await read_shards(message=message) == ({0: expected}, False)
+        assert await read_shards(b"", message) == ({0: expected}, False)
 
 
 async def test_a_removed_version_is_refused():
     replica = Replica(b"a", 0)
     async with connect_client([replica]) as read_shards:
         await read_shards()
-        replica.service.set_versions([])
+        replica.versions.clear()
         with pytest.raises(UnavailableError, match="shard 0"):
             await read_shards()
 
@@ -163,10 +167,10 @@ async def test_a_frame_may_arrive_bytewise_and_an_oversized_one_ends_the_connect
     replica = Replica(b"a", 0)
     await replica.start()
     reader, writer = await open_peer_stream(Config(), replica.port)
-    for byte in np.array((2, 9, VERSION, 0, LIVE_READ), FRAME).tobytes() + b"??" + b"\xff" * FRAME.itemsize:
+    for byte in FRAME.pack(6, 9, VERSION, 0, READ) + LIVE_READ + b"??" + b"\xff" * FRAME.size:
         writer.write(bytes([byte]))
         await asyncio.sleep(0.001)
-    assert await reader.read() == np.array((3, 9, VERSION, 0, FRESH), FRAME).tobytes() + b"a??"
+    assert await reader.read() == FRAME.pack(3, 9, VERSION, 0, FRESH) + b"a??"
     writer.close()
     replica.stop()
 

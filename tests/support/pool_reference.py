@@ -21,11 +21,9 @@ class ReferencePool:
         self.branch_count, self.window = branch_count, window
         self.queues = defaultdict(list)  # (cluster, stripe) -> entries
         self.first_level_queues = defaultdict(dict)  # (first-level cluster, stripe) -> position -> entry
-        self.trending_sample = {}  # (slot, position) -> entry
 
-    def add_entry(self, cluster, user_hash, item_id, choice, level, time, is_known):
-        queue_level = math.ceil(level * 64 / 256) if is_known else level
-        stripe, new_entry = user_hash >> 60, Entry(user_hash, item_id, queue_level, time)
+    def add_entry(self, cluster, user_hash, item_id, level, time):
+        stripe, new_entry = user_hash >> 60, Entry(user_hash, item_id, level, time)
         queue = self.queues[cluster, stripe]
         own = [position for position, entry in enumerate(queue) if entry.user_hash == user_hash]
         unprotected = [
@@ -52,9 +50,8 @@ class ReferencePool:
         queue[positions_by_preference[0] : positions_by_preference[0] + 1] = [new_entry]
         while len(queue) > BLOCK_LENGTH and time - queue[-1].time > 60:
             queue.pop()
-        position = user_hash % 2**24 + choice % 4
+        position = user_hash % 2**32 // 4 * 4 + time % 4
         self.first_level_queues[cluster // self.branch_count, stripe][position % BLOCK_LENGTH] = new_entry
-        self.trending_sample[user_hash >> 56, (user_hash + choice) % 32] = Entry(user_hash, item_id, level, time)
 
     def _weigh_entries(self, entries, now, max_age=math.inf, level_factor=256):
         return [
@@ -79,9 +76,3 @@ class ReferencePool:
                 yield from self._weigh_entries(others, now, level_factor=level_factor)[
                     : max(0, BLOCK_LENGTH - len(entries))
                 ]
-
-    def read_trending_sample(self, now):
-        for _, entry in sorted(self.trending_sample.items()):
-            level = int(entry.level / (1 + (math.sqrt(2) - 1) * (now - entry.time) / 172_800) + 0.5)
-            if level >= 64:
-                yield entry.item_id, (level / 255) ** 2

@@ -19,7 +19,7 @@ from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.node import create_process_settings
 from coengage.roles.server.process_pool import ProcessPool
 from coengage.roles.server.shared_memory import SharedFile, map_shared_file
-from coengage.roles.server.versions.loaded_version import VersionLocation
+from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, VersionLocation
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 from tests.support.http_socket import HttpSocket
 from tests.support.ports import reserve_ports
@@ -51,7 +51,7 @@ class ControlledServer:
         settings = create_process_settings(self.config, self._stack)
         self.metrics = SharedMetrics(settings.node_state.metrics_path, 0)
         self._state = SharedServingState(settings.node_state.serving_state_path, create=True)
-        self._freshness = self._stack.enter_context(contextlib.closing(SharedFile("freshness", 8)))
+        self._freshness = self._stack.enter_context(contextlib.closing(SharedFile("freshness", FRESHNESS_BYTES)))
         self.accepting_flags = map_shared_file(settings.http_listener.rotation_path).cast("q")[:-1]
         self._pool = ProcessPool(settings)
         self._task = asyncio.create_task(self._pool.run(self._create_handlers))
@@ -81,7 +81,8 @@ class ControlledServer:
     def set_state(self, version=1, has_lease=True, is_confirmed=False, age=0.0, pool_lag=-math.inf):
         self.is_confirmed = is_confirmed
         self._state.write(ServingState(version, math.inf if has_lease else 0.0, read_clock() - age, time.time() - age))
-        map_shared_file(self._freshness.path).cast("d")[0] = read_clock() - pool_lag
+        times = map_shared_file(self._freshness.path).cast("d")
+        times[0] = times[1] = read_clock() - pool_lag
 
     def send_request(self, *arguments, **options):
         with HttpSocket(self.port) as connection:

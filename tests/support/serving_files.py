@@ -1,11 +1,12 @@
 """Writes small graphs as serving files, without the builder."""
 
 import random
+from collections import Counter
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from coengage.config.events import EventsConfig
+from coengage.config.events import EventsConfig, get_type_mask
 from coengage.config.ranking import RankingConfig
 from coengage.core.array_file import encode_arrays
 from coengage.core.files import describe_file, write_atomically
@@ -16,6 +17,7 @@ from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
 from coengage.index import encoders
 from coengage.index.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
+from coengage.index.lists import encode_lists
 
 
 @dataclass
@@ -112,11 +114,15 @@ def _encode_users(graph, first_index, users, user_indexes, item_indexes):
         np.array([item_indexes[item] for item, _, _ in entries], np.uint32),
         np.array([weight for _, weight, _ in entries], np.float32),
         np.array([timestamp for _, _, timestamp in entries], np.int64),
+        np.full(len(entries), get_type_mask("click", EventsConfig().weights), np.uint8),
     )
     codes = [(graph.user_codes.get(user, [0]) + [NO_INDEX] * CODE_COUNT)[:CODE_COUNT] for user in users]
     code_array = np.array(codes, np.uint32).reshape(-1, CODE_COUNT)
     neighbors = _convert_lists(graph.user_lists, users, user_indexes)
-    return encoders.encode_users(first_index, encode_ids(users), code_array, histories, neighbors)
+    lists = encoders.encode_user_lists(
+        first_index, histories, neighbors, max(user_indexes.values(), default=-1) + 1, 1.0
+    )
+    return encoders.encode_user_ids(first_index, encode_ids(users), code_array) | lists
 
 
 def write_file(directory, name, arrays):
@@ -126,7 +132,15 @@ def write_file(directory, name, arrays):
 
 
 def write_graph(
-    graph, directory, shard_count=1, *, replicate_ids=True, build_id="build", first_index=0, **manifest_fields
+    graph,
+    directory,
+    shard_count=1,
+    *,
+    replicate_ids=True,
+    replicate_lists=False,
+    build_id="build",
+    first_index=0,
+    **manifest_fields,
 ):
     """Write `graph` with two parts per shard, and return its manifest. Indexes below `first_index` are unused."""
     items, item_starts = _order_ids(graph.items)
@@ -137,6 +151,9 @@ def write_graph(
     shard_slots = [get_shard_slots(shard, shard_count) for shard in range(shard_count)]
     boundary_slots = [slots.start for slots in shard_slots] + [256]
 
+    item_count = first_index + len(items)
+    degrees = Counter(item for history in graph.histories.values() for item, _, _ in history)
+
     def write(name, arrays):
         return write_file(directory, f"{build_id}/{name}", arrays)
 
@@ -146,11 +163,22 @@ def write_graph(
         cluster_count=graph.cluster_count,
         branch_count=graph.branch_count,
         popular=_convert_lists({0: graph.popular}, [0], item_indexes),
-        hot_items=np.array([item_indexes[item] for item in graph.hot_items], np.uint32),
-        hot_lists=_convert_lists(graph.item_lists, graph.hot_items, item_indexes),
     )
     cluster_lists = _convert_lists(graph.cluster_lists, range(graph.cluster_count), item_indexes)
-    common_files = [write("common", common), write("clusters", encoders.encode_cluster_lists(0, cluster_lists))]
+    common_files = [
+        write("common", common),
+        write("clusters", encoders.encode_cluster_lists(0, cluster_lists, item_count)),
+    ]
+    if graph.hot_items:
+        hot_items = sorted(graph.hot_items, key=item_indexes.get)
+        table = encode_lists(_convert_lists(graph.item_lists, hot_items, item_indexes), item_count)
+        rows, indexes = (
+            Rows(table["offsets"], table["data"][: table["offsets"][-1]]),
+            [item_indexes[item] for item in hot_items],
+        )
+        common_files.append(
+            write("hot-lists", encoders.encode_hot_lists(range(first_index, item_count), np.array(indexes), rows))
+        )
     shard_files = [[] for _ in shard_slots]
     for files, slots in zip(shard_files, shard_slots, strict=True):
         middle_slot = (slots.start + slots.stop) // 2
@@ -159,11 +187,14 @@ def write_graph(
             part_users = users[user_starts[start] : user_starts[stop]]
             first_item, first_user = first_index + item_starts[start], first_index + user_starts[start]
             codes = np.array([graph.item_codes.get(item, NO_INDEX) for item in part_items], np.uint32)
-            ids = encoders.encode_item_ids(first_item, encode_ids(part_items), codes, np.ones_like(codes))
+            ids = encoders.encode_item_ids(
+                first_item, encode_ids(part_items), codes, np.array([degrees[item] for item in part_items], np.uint32)
+            )
             lists = _convert_lists(graph.item_lists, part_items, item_indexes)
             user_arrays = _encode_users(graph, first_user, part_users, user_indexes, item_indexes)
             (common_files if replicate_ids else files).append(write(f"item-ids-{start}-{stop}", ids))
-            files.append(write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(first_item, lists)))
+            list_file = write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(first_item, lists, item_count))
+            (common_files if replicate_lists else files).append(list_file)
             files.append(write(f"users-{start}-{stop}", user_arrays))
     defaults = {
         "log_offset": 0,

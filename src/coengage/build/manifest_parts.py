@@ -12,7 +12,7 @@ class ManifestParts:
         """`header` is the manifest without files."""
         self.shard_count = header.shard_count
         self.export_files: list[FileReference] = []
-        self._header, self._on_partial_manifest = header, on_partial_manifest
+        self.header, self._on_partial_manifest = header, on_partial_manifest
         self._serving_files: dict[str, tuple[Sequence[FileReference], Sequence[ShardFile]]] = {}  # By stage.
 
     def add_serving_files(
@@ -21,11 +21,17 @@ class ManifestParts:
         self._serving_files[stage] = common, sharded
         self._on_partial_manifest(self._create_manifest([stage], []))
 
+    def add_item_files(self, stage: str, items: Sequence[ShardFile], is_replicated: bool) -> None:
+        if is_replicated:
+            self.add_serving_files(stage, common=[part.file for part in items])
+        else:
+            self.add_serving_files(stage, sharded=items)
+
     def merge_parts(self) -> Manifest:
         return self._create_manifest(sorted(self._serving_files), self.export_files)
 
     def _create_manifest(self, stages: Sequence[str], export_files: list[FileReference]) -> Manifest:
-        manifest = self._header.model_copy(update={"export_files": export_files}, deep=True)
+        manifest = self.header.model_copy(update={"export_files": export_files}, deep=True)
         for stage in stages:
             common, sharded = self._serving_files[stage]
             manifest.common_files.extend(common)

@@ -1,8 +1,9 @@
 """Runs the stages of a build in order, and deletes each intermediate file after its last reader."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from threadpoolctl import threadpool_limits
 
@@ -42,8 +43,10 @@ from coengage.build.stages.models import (
     write_records,
     write_residuals,
 )
+from coengage.build.stages.replication import HotListInputs, Replication, plan_replication, write_hot_lists
 from coengage.build.tuning.search import tune_ranking
 from coengage.config import Config
+from coengage.config.events import get_weight_unit
 from coengage.core.errors import InvalidInputError
 from coengage.core.manifest import Manifest
 from coengage.core.rows import compute_offsets
@@ -54,9 +57,7 @@ from coengage.graph.budgets import get_list_budget, get_sampling_budget
 from coengage.graph.influence import get_established_degree
 from coengage.graph.pagerank import NodeType
 from coengage.graph.products import NO_INDEX
-from coengage.graph.trends import get_weight_unit
 from coengage.graph.weights import LogSummary
-from coengage.index.encoders import REPLICATED_ID_BYTES
 from coengage.index.formats import MAX_ITEM_COUNT
 from coengage.model.quantizer import get_level_sizes
 
@@ -143,26 +144,42 @@ def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
     return Models(*trained, codebooks, parent_count * branch_count, branch_count)
 
 
-def _write_common(executor: Executor, inputs: CommonInputs, parts: ManifestParts) -> None:
-    parts.add_serving_files("common", common=executor.run_stage("common", write_common_file, inputs, 1))
-    executor.store.delete_files([*inputs.popular, *inputs.trends, *(part.hot_lists for part in inputs.lists)])
+def _write_common(executor: Executor, graph: ListInputs, inputs: CommonInputs, parts: ManifestParts) -> Replication:
+    """Write the files that every server holds, and add the item lists to the manifest."""
+    [common] = executor.run_stage("common", write_common_file, inputs, 1)
+    parts.add_serving_files("common", common=[common])
+    executor.store.delete_files([*inputs.popular, *inputs.trends])
+    budget = parts.header.replicated_memory
+    replication = plan_replication(graph, inputs.lists, common.size, math.inf if budget is None else budget)
+    parts.header = parts.header.model_copy(update={"replicated_list_share": min(replication.list_share, 1)})
+    parts.add_item_files(
+        "item-lists", [file for part in inputs.lists for file in part.items], replication.list_share >= 1
+    )
+    if 0 < replication.list_share < 1:
+        hot_inputs = HotListInputs(graph, inputs.lists, replication.list_share)
+        parts.add_serving_files(
+            "hot-lists", common=executor.run_stage("hot-lists", write_hot_lists, hot_inputs, len(inputs.lists))
+        )
+    return replication
 
 
-def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts) -> None:
+def _write_codes(
+    executor: Executor, inputs: EncodeInputs, parts: ManifestParts, replication: Future[Replication]
+) -> None:
     plan, models = inputs.graph.plan, inputs.models
     results = executor.run_stage("encode", encode_slots, inputs, min(plan.partition_count, SLOT_COUNT))
     executor.store.delete_files([*models.encoder, *(file for files in inputs.graph.histories for file in files)])
     parts.export_files += [file for part in results for file in part.embeddings]
     parts.export_files += [models.first_level, *models.second_level]
     user_ids, item_ids = ([file for part in results for file in part.ids[node_type]] for node_type in NodeType)
-    if sum(part.file.size for part in item_ids) <= REPLICATED_ID_BYTES:
-        parts.add_serving_files("encode", common=[part.file for part in item_ids], sharded=user_ids)
-    else:
-        parts.add_serving_files("encode", sharded=user_ids + item_ids)
+    parts.add_serving_files("user-ids", sharded=user_ids)
+    parts.add_item_files("item-ids", item_ids, replication.result().has_item_ids)
 
     terms = [file for part in results for file in part.cluster_terms]
     boundaries = get_cluster_boundaries(terms)
-    cluster_inputs = ClusterInputs([part.file for part in terms], boundaries, plan.lists.cluster_items)
+    cluster_inputs = ClusterInputs(
+        [part.file for part in terms], boundaries, plan.lists.cluster_items, plan.get_node_count(NodeType.ITEM)
+    )
     cluster_lists = executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
     parts.add_serving_files("clusters", common=cluster_lists)
     executor.store.delete_files(cluster_inputs.terms)
@@ -184,19 +201,20 @@ def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestPart
 
         nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
         statistics = [result.statistics for result in inputs.indexes]
-        list_inputs = ListInputs(plan, parts.shard_count, nodes, histories, ranks, statistics)
+        list_inputs = ListInputs(
+            plan, parts.shard_count, get_weight_unit(parts.header.event_weights), nodes, histories, ranks, statistics
+        )
         lists = executor.run_stage("lists", write_list_files, list_inputs, plan.partition_count)
-        parts.add_serving_files("lists", sharded=[file for part in lists for file in part.users + part.items])
+        parts.add_serving_files("user-lists", sharded=[file for part in lists for file in part.users])
         popular, trends = zip(*((result.popular, result.trends) for result in inputs.indexes), strict=True)
         common_inputs = CommonInputs(plan, parts.shard_count, lists, popular, trends)
-        common = pool.submit(_write_common, executor, common_inputs, parts)
+        common = pool.submit(_write_common, executor, list_inputs, common_inputs, parts)
 
         models = training.result()
         executor.store.delete_files(
             [file for graph in all_graphs for file in (*graph.transitions, graph.degrees, graph.sampled_edges)]
         )
-        _write_codes(executor, EncodeInputs(list_inputs, models), parts)
-        common.result()
+        _write_codes(executor, EncodeInputs(list_inputs, models), parts, common)
     executor.store.delete_files(statistics)
 
 
@@ -232,6 +250,7 @@ def build_graph(
         event_weights=config.events.weights,
         ranking=plan.ranking,
         budget_scale=budget_scale,
+        replicated_memory=config.serving.replicated_memory,
         common_files=[],
         shard_files=[[] for _ in range(shard_count)],
         export_files=[],

@@ -1,10 +1,24 @@
 """The [events] and [log] sections."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 from pydantic import Field, PositiveFloat
 
 from coengage.config.base import Duration, Section
+
+_MAX_WEIGHT_IN_UNITS = 16
+_TYPE_BIT_COUNT = 8
+
+
+def get_weight_unit(weights: Mapping[str, float]) -> float:
+    """Return the weight that counts as 1: the smallest that is not negligible. So only ratios of weights matter."""
+    return max(min(weights.values()), max(weights.values()) / _MAX_WEIGHT_IN_UNITS)
+
+
+def get_type_mask(event_type: str, weights: Mapping[str, float]) -> int:
+    """Return the type's bit in a history entry, or 0 if `weights` lacks it. Types beyond the last bit share that."""
+    return 1 << min(sorted(weights).index(event_type), _TYPE_BIT_COUNT - 1) if event_type in weights else 0
 
 
 class EventsConfig(Section):

@@ -23,6 +23,8 @@ class Manifest(BaseModel, frozen=True):
     event_weights: dict[str, float]
     ranking: RankingConfig  # The configured and the tuned values.
     budget_scale: float = 1.0  # Below 1 if deadline control lowered the sampling and PageRank budgets.
+    replicated_memory: int | None = None  # The budget for `common_files`, if the build had one.
+    replicated_list_share: float | None = None  # Of the item lists' bytes. Unknown for a graph of release 0.4.0.
     common_files: list[FileReference]  # Loaded by every server.
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.

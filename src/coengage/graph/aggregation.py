@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from coengage.config.events import get_type_mask
 from coengage.core.ids import hash_ids, mix_bits
 from coengage.core.rows import Rows, compute_offsets
 from coengage.graph.influence import compute_influence
@@ -15,7 +16,6 @@ from coengage.graph.lists import repeat_weights
 from coengage.graph.sorting import Integers, mark_run_starts, sort_lexically
 from coengage.jit.compile import compile_kernel
 
-EVENT_TYPE_BITS = 8
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
 CHECKSUM_MODULUS = 1 << 64
 
@@ -120,7 +120,7 @@ def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Ag
     names = [name.decode() for name in types.ids.to_arrow().to_pylist()]  # With unused values of the dictionary.
     positions = np.array([type_names.index(name) if name in event_weights else 0 for name in names], np.int64)
     type_weights = np.array([event_weights[name] for name in type_names])[positions]
-    type_bits = (1 << np.minimum(positions, EVENT_TYPE_BITS - 1)).astype(np.uint8)
+    type_bits = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
 
     is_pair_start = mark_run_starts(user_indexes, item_indexes)
     starts, pairs = np.flatnonzero(is_pair_start), np.cumsum(is_pair_start) - 1

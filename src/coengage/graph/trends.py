@@ -1,6 +1,5 @@
 """Each item's recent engagement at several time scales, from which a version's trending counts start."""
 
-from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +10,6 @@ from coengage.graph.sorting import Integers
 
 TREND_HALF_LIVES_MS = 900_000, 14_400_000, 259_200_000, 2_592_000_000  # 15 minutes, 4 hours, 3 days and 30 days.
 NO_TIME = np.iinfo(np.int64).max
-HEAVIEST_TYPE_UNITS = 4  # With the default weights, a click is one unit.
 _MAX_HALF_LIFE_COUNT = 50  # Products of two decay factors stay normal float32 values.
 
 
@@ -20,11 +18,6 @@ class TrendCounts(NamedTuple):
 
     first_times: NDArray[np.int64]  # Unix milliseconds of the item's oldest history entry, or NO_TIME.
     counts: NDArray[np.float32]  # By item and half-life: the decayed sum of log1p(weight / weight unit).
-
-
-def get_weight_unit(event_weights: Mapping[str, float]) -> float:
-    """Return the weight that counts as 1, so that multiplying all `event_weights` by one factor changes nothing."""
-    return max(event_weights.values()) / HEAVIEST_TYPE_UNITS
 
 
 def compute_trend_decay(ages_ms: NDArray[np.int64]) -> NDArray[np.float32]:

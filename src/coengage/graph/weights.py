@@ -13,9 +13,9 @@ from coengage.graph.influence import compute_earned_influence
 from coengage.graph.lists import repeat_weights, sum_rows
 from coengage.graph.packing import SCORE_SHIFT
 from coengage.graph.sorting import Integers, mark_run_starts
-from coengage.graph.trends import HEAVIEST_TYPE_UNITS
 
 DECAY_FLOOR = 1e-3
+_HEAVIEST_TYPE_UNITS = 4  # With the default weights, a click is one unit.
 # I-I terms are proportional to strengths below this, and saturate above it. See journal/edge-weights.md.
 _SATURATION_STRENGTH = 1 / 16
 # A time is an outlier if the half-life before it has less than this share of a typical half-life's engagements.
@@ -80,7 +80,7 @@ def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
     user_factors = repeat_weights(_raise_degrees(np.diff(histories.offsets), 0.5), histories.offsets)
-    return user_factors * np.log1p(HEAVIEST_TYPE_UNITS * histories.strengths) * decay
+    return user_factors * np.log1p(_HEAVIEST_TYPE_UNITS * histories.strengths) * decay
 
 
 def sum_item_statistics(items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32]) -> ItemStatistics:

@@ -1,7 +1,5 @@
 """Encoders of serving files (see formats.py). Each returns the arrays of one file."""
 
-from typing import Any
-
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -11,64 +9,81 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import SLOT_BITS
 from coengage.graph.aggregation import Histories
-from coengage.graph.lists import get_entry_positions
+from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, write_id
 from coengage.index.formats import (
     CODE_COUNT,
-    ENTRY_SIZE,
     FORMAT_VERSION,
     FUSED_POPULAR_LENGTH,
-    HISTORY_LIMIT,
-    LEVEL_OFFSET,
+    ITEM_COUNTS_NAME,
     MAX_ITEM_COUNT,
-    MAX_LEVEL,
-    MAX_ROW_LENGTH,
     NO_INDEX,
-    ROW_HEADER,
-    ROW_HEADER_SIZE,
     ROW_PADDING,
-    TIE_FLAG,
-    compute_seed_levels,
+    ItemCounts,
 )
-from coengage.index.texts import COPY_SIZE, TEXT_HEADER_SIZE, write_text
-from coengage.jit.intrinsics import compile_entry, get_address, store_i64, store_u8, store_u32, view_struct
+from coengage.index.histories import encode_histories
+from coengage.index.lists import choose_index_bits, encode_lists
+from coengage.jit.arrays import as_int64
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.types import Array, Bytes, UInt8
 
-REPLICATED_ID_BYTES = 1 << 30
 VIRAL_DEGREE = 100_000  # An item with more engagers says nothing about a new user's cluster.
 _INLINE_ID_SHARE = 0.95
 _IDS_PER_BUCKET = 2
 
 
 def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> Arrays:
-    informative_codes = np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes)
-    return _name_tables(first_index, ids.row_count, item_ids=_encode_ids(ids, informative_codes[:, None]))
+    columns = np.stack([np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes), degrees], axis=1)
+    return _name_tables(first_index, ids.row_count, item_ids=_encode_id_table(ids, columns))
 
 
-def encode_item_lists(first_index: int, neighbors: NeighborLists) -> Arrays:
-    return _name_tables(first_index, len(neighbors.offsets) - 1, item_lists=_encode_lists(neighbors))
+def estimate_item_id_size(ids: Rows) -> int:
+    """Return the bytes of the cells, codes and directory that `encode_item_ids` writes."""
+    return _choose_cell_size(ids)[1] + (8 + 4 // _IDS_PER_BUCKET) * ids.row_count if ids.row_count else 0
 
 
-def encode_users(
-    first_index: int, ids: Rows, codes: NDArray[np.uint32], histories: Histories, user_neighbors: NeighborLists
-) -> Arrays:
-    return {**encode_user_ids(first_index, ids, codes), **encode_user_lists(first_index, histories, user_neighbors)}
+def encode_item_lists(first_index: int, neighbors: NeighborLists, item_count: int) -> Arrays:
+    return _name_tables(first_index, len(neighbors.offsets) - 1, item_lists=encode_lists(neighbors, item_count))
+
+
+def encode_hot_lists(indexes: range, hot_items: NDArray[np.integer], rows: Rows) -> Arrays:
+    """Encode the part for the items in `indexes`. `rows` has the encoded lists of the ascending `hot_items`."""
+    is_hot = np.zeros((len(indexes) // 32 + 1, 32), np.bool_)
+    is_hot.flat[hot_items.astype(np.int64) - indexes.start] = True
+    bits = np.packbits(is_hot, bitorder="little").view(np.uint32)
+    ranks = compute_offsets(is_hot.sum(axis=1))[:-1] << 32 | bits
+    table = {"ranks": ranks, "offsets": rows.offsets, "data": np.pad(rows.data, (0, ROW_PADDING))}
+    return _name_tables(indexes.start, len(indexes), hot_lists=table)
+
+
+def encode_item_counts(indexes: range, counts: ItemCounts) -> Arrays:
+    return _name_tables(indexes.start, len(indexes), **{ITEM_COUNTS_NAME: counts._asdict()})
 
 
 def encode_user_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
-    return _name_tables(first_index, ids.row_count, user_ids=_encode_ids(ids, codes[:, :CODE_COUNT]))
+    return _name_tables(first_index, ids.row_count, user_ids=_encode_id_table(ids, codes[:, :CODE_COUNT]))
 
 
-def encode_user_lists(first_index: int, histories: Histories, user_neighbors: NeighborLists) -> Arrays:
+def encode_user_lists(
+    first_index: int, histories: Histories, user_neighbors: NeighborLists, user_count: int, weight_unit: float
+) -> Arrays:
+    strengths = np.log1p(histories.weights / weight_unit)
     return _name_tables(
         first_index,
         len(histories.offsets) - 1,
-        histories=_encode_histories(histories),
-        user_lists=_encode_lists(user_neighbors),
+        histories=encode_histories(
+            histories.offsets, histories.items, strengths, histories.timestamps, histories.event_types
+        ),
+        user_lists=encode_lists(user_neighbors, user_count),
     )
 
 
-def encode_cluster_lists(first_cluster: int, top_items: NeighborLists) -> Arrays:
-    lists = _encode_lists(_normalize_lists(top_items, MAX_ROW_LENGTH))
-    return _name_tables(first_cluster, len(top_items.offsets) - 1, cluster_lists=lists)
+def encode_cluster_lists(first_cluster: int, top_items: NeighborLists, item_count: int) -> Arrays:
+    """Each list is scaled to a sum of 1."""
+    cluster_count = len(top_items.offsets) - 1
+    rows = np.repeat(np.arange(cluster_count), np.diff(top_items.offsets))
+    totals = np.bincount(rows, top_items.weights)
+    lists = top_items._replace(weights=(top_items.weights / np.where(totals == 0, 1, totals)[rows]).astype(np.float32))
+    return _name_tables(first_cluster, cluster_count, cluster_lists=encode_lists(lists, item_count))
 
 
 def encode_common(
@@ -78,23 +93,20 @@ def encode_common(
     cluster_count: int,
     branch_count: int,
     popular: NeighborLists,
-    hot_items: NDArray[np.uint32],
-    hot_lists: NeighborLists,
 ) -> Arrays:
     """Encode what every server needs. The boundaries are each shard's first index, then the node count."""
-    item_boundaries = np.asarray(item_boundaries, np.int64)
-    if item_boundaries[-1] > MAX_ITEM_COUNT:
-        raise InvalidInputError(f"item_count must be at most {MAX_ITEM_COUNT}, got {item_boundaries[-1]}")
-    hot_rows = _encode_lists(hot_lists)
+    users, items = np.asarray(user_boundaries, np.int64), np.asarray(item_boundaries, np.int64)
+    if items[-1] > MAX_ITEM_COUNT:
+        raise InvalidInputError(f"item_count must be at most {MAX_ITEM_COUNT}, got {items[-1]}")
+    fused_weights = popular.weights[:FUSED_POPULAR_LENGTH]
     return {
         "format_version": np.array([FORMAT_VERSION]),
-        "user_boundaries": np.asarray(user_boundaries, np.int64),
-        "item_boundaries": item_boundaries,
+        "user_boundaries": users,
+        "item_boundaries": items,
+        "index_bits": np.array([choose_index_bits(items[-1]), choose_index_bits(users[-1])]),
         "cluster_shape": np.array([cluster_count, branch_count], np.int64),
-        "popular": _encode_lists(_normalize_lists(popular, FUSED_POPULAR_LENGTH))["data"],
-        "hot_items": hot_items.astype(np.uint32),
-        "hot_offsets": hot_rows["offsets"],
-        "hot_data": hot_rows["data"],
+        "popular_items": popular.indexes,
+        "popular_weights": fused_weights / (fused_weights.sum() or 1),
     }
 
 
@@ -106,108 +118,34 @@ def _name_tables(first_index: int, row_count: int, **tables: Arrays) -> Arrays:
     return arrays
 
 
-def _freeze(array: ArrayLike, dtype: type) -> NDArray[Any]:
-    """Return a read-only, contiguous view, so that a kernel has a single specialization."""
-    view: NDArray[Any] = np.ascontiguousarray(array, dtype).view()
-    view.flags.writeable = False
-    return view
-
-
-def _normalize_lists(lists: NeighborLists, prefix_length: int) -> NeighborLists:
-    """Scale each row so that its first `prefix_length` weights sum to 1."""
-    rows = np.repeat(np.arange(len(lists.offsets) - 1), np.diff(lists.offsets))
-    totals = np.bincount(rows, lists.weights * (get_entry_positions(lists.offsets) < prefix_length))
-    return lists._replace(weights=(lists.weights / np.where(totals == 0, 1, totals)[rows]).astype(np.float32))
-
-
 @compile_entry
-def _quantize_weights(
-    offsets: NDArray[np.int64], weights: NDArray[np.float32], scales: NDArray[np.float32], levels: NDArray[np.uint8]
-) -> None:
-    for row in range(len(scales)):
-        maximum, total = np.float32(0), np.float32(0)
-        for entry in range(offsets[row], offsets[row + 1]):
-            maximum = max(maximum, weights[entry])
-            total += weights[entry]
-        # A non-finite weight makes the scale NaN, which validation rejects.
-        scales[row] = maximum / MAX_LEVEL**2 + (total - total)
-        factor = MAX_LEVEL**2 / maximum if maximum > 0 else 0.0
-        for entry in range(offsets[row], offsets[row + 1]):
-            levels[entry] = max(1.0, np.sqrt(weights[entry] * factor) + 0.5)
-
-
-@compile_entry
-def _pack_rows(
-    target: int,
-    offsets: NDArray[np.int64],
-    scales: NDArray[np.float32],
-    indexes: NDArray[np.uint32],
-    levels: NDArray[np.uint8],
-) -> None:
-    for row in range(len(scales)):
-        header = view_struct(target, ROW_HEADER)
-        header.scale, header.length = scales[row], offsets[row + 1] - offsets[row]
-        target += ROW_HEADER_SIZE
-        for entry in range(offsets[row], offsets[row + 1]):
-            store_u32(target, indexes[entry])
-            store_u8(target + LEVEL_OFFSET, levels[entry])
-            target += ENTRY_SIZE
-
-
-def _encode_rows(
-    offsets: NDArray[np.int64], scales: NDArray[np.float32], indexes: NDArray[np.uint32], levels: NDArray[np.uint8]
-) -> Arrays:
-    lengths = np.diff(offsets)
-    if lengths.max(initial=0) > MAX_ROW_LENGTH:
-        raise InvalidInputError(f"a list's length must be at most {MAX_ROW_LENGTH}, got {lengths.max()}")
-    byte_offsets = compute_offsets(ROW_HEADER_SIZE + ENTRY_SIZE * lengths)
-    data = np.zeros(byte_offsets[-1] + ROW_PADDING, np.uint8)
-    _pack_rows(get_address(data.data), _freeze(offsets, np.int64), scales, _freeze(indexes, np.uint32), levels)
-    return {"offsets": byte_offsets, "data": data}
-
-
-def _encode_lists(lists: NeighborLists) -> Arrays:
-    scales, levels = np.empty(len(lists.offsets) - 1, np.float32), np.empty(len(lists.indexes), np.uint8)
-    _quantize_weights(_freeze(lists.offsets, np.int64), _freeze(lists.weights, np.float32), scales, levels)
-    return _encode_rows(lists.offsets, scales, lists.indexes, levels)
-
-
-def _encode_histories(histories: Histories) -> Arrays:
-    lengths = np.diff(histories.offsets)
-    kept = (
-        get_entry_positions(histories.offsets) < HISTORY_LIMIT
-        if lengths.max(initial=0) > HISTORY_LIMIT
-        else slice(None)
-    )
-    offsets = compute_offsets(np.minimum(lengths, HISTORY_LIMIT))
-    is_tied = np.diff(histories.timestamps[kept], append=0) == 0
-    is_tied[offsets[1:][lengths > 0] - 1] = False
-    levels = compute_seed_levels(histories.weights[kept]) | (is_tied * np.uint8(TIE_FLAG))
-    return _encode_rows(offsets, np.zeros(len(lengths), np.float32), histories.items[kept], levels)
-
-
-@compile_entry
-def _pack_cells(cells: int, cell_size: int, offsets: NDArray[np.int64], data: int) -> None:
-    overflow = cells + cell_size * (len(offsets) - 1)
+def _pack_cells(cells: Bytes, cell_size: int, offsets: Array[int], data: Bytes) -> None:
+    overflow = cell_size * (len(offsets) - 1)
     for row in range(len(offsets) - 1):
-        cell, length = cells + cell_size * row, offsets[row + 1] - offsets[row]
-        if TEXT_HEADER_SIZE + length <= cell_size:
-            write_text(cell, data + offsets[row], length)
+        cell, id_bytes = cells[cell_size * row :], data[offsets[row] : offsets[row + 1]]
+        if ID_HEADER_SIZE + len(id_bytes) <= cell_size:
+            write_id(cell, id_bytes)
         else:
-            store_i64(cell, (overflow - cell) << 16)
-            overflow = write_text(overflow, data + offsets[row], length)
+            as_int64(cell)[0] = (overflow - cell_size * row) << 16
+            overflow += write_id(cells[overflow:], id_bytes)
 
 
-def _encode_ids(ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
+def _choose_cell_size(ids: Rows) -> tuple[int, int]:
+    """Return the size of a cell, and that of all cells and of the IDs that don't fit theirs."""
+    sizes = ID_HEADER_SIZE + np.diff(ids.offsets)
+    cell_size = -(-int(np.quantile(sizes, _INLINE_ID_SHARE)) // COPY_SIZE) * COPY_SIZE
+    return cell_size, cell_size * ids.row_count + int(sizes[sizes > cell_size].sum())
+
+
+def _encode_id_table(ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
     if ids.row_count == 0:
         return {}
     hashes = hash_rows(ids, 0)
     if np.any(hashes[1:] < hashes[:-1]):
         raise InvalidInputError("ids must be ordered by hash")
-    sizes = TEXT_HEADER_SIZE + np.diff(ids.offsets)
-    cell_size = -(-int(np.quantile(sizes, _INLINE_ID_SHARE)) // COPY_SIZE) * COPY_SIZE
-    cells = np.zeros(cell_size * ids.row_count + sizes[sizes > cell_size].sum() + COPY_SIZE, np.uint8)
-    _pack_cells(get_address(cells.data), cell_size, _freeze(ids.offsets, np.int64), get_address(ids.data.data))
+    cell_size, total_size = _choose_cell_size(ids)
+    cells = np.zeros(total_size + COPY_SIZE, np.uint8)
+    _pack_cells(Array(UInt8, cells), cell_size, Array.convert(int, ids.offsets), Array(UInt8, ids.data))
 
     first_slot, last_slot = get_slots(hashes[[0, -1]]).tolist()
     slot_count = last_slot - first_slot + 1

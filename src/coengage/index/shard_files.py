@@ -9,11 +9,21 @@ from coengage.core.array_file import Arrays, decode_arrays, map_file
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
-from coengage.index.formats import FORMAT_VERSION, TABLE_NAMES
+from coengage.index.formats import (
+    CLUSTER_LISTS,
+    FORMAT_VERSION,
+    HISTORIES,
+    ITEM_COUNTS_NAME,
+    TABLE_NAMES,
+    USER_IDS,
+    USER_LISTS,
+    ItemCounts,
+)
+from coengage.index.migration import convert_version_2
 from coengage.jit.memory import CACHE_LINE_SIZE, map_aligned_file
 
 
-class Part(NamedTuple):
+class FilePart(NamedTuple):
     first_index: int
     end_index: int
     arrays: Arrays
@@ -29,29 +39,47 @@ class ShardFiles:
             raise CorruptFileError(f"expected 1 file with the common arrays, got {len(common_files)}")
         self.common = common_files[0]
         self.cluster_count, self.branch_count = map(int, self.common["cluster_shape"])
+        self.item_count = int(self.common["item_boundaries"][-1])
+        self._parts = {name: self._collect_parts(name) for name in (*TABLE_NAMES, ITEM_COUNTS_NAME)}
 
-    def get_parts(self, table: int) -> list[Part]:
-        """Return the non-empty parts of `table`, in index order."""
-        prefix = f"{TABLE_NAMES[table]}."
+    def _collect_parts(self, table_name: str) -> list[FilePart]:
+        prefix = f"{table_name}."
         tables = [
             {name.removeprefix(prefix): array for name, array in arrays.items() if name.startswith(prefix)}
             for arrays in self.files
+            if f"{prefix}range" in arrays
         ]
-        parts = [Part(int(arrays["range"][0]), int(arrays["range"][1]), arrays) for arrays in tables if arrays]
+        parts = [FilePart(int(arrays["range"][0]), int(arrays["range"][1]), arrays) for arrays in tables]
         return sorted((part for part in parts if part.first_index != part.end_index), key=lambda part: part[:2])
+
+    def get_parts(self, table: int) -> list[FilePart]:
+        """Return the non-empty parts of `table`, in index order."""
+        return self._parts[TABLE_NAMES[table]]
+
+    def get_item_counts(self) -> list[ItemCounts]:
+        return [
+            ItemCounts(*(part.arrays[name] for name in ItemCounts._fields)) for part in self._parts[ITEM_COUNTS_NAME]
+        ]
 
     def is_replicated(self, table: int) -> bool:
         """Return whether this shard holds all rows of `table`."""
+        boundaries = self.get_boundaries(table)
         return (
-            sum(part.end_index - part.first_index for part in self.get_parts(table)) == self.get_boundaries(table)[-1]
+            sum(part.end_index - part.first_index for part in self.get_parts(table)) == boundaries[-1] - boundaries[0]
         )
 
     def get_boundaries(self, table: int) -> list[int]:
         """Return each shard's first index in `table`, then the row count."""
-        name = TABLE_NAMES[table]
-        if name == "cluster_lists":
+        if table == CLUSTER_LISTS:
             return [0, self.cluster_count]
-        return self.common["item_boundaries" if name.startswith("item") else "user_boundaries"].tolist()
+        return self.common[
+            "user_boundaries" if table in (USER_IDS, USER_LISTS, HISTORIES) else "item_boundaries"
+        ].tolist()
+
+    def get_index_bits(self, table: int) -> int:
+        """Return the width of the indexes in the list entries of `table`."""
+        item_bits, user_bits = self.common["index_bits"].tolist()
+        return user_bits if table == USER_LISTS else item_bits
 
 
 def compute_image_offsets(files: Sequence[FileReference]) -> list[int]:
@@ -69,6 +97,8 @@ def map_files(files: Sequence[FileReference], files_path: Path) -> list[memoryvi
 def _decode_file(file: FileReference, content: memoryview) -> Arrays:
     arrays = decode_arrays(content)
     format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
-    if format_version != [FORMAT_VERSION]:
+    if format_version == [2]:
+        convert_version_2(arrays)
+    elif format_version != [FORMAT_VERSION]:
         raise CorruptFileError(f"serving file {file.name} has {format_version=}, expected {FORMAT_VERSION}")
     return arrays

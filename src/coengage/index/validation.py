@@ -3,31 +3,39 @@
 from pathlib import Path
 
 import numpy as np
-from numpy.typing import NDArray
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.manifest import Manifest
+from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
-from coengage.events.schema import MAX_ID_BYTES
+from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SIZE, get_encoded_size
 from coengage.index.formats import (
     CLUSTER_LISTS,
     CODE_COUNT,
-    ENTRY_SIZE,
+    COUNT_HALF_LIVES,
+    FUSED_POPULAR_LENGTH,
     HISTORIES,
-    HISTORY_LIMIT,
+    HOT_LISTS,
+    ITEM_CODE_COLUMN,
     ITEM_IDS,
-    MAX_ROW_LENGTH,
     NO_INDEX,
-    ROW_HEADER,
-    ROW_HEADER_SIZE,
     ROW_PADDING,
     TABLE_NAMES,
     USER_IDS,
     USER_LISTS,
 )
-from coengage.index.shard_files import Part, ShardFiles
-from coengage.index.texts import COPY_SIZE, TEXT_HEADER_SIZE, get_text_size
-from coengage.jit.intrinsics import compile_entry, get_address, load_i64, load_u16, load_u32, view_struct
+from coengage.index.histories import (
+    HISTORY_ENTRY_SIZE,
+    HISTORY_HEADER_SIZE,
+    HISTORY_LIMIT,
+    get_history_items,
+    view_history_header,
+)
+from coengage.index.lists import MAX_LIST_LENGTH, NARROW_INDEX_BITS, WIDE_INDEX_BITS, get_entry_offset, view_list_header
+from coengage.index.shard_files import FilePart, ShardFiles
+from coengage.jit.arrays import as_int64, as_uint16, as_uint32
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.types import Array, Bytes, UInt8
 
 
 def validate_shard(manifest: Manifest, shard: int, files_path: Path) -> None:
@@ -53,16 +61,21 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
         is_complete = (len(boundaries), boundaries[0], boundaries[-1]) == (manifest.shard_count + 1, 0, node_count)
         _require(is_complete and boundaries == sorted(boundaries), f"{name}={boundaries} for {node_count} nodes")
     _require(min(files.cluster_count, files.branch_count) >= 1, "cluster_count and branch_count must be positive")
-    _check_rows(
-        "popular", np.array([0, len(common["popular"]) - ROW_PADDING]), common["popular"], 1, manifest.item_count
-    )
-    _check_rows("hot lists", common["hot_offsets"], common["hot_data"], len(common["hot_items"]), manifest.item_count)
-    _require(np.all(common["hot_items"] < manifest.item_count), "hot_items has an index out of range")
+    _require(set(common["index_bits"].tolist()) <= {*NARROW_INDEX_BITS, WIDE_INDEX_BITS}, "index_bits is unsupported")
+    items, weights = common["popular_items"], common["popular_weights"]
+    _require(np.all(items < manifest.item_count), "popular_items has an index out of range")
+    has_length = len(weights) == min(len(items), FUSED_POPULAR_LENGTH)
+    _require(has_length and np.all((weights >= 0) & (weights <= 1.01)), "popular_weights has a wrong length or value")
+    for counts in files.get_item_counts():
+        has_shape = len(set(map(len, counts))) == 1 and counts.log_counts.shape[1:] == (len(COUNT_HALF_LIVES),)
+        _require(has_shape and np.all(counts.items < manifest.item_count), "item_counts has a wrong shape or index")
 
 
 def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) -> None:
     name, parts, boundaries = TABLE_NAMES[table], files.get_parts(table), files.get_boundaries(table)
-    is_replicated = table == CLUSTER_LISTS or (table == ITEM_IDS and files.is_replicated(table))
+    if table == HOT_LISTS and not parts:
+        return
+    is_replicated = table in (CLUSTER_LISTS, HOT_LISTS) or files.is_replicated(table)
     first_index, end_index = (0, boundaries[-1]) if is_replicated else boundaries[shard : shard + 2]
     _require(
         [part.first_index for part in parts] + [end_index] == [first_index] + [part.end_index for part in parts],
@@ -77,41 +90,58 @@ def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) 
             _check_ids(name, part, files.cluster_count)
         else:
             index_limit = manifest.user_count if table == USER_LISTS else manifest.item_count
-            max_length = HISTORY_LIMIT if table == HISTORIES else MAX_ROW_LENGTH
-            offsets, data = part.arrays["offsets"], part.arrays["data"]
-            _check_rows(name, offsets, data, part.end_index - part.first_index, index_limit, max_length)
+            _check_rows(table, part, index_limit, files.get_index_bits(table))
 
 
-def _check_rows(
-    name: str,
-    offsets: NDArray[np.int64],
-    data: NDArray[np.uint8],
-    row_count: int,
-    index_limit: int,
-    max_length: int = MAX_ROW_LENGTH,
-) -> None:
+def _check_rows(table: int, part: FilePart, index_limit: int, index_bits: int) -> None:
+    name, row_count = TABLE_NAMES[table], part.end_index - part.first_index
+    offsets, data = part.arrays["offsets"], part.arrays["data"]
+    if table == HOT_LISTS:
+        ranks = part.arrays["ranks"]
+        starts = compute_offsets(np.bitwise_count(ranks & 0xFFFFFFFF))
+        _require(len(ranks) > row_count // 32 and np.array_equal(ranks >> 32, starts[:-1]), f"{name} has wrong ranks")
+        row_count = starts[-1]
     layout = (offsets.dtype.type, data.dtype.type, offsets.shape, offsets[0], offsets[-1])
-    _require(layout == (np.int64, np.uint8, (row_count + 1,), 0, len(data) - ROW_PADDING), f"{name} has wrong offsets")
-    entry_bytes = np.diff(offsets) - ROW_HEADER_SIZE
-    _require(np.all((entry_bytes >= 0) & (entry_bytes <= ENTRY_SIZE * max_length)), f"{name} has a wrong row size")
-    row = _find_invalid_row(offsets.ctypes.data, get_address(data.data), row_count, index_limit)
+    has_layout = layout == (np.int64, np.uint8, (row_count + 1,), 0, len(data) - ROW_PADDING)
+    _require(has_layout and np.all(offsets[1:] > offsets[:-1]), f"{name} has wrong offsets")
+    if table == HISTORIES:
+        row = _find_invalid_history(Array(int, offsets), Array(UInt8, data), index_limit)
+    else:
+        row = _find_invalid_list(Array(int, offsets), Array(UInt8, data), index_limit, index_bits)
     _require(row < 0, f"row {row} of {name} has a wrong length, a non-finite weight or an index >= {index_limit}")
 
 
 @compile_entry
-def _find_invalid_row(offsets: int, data: int, row_count: int, index_limit: int) -> int:
-    for row in range(row_count):
-        start, end = data + load_i64(offsets + 8 * row), data + load_i64(offsets + 8 * row + 8)
-        header = view_struct(start, ROW_HEADER)
-        if ROW_HEADER_SIZE + ENTRY_SIZE * header.length != end - start or not 0 <= header.scale < np.inf:
+def _find_invalid_list(offsets: Array[int], data: Bytes, index_limit: int, index_bits: int) -> int:
+    for row in range(len(offsets) - 1):
+        header, size = view_list_header(data, offsets[row]), offsets[row + 1] - offsets[row]
+        if header.length > MAX_LIST_LENGTH or get_entry_offset(header.length, index_bits) != size:
             return row
-        for entry in range(start + ROW_HEADER_SIZE, end, ENTRY_SIZE):
-            if load_u32(entry) >= index_limit:
+        max_index = -1
+        for position in range(header.length):
+            word = as_uint32(data[offsets[row] + get_entry_offset(position, index_bits) :])[0]
+            max_index = max(max_index, word & ((1 << index_bits) - 1))
+        if max_index >= index_limit or not 0 <= header.scale < np.inf:
+            return row
+    return -1
+
+
+@compile_entry
+def _find_invalid_history(offsets: Array[int], data: Bytes, index_limit: int) -> int:
+    for row in range(len(offsets) - 1):
+        length, items = view_history_header(data, offsets[row]).length, get_history_items(data[offsets[row] :])
+        if (
+            length > HISTORY_LIMIT
+            or HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * length != offsets[row + 1] - offsets[row]
+        ):
+            return row
+        for position in range(length):
+            if items[position] >= index_limit:
                 return row
     return -1
 
 
-def _check_ids(name: str, part: Part, cluster_count: int) -> None:
+def _check_ids(name: str, part: FilePart, cluster_count: int) -> None:
     row_count = part.end_index - part.first_index
     cell_size, _, slot_count = part.arrays["shape"].tolist()
     cells, directory, codes = part.arrays["cells"], part.arrays["directory"], part.arrays["codes"]
@@ -119,21 +149,22 @@ def _check_ids(name: str, part: Part, cluster_count: int) -> None:
     is_sorted = np.all(directory[1:] >= directory[:-1])
     _require(layout == (np.uint32, 0, 0, row_count) and is_sorted, f"{name} has a wrong directory")
     is_complete = codes.dtype == np.uint32 and len(codes) == row_count and 1 <= codes.shape[1] <= CODE_COUNT
-    _require(is_complete and np.all((codes < cluster_count) | (codes == NO_INDEX)), f"{name} has wrong codes")
+    clusters = codes[:, ITEM_CODE_COLUMN] if name == TABLE_NAMES[ITEM_IDS] else codes
+    _require(is_complete and np.all((clusters < cluster_count) | (clusters == NO_INDEX)), f"{name} has wrong codes")
     _require(cell_size >= COPY_SIZE and cell_size * row_count + COPY_SIZE <= cells.nbytes, f"{name} lacks cells")
-    row = _find_invalid_cell(get_address(cells.data), cells.nbytes - COPY_SIZE, cell_size, row_count)
+    row = _find_invalid_cell(Array(UInt8, cells), cells.nbytes - COPY_SIZE, cell_size, row_count)
     _require(row < 0, f"row {row} of {name} has a malformed ID")
 
 
 @compile_entry
-def _find_invalid_cell(cells: int, byte_count: int, cell_size: int, row_count: int) -> int:
+def _find_invalid_cell(cells: Bytes, byte_count: int, cell_size: int, row_count: int) -> int:
     for row in range(row_count):
         offset = cell_size * row
-        if load_u16(cells + offset) == 0:
-            offset += load_i64(cells + offset) >> 16
+        if as_uint16(cells[offset:])[0] == 0:
+            offset += as_int64(cells[offset:])[0] >> 16
         if not 0 <= offset < byte_count:
             return row
-        size = get_text_size(cells + offset)
-        if offset + size > byte_count or not 1 <= size - TEXT_HEADER_SIZE <= MAX_ID_BYTES:
+        size = get_encoded_size(cells[offset:])
+        if offset + size > byte_count or not ID_HEADER_SIZE < size <= MAX_ENCODED_SIZE:
             return row
     return -1

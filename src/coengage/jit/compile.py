@@ -94,7 +94,8 @@ def compile_kernel(*, cache: bool = True, **options: Any) -> Callable[[Function]
             numba.config.CACHE_DIR = configured_directory
         lock_path = cache_directory / f"{function.__name__}.lock"
         if not numba.config.DISABLE_JIT:
-            kernel.compile = functools.partial(_compile_exclusively, kernel.compile, lock_path)
+            if cache:
+                kernel.compile = functools.partial(_compile_exclusively, kernel.compile, lock_path)
             if declared := get_declared_types(function):
                 kernel.compile = functools.partial(_compile_declared, kernel.compile, declared)
         return kernel

@@ -18,7 +18,6 @@ from coengage.jit.compile import compile_kernel
 
 # Kernels on raw memory allocate nothing, so they need no reference counting.
 compile_entry = compile_kernel(_nrt=False, no_cfunc_wrapper=True)
-compile_c_entry = compile_kernel(_nrt=False)  # Also callable through a C function pointer.
 compile_helper = compile_kernel(_nrt=False, no_cfunc_wrapper=True, no_cpython_wrapper=True, cache=False)
 compile_inline = compile_kernel(
     _nrt=False, no_cfunc_wrapper=True, no_cpython_wrapper=True, cache=False, forceinline=True

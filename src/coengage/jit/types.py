@@ -2,14 +2,14 @@
 
 import functools
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Annotated, Any, ClassVar, Generic, TypeVar, get_args, get_origin, overload
 
 import numba
 import numpy as np
 import pyarrow as pa
 from numba import types
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 Element = TypeVar("Element")
 
@@ -27,7 +27,8 @@ _ARRAY_DTYPE = np.dtype([("address", np.int64), ("length", np.int64)])
 class Array(Generic[Element]):
     """An address and a length. Kernels index and slice it, without negative indexes, and Python uses `values`."""
 
-    __slots__ = ("_address", "_buffer", "_length", "_numba_type_")
+    __slots__ = ("_address", "_buffer", "_length", "_numba_type_", "_structs")
+    _structs: Sequence["Struct"]
 
     def __init__(self, element: Any, buffer: Any) -> None:
         """View `buffer`, which is contiguous and holds bytes or values of the type `element`."""
@@ -36,9 +37,21 @@ class Array(Generic[Element]):
         if isinstance(buffer, np.ndarray):
             if buffer.dtype not in (dtype, np.uint8):
                 raise TypeError(f"buffer must have dtype={dtype}, got {buffer.dtype}")
-            buffer = buffer.view(np.uint8)
+            buffer = buffer.reshape(-1, copy=False).view(np.uint8)
         self._buffer = pa.py_buffer(buffer)
         self._address, self._length = self._buffer.address, self._buffer.size // dtype.itemsize
+
+    @staticmethod
+    def convert(element: Any, values: ArrayLike) -> "Array[Any]":
+        """Return `values` with the type `element`, and copy them only if necessary."""
+        return Array(element, np.ascontiguousarray(values, get_dtype(element)))
+
+    @staticmethod
+    def from_structs(element: Any, structs: Sequence["Struct"]) -> "Array[Any]":
+        """Return copies of `structs`, and keep the memory of their fields alive."""
+        array: Array[Any] = Array(element, bytearray().join(vars(value)["_memory"] for value in structs))
+        array._structs = structs
+        return array
 
     @property
     def values(self) -> NDArray[Any]:
@@ -80,8 +93,9 @@ class Struct:
             field_format = struct.Struct("qq" if dtype == _ARRAY_DTYPE else dtype.char)
             cls._formats[name] = field_format, offset, get_numba_type(cls.__annotations__[name])
 
-    def __init__(self, **fields: Any) -> None:
-        memory = np.zeros(get_dtype(type(self)).itemsize, np.uint8)
+    def __init__(self, memory: NDArray[np.uint8] | None = None, /, **fields: Any) -> None:
+        """Use the start of `memory`, which other processes may share, or else new memory."""
+        memory = np.zeros(get_size(type(self)), np.uint8) if memory is None else memory
         vars(self).update(_memory=memory.data, _address=memory.ctypes.data, _numba_type_=get_numba_type(type(self)))
         for name, value in fields.items():
             setattr(self, name, value)

@@ -1,7 +1,7 @@
 """A vector of 16 int32 lanes for kernels, which LLVM maps to the SIMD instructions of the host.
 
 `+`, `-`, `*`, `&` and `>>` (logical) work by lane, and an integer operand is broadcast. The signed comparisons
-`>=`, `<=` and `!=` return an integer with one bit per lane.
+`>=`, `<=`, `==` and `!=` return an integer with one bit per lane. Loads and stores take an Array and an index.
 """
 
 import operator
@@ -15,9 +15,11 @@ from numba.core import cgutils
 from numba.core.registry import cpu_target
 from numba.extending import lower_builtin, models, register_model, type_callable
 
-from coengage.jit.intrinsics import cast_pointer, define_intrinsic
+from coengage.jit.arrays import define_array_access
+from coengage.jit.intrinsics import define_intrinsic
 
 LANE_COUNT = 16
+ALL_LANES = (1 << LANE_COUNT) - 1
 VECTOR_SIZE = 4 * LANE_COUNT
 
 _INT32, _INT64 = ir.IntType(32), ir.IntType(64)
@@ -66,40 +68,40 @@ def _define_operator(function: Any, result_type: Any, generate: Callable[[Any, A
 
 for _name, _instruction in {"add": "add", "sub": "sub", "mul": "mul", "and_": "and_", "rshift": "lshr"}.items():
     _define_operator(getattr(operator, _name), VECTOR, getattr(ir.IRBuilder, _instruction))
-for _name, _symbol in {"ge": ">=", "le": "<=", "ne": "!="}.items():
+for _name, _symbol in {"ge": ">=", "le": "<=", "eq": "==", "ne": "!="}.items():
     _define_operator(getattr(operator, _name), types.int64, partial(_emit_comparison, _symbol))
 
 
-def emit_load(builder: Any, address: Any, vector_type: Any = _LANES) -> Any:
-    return builder.load(cast_pointer(builder, address, vector_type), align=1)
+def emit_load(builder: Any, pointer: Any, vector_type: Any = _LANES) -> Any:
+    return builder.load(builder.bitcast(pointer, vector_type.as_pointer()), align=1)
 
 
-def emit_store(builder: Any, address: Any, vector: Any) -> None:
-    builder.store(vector, cast_pointer(builder, address, vector.type), align=1)
+def emit_store(builder: Any, pointer: Any, vector: Any) -> None:
+    builder.store(vector, builder.bitcast(pointer, vector.type.as_pointer()), align=1)
 
 
-def _emit_load_halves(builder: Any, address: Any) -> Any:
-    words = emit_load(builder, address, ir.VectorType(_INT32, 2 * LANE_COUNT))
+def _emit_load_halves(builder: Any, pointer: Any) -> Any:
+    words = emit_load(builder, pointer, ir.VectorType(_INT32, 2 * LANE_COUNT))
     return cgutils.pack_array(
         builder, [emit_shuffle(builder, words, range(half, 2 * LANE_COUNT, 2)) for half in (0, 1)]
     )
 
 
-def _emit_load_quarters(builder: Any, address: Any, start: int, stride: int) -> Any:
+def _emit_load_quarters(builder: Any, pointer: Any, start: int, stride: int) -> Any:
     """Return the bytes of four 16-byte loads."""
-    addresses = (builder.add(address, _INT64(start + stride * quarter)) for quarter in range(4))
-    quarters = [emit_load(builder, source, ir.VectorType(ir.IntType(8), 16)) for source in addresses]
+    pointers = (builder.gep(pointer, [_INT64(start + stride * quarter)]) for quarter in range(4))
+    quarters = [emit_load(builder, source, ir.VectorType(ir.IntType(8), 16)) for source in pointers]
     low, high = (emit_shuffle(builder, quarters[index], range(32), quarters[index + 1]) for index in (0, 2))
     return emit_shuffle(builder, low, range(VECTOR_SIZE), high)
 
 
-def _emit_load_packed(builder: Any, address: Any) -> Any:
+def _emit_load_packed(builder: Any, pointer: Any) -> Any:
     """Two overlapping vectors cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
     if has_cpu_feature("avx512vbmi"):
-        head, tail = (emit_load(builder, builder.add(address, _INT64(start)), _BYTES) for start in (0, LANE_COUNT))
+        head, tail = (emit_load(builder, builder.gep(pointer, [_INT64(start)]), _BYTES) for start in (0, LANE_COUNT))
         positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
     else:  # Other CPUs shuffle bytes only within each 16.
-        head, tail = (_emit_load_quarters(builder, address, start, 20) for start in (0, 4))
+        head, tail = (_emit_load_quarters(builder, pointer, start, 20) for start in (0, 4))
         offsets = [*range(16), *range(VECTOR_SIZE + 12, VECTOR_SIZE + 16)]
         positions = [start + offset for start in range(0, VECTOR_SIZE, 16) for offset in offsets]
     words, next_words = (
@@ -112,13 +114,8 @@ def _emit_load_packed(builder: Any, address: Any) -> Any:
     return cgutils.pack_array(builder, [words, builder.lshr(next_words, _LANES([24] * LANE_COUNT))])
 
 
-def _emit_load_fourths(builder: Any, address: Any) -> Any:
-    words = emit_load(builder, address, ir.VectorType(_INT32, 4 * LANE_COUNT))
-    return emit_shuffle(builder, words, range(3, 4 * LANE_COUNT, 4))
-
-
 def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
-    """Return the intrinsic `store(address, first, second)`, which writes a record per lane.
+    """Return the intrinsic `store(array, index, first, second)`, which writes a record per lane.
 
     Byte `n` of a record is `template[n]` plus byte `positions[n]` of the lane's 8 bytes in the two vectors.
     """
@@ -126,16 +123,16 @@ def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
         4 * lane + position % 4 + position // 4 * VECTOR_SIZE for lane in range(LANE_COUNT) for position in positions
     ]
 
-    def emit_records(builder: Any, address: Any, first: Any, second: Any) -> None:
+    def emit_records(builder: Any, pointer: Any, first: Any, second: Any) -> None:
         for start in range(0, len(indexes), VECTOR_SIZE):
             part = slice(start, start + VECTOR_SIZE)
             records = emit_shuffle(
                 builder, builder.bitcast(first, _BYTES), indexes[part], builder.bitcast(second, _BYTES)
             )
             records = builder.add(records, records.type(list((template * LANE_COUNT)[part])))
-            emit_store(builder, builder.add(address, _INT64(start)), records)
+            emit_store(builder, builder.gep(pointer, [_INT64(start)]), records)
 
-    return define_intrinsic(types.void(types.int64, VECTOR, VECTOR), emit_records)
+    return define_array_access(types.void, len(indexes), emit_records, VECTOR, VECTOR)
 
 
 def expand_mask(builder: Any, mask: Any) -> Any:
@@ -144,6 +141,12 @@ def expand_mask(builder: Any, mask: Any) -> Any:
 
 def _emit_scale(builder: Any, vector: Any, factor: Any) -> Any:
     return builder.fptosi(builder.fmul(builder.sitofp(vector, _FLOATS), _broadcast(builder, factor)), _LANES)
+
+
+def _emit_maximum(builder: Any, vector: Any) -> Any:
+    name, function_type = f"llvm.vector.reduce.smax.v{LANE_COUNT}i32", ir.FunctionType(_INT32, [_LANES])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.sext(builder.call(function, [vector]), _INT64)
 
 
 def _emit_order(builder: Any, left: Any, right: Any) -> list[Any]:
@@ -160,24 +163,24 @@ def _emit_network(distances: tuple[int, ...], builder: Any, vector: Any) -> Any:
     return vector
 
 
-load_vector = define_intrinsic(VECTOR(types.int64), emit_load)
-store_vector = define_intrinsic(types.void(types.int64, VECTOR), emit_store)
+load_vector = define_array_access(VECTOR, VECTOR_SIZE, emit_load)
+store_vector = define_array_access(types.void, VECTOR_SIZE, emit_store, VECTOR)
 # The low and the high halves of 16 consecutive 64-bit words.
-load_halves = define_intrinsic(_pair(types.int64), _emit_load_halves)
+load_halves = define_array_access(_pair, 2 * VECTOR_SIZE, _emit_load_halves)
 # 16 consecutive records of a 32-bit word and a byte.
-load_packed = define_intrinsic(_pair(types.int64), _emit_load_packed)
-# The last words of 16 consecutive records of four 32-bit words.
-load_fourths = define_intrinsic(VECTOR(types.int64), _emit_load_fourths)
+load_packed = define_array_access(_pair, 5 * LANE_COUNT, _emit_load_packed)
 # The lanes `first`, `first + 1`, and so on.
 number_lanes = define_intrinsic(
     VECTOR(types.int32),
     lambda builder, first: builder.add(_broadcast(builder, first), _LANES(list(range(LANE_COUNT)))),
 )
-# Sets the lanes of a bit mask to -1.
-invalidate_lanes = define_intrinsic(
-    VECTOR(VECTOR, types.int64),
-    lambda builder, vector, mask: builder.select(expand_mask(builder, mask), _LANES([-1] * LANE_COUNT), vector),
+fill_lanes = define_intrinsic(VECTOR(types.int32), _broadcast)
+# replace_lanes(vector, mask, value) sets the lanes of a bit mask to `value`.
+replace_lanes = define_intrinsic(
+    VECTOR(VECTOR, types.int64, types.int32),
+    lambda builder, vector, mask, value: builder.select(expand_mask(builder, mask), _broadcast(builder, value), vector),
 )
+find_maximum = define_intrinsic(types.int64(VECTOR), _emit_maximum)
 scale_lanes = define_intrinsic(VECTOR(VECTOR, types.float32), _emit_scale)
 reverse_lanes = define_intrinsic(
     VECTOR(VECTOR), lambda builder, vector: emit_shuffle(builder, vector, reversed(range(LANE_COUNT)))

@@ -1,15 +1,87 @@
-"""Everything that one engine's kernels need, behind a single address, which keeps their dispatch cheap."""
+"""The state that the kernels of a request share."""
 
-import numpy as np
+from coengage.index.histories import HISTORY_LIMIT
+from coengage.index.tables import Lookup
+from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt32
+from coengage.retrieval.graph import Graph
+from coengage.retrieval.graph_reads import Span
+from coengage.retrieval.live.state import LiveState
+from coengage.retrieval.live.user_events import MAX_LIVE_EVENTS
+from coengage.retrieval.messages import Outbox
+from coengage.retrieval.profiles import Profile
+from coengage.retrieval.requests import MAX_COUNT, MAX_LISTED_ITEMS
+from coengage.retrieval.routing import RequestOptions
+from coengage.retrieval.scoring.accumulator import Accumulator
+from coengage.retrieval.seeds import Seed, SeedSelector
 
-from coengage.jit.memory import define_struct
+# Seen and listed items, and a request's results so far.
+MAX_EXCLUSIONS = HISTORY_LIMIT + MAX_LIVE_EVENTS + MAX_LISTED_ITEMS + MAX_COUNT
 
-WEIGHT_FIELDS = ("cluster_weight", "pool_weight", "trending_weight", "popular_weight")
-CONTEXT = define_struct(
-    *("shard_count", "item_count", "tables", "hot_table", "popular", "live_state"),
+
+class Ranking(Struct):
+    """The fields of RankingConfig that kernels read."""
+
+    entry_budget: int
+    cluster_weight: float
+    pool_weight: float
+    probe_weight: float
+    trending_weight: float
+    popular_weight: float
+    head_limit: float
+
+
+class SharedList(Struct):
+    """A list for all requests, which is computed again when the live state has changed."""
+
+    keys: Array[UInt32]
+    weights: Array[Float32]
+    length: int
+
+
+class Context(Struct):
+    graph: Graph
+    live: LiveState
+    ranking: Ranking
+    head_items: Bytes  # A bitmap by key.
+    trending: SharedList
+    popular: SharedList
+    trending_time_ms: int
+    blocked_change_count: int  # Of the live items, when both lists were computed.
     # Scratch memory, valid during one kernel call.
-    *("lookups", "drafts", "seed_positions", "accumulator", "outbox", "reply_cursors", "queue_cursors"),
-    # Ranking parameters. `head_items` is a bitmap, and `trending` a live list.
-    *("entry_budget", "seed_rank_limit", "rank_weights", "probe_factor", "head_items", "trending"),
-    **dict.fromkeys([*WEIGHT_FIELDS, "head_limit", "trending_factor", "min_trending_weight"], np.float64),
-)
+    lookups: Array[Lookup]
+    user_ids: Bytes
+    seed_selector: SeedSelector
+    accumulator: Accumulator
+    outbox: Outbox
+
+
+class RequestState(Struct):
+    options: RequestOptions
+    profile: Profile
+    # The request's seed items, then its excluded items. An item without a key has NO_INDEX.
+    listed_ids: Bytes
+    listed_keys: Array[UInt32]
+    listed_seed_count: int
+    seeds: Array[Seed]
+    cluster: int  # NO_INDEX without one.
+    entry_budget: int
+    is_truncated: bool  # The budget has cut off a seed's list.
+    is_degraded: bool
+    # A result's value is its score in millionths, above SOURCE_BIT_COUNT bits of sources.
+    result_keys: Array[UInt32]
+    result_values: Array[Int32]
+    result_count: int
+
+
+class Batch(Struct):
+    """The memory of the requests of one message, while they wait for other shards."""
+
+    requests: Array[RequestState]
+    request_count: int
+    profiles: Array[Profile]
+    listed_keys: Array[UInt32]
+    seeds: Array[Seed]
+    result_keys: Array[UInt32]
+    result_values: Array[Int32]
+    replies: Array[Span]  # The unread part of each shard's reply.
+    peer_new_ids: Bytes  # If another server has ranked the requests, the unread IDs of its new items.

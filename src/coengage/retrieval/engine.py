@@ -1,67 +1,53 @@
-"""The request engine of one (version, shard). It does no I/O: calls that need other shards are generators."""
+"""The request engine of one server and version. It does no I/O: calls that may need other shards are generators."""
 
-import array
-import math
-from collections.abc import Callable, Mapping, Sequence
-from pathlib import Path
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
-from coengage.core.errors import InvalidInputError
-from coengage.core.manifest import Manifest
-from coengage.core.rows import Rows
-from coengage.events.schema import MAX_ID_BYTES
-from coengage.index.formats import ENTRY_SIZE, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
-from coengage.index.texts import COPY_SIZE
-from coengage.jit.intrinsics import get_address
-from coengage.jit.memory import fill_struct, map_private_memory
-from coengage.retrieval.accumulator import create_accumulator
-from coengage.retrieval.context import WEIGHT_FIELDS
-from coengage.retrieval.filters import create_head_bitmap
-from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
+from coengage.core.rows import Buffer, compute_offsets
+from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SIZE
+from coengage.index.formats import ITEM_IDS, ITEM_LISTS
+from coengage.jit.memory import allocate_array
+from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
+from coengage.jit.vectors import LANE_COUNT
+from coengage.retrieval.batch_ranking import rank_requests
+from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList
+from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.messages import (
-    MESSAGE,
-    MESSAGE_HEADER_SIZE,
-    OUTBOX_STRIDE,
+    MAX_MESSAGE_SIZE,
+    RANK_REQUESTS,
+    READ_SEEDS,
     Exchange,
-    RawReplies,
+    MessageBuilder,
     exchange_with_peers,
+    get_message_kind,
 )
-from coengage.retrieval.planning import (
-    PACKED_REQUEST,
-    REQUEST,
-    SEED_LIST_SIZE,
-    plan_id_reads,
-    plan_list_reads,
-    plan_profile_reads,
-)
-from coengage.retrieval.profiles import MAX_SEEDS
-from coengage.retrieval.ranking import rank_requests
-from coengage.retrieval.request_profiles import encode_request_profiles
-from coengage.retrieval.requests import (
-    ALL_SOURCES,
-    DEFAULT_COUNT,
-    MAX_BATCH_SIZE,
-    MAX_COUNT,
-    MAX_SEED_ITEMS,
-    Envelope,
-    Neighbors,
-    Request,
-    Responses,
-    check_range,
-)
-from coengage.retrieval.response_json import WRITER, attach_remote_ids, encode_fragments, write_responses
-from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
+from coengage.retrieval.planning import open_batch, plan_list_reads
+from coengage.retrieval.profiles import Profile
+from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT, MAX_SEED_ITEMS, Envelope, Request, Responses
+from coengage.retrieval.response_json import ResponseWriter, encode_fragments, plan_id_reads, write_responses
+from coengage.retrieval.result_messages import read_results, write_results
+from coengage.retrieval.routing import Router, pack_requests, route_requests
+from coengage.retrieval.scoring.accumulator import create_accumulator
+from coengage.retrieval.scoring.filters import create_head_bitmap
+from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
+from coengage.retrieval.seeds import MAX_USER_SEEDS, Seed, create_seed_selector
 from coengage.retrieval.shard import Shard
-from coengage.retrieval.trending import TRENDING_LENGTH
-from coengage.retrieval.warmup import compile_kernels
+from coengage.retrieval.sources import popular, trending
 
-TRENDING_REFRESH_MS = 250
 _MAX_IDLE_BATCHES = 8
-_TRENDING_SIZE = TRENDING_LENGTH * (ENTRY_SIZE + MAX_ID_BYTES + COPY_SIZE)
+
+
+class RequestGroup(NamedTuple):
+    """Requests whose users belong to one shard."""
+
+    shard: int
+    rows: range | NDArray[np.int64]
+    message: bytes
 
 
 class Candidates(NamedTuple):
@@ -80,224 +66,180 @@ class PackedResponses(NamedTuple):
     degraded_count: int
 
 
-def pack_requests(requests: Sequence[bytes | Request]) -> tuple[NDArray[np.void], dict[int, Request]]:
-    records, item_lists = [], {}
-    for row, value in enumerate(requests):
-        if isinstance(value, bytes) and len(value) <= MAX_ID_BYTES:
-            records.append((DEFAULT_COUNT, ALL_SOURCES, True, len(value), value))
-            continue
-        request = value if isinstance(value, Request) else Request(value)
-        request.validate()
-        records.append((request.count, request.sources, request.exclude_seen, len(request.user_id), request.user_id))
-        if request.seed_items or request.exclude_items:
-            item_lists[row] = request
-    return np.array(records, PACKED_REQUEST), item_lists
-
-
-class _Batch:
-    """The memory of one batch in flight. `buffers` keeps alive what its records point to."""
-
-    def __init__(self, shard_count: int) -> None:
-        self.requests = np.zeros(MAX_BATCH_SIZE, REQUEST)
-        self.lists = np.frombuffer(map_private_memory(SEED_LIST_SIZE * MAX_BATCH_SIZE * (MAX_SEEDS + MAX_SEED_ITEMS)))
-        self.results = np.frombuffer(map_private_memory(RESULT_SIZE * (MAX_BATCH_SIZE + 1) * MAX_COUNT), RESULT)
-        self.requests_address, self.lists_address = self.requests.ctypes.data, self.lists.ctypes.data
-        self.results_address = self.results_end = self.results.ctypes.data
-        self.buffers: list[object] = []
-        self.cursors = array.array("q", [0] * 2 * shard_count)  # Into the replies, then into their queues.
-        self.cursors_address = self.cursors.buffer_info()[0]
-        self.with_trending, self.time_ms = False, 0
+def _create_batch(shard_count: int) -> Batch:
+    result_count = MAX_BATCH_SIZE * MAX_COUNT + LANE_COUNT
+    return Batch(
+        requests=allocate_array(RequestState, MAX_BATCH_SIZE),
+        profiles=allocate_array(Profile, MAX_BATCH_SIZE),
+        listed_keys=allocate_array(UInt32, MAX_MESSAGE_SIZE // ID_HEADER_SIZE),
+        seeds=allocate_array(Seed, MAX_BATCH_SIZE * (MAX_USER_SEEDS + MAX_SEED_ITEMS)),
+        result_keys=allocate_array(UInt32, result_count),
+        result_values=allocate_array(Int32, result_count),
+        replies=allocate_array(Span, shard_count),
+    )
 
 
 class Engine:
     """Use an engine from one thread. Any number of its generators may be in flight, or be abandoned."""
 
-    def __init__(
-        self,
-        manifest: Manifest,
-        shard: int,
-        files_path: Path,
-        live_path: Path | None = None,
-        *,
-        pool_window: float = 900.0,
-        live_bytes: int = DEFAULT_LIVE_BYTES,
-    ) -> None:
-        """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
-        self.shard = Shard(manifest, shard, files_path, live_path, pool_window, live_bytes)
-        self.answer = self.shard.answer
-        self._context = self.shard.context_address
-        self._outbox = map_private_memory(OUTBOX_STRIDE * manifest.shard_count)
-        headers = np.ndarray(manifest.shard_count, MESSAGE, self._outbox, 0, OUTBOX_STRIDE)
-        self._message_sizes = headers["byte_count"].data
-        self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
-        writer = fill_struct(WRITER, output=self.shard.output_address, vectors=self._vectors.ctypes.data)
-        self._writer, self._writer_address = writer[0], writer.ctypes.data
-        self._degraded_count = writer["degraded_count"].data
-        self.rank_weights = np.zeros(MAX_SEEDS, np.float32)
-        self._trending = bytearray(_TRENDING_SIZE)
-        self._trending_time_ms = -math.inf
-        self._envelope: Envelope | None = None
-        self._null_cursors = array.array("q", [0] * 2 * manifest.shard_count)
-        self._idle_batches: list[_Batch] = []
-
-        context, allocator = self.shard.context, self.shard.allocator
-        context["accumulator"] = create_accumulator(manifest.item_count, allocator)
-        context["outbox"] = allocator.pin(np.frombuffer(self._outbox, np.uint8))
-        context["rank_weights"] = self.rank_weights.ctypes.data
-        context["head_items"] = allocator.pin(
-            create_head_bitmap(self.shard.files.common["popular"], manifest.item_count)
+    def __init__(self, shard: Shard) -> None:
+        self.shard, shard_count = shard, shard.manifest.shard_count
+        self._has_all_item_ids = shard.files.is_replicated(ITEM_IDS)
+        self.needs_rounds = not (self._has_all_item_ids and shard.files.is_replicated(ITEM_LISTS))
+        self._messages = MessageBuilder(shard_count)
+        self._router = Router(
+            own_shard=shard.number,
+            outbox=self._messages.outbox,
+            shards=allocate_array(UInt8, MAX_BATCH_SIZE),
+            encoded_user_id=allocate_array(UInt8, MAX_ENCODED_SIZE + COPY_SIZE),
         )
-        self.set_ranking(manifest.ranking)
+        self._request_shards = self._router.shards.values
+        self._context = Context(
+            graph=shard.graph,
+            live=shard.live,
+            head_items=create_head_bitmap(shard.graph, shard.live.items),
+            trending=SharedList(
+                keys=allocate_array(UInt32, trending.MAX_ENTRIES), weights=allocate_array(Float32, trending.MAX_ENTRIES)
+            ),
+            popular=SharedList(keys=allocate_array(UInt32, popular.MAX_LENGTH), weights=shard.graph.popular_weights),
+            blocked_change_count=-1,
+            lookups=shard.reader.lookups,
+            user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
+            seed_selector=create_seed_selector(),
+            accumulator=create_accumulator(),
+            outbox=self._messages.outbox,
+        )
+        self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
+        self._writer = ResponseWriter(
+            output=shard.reader.output, vectors=Array(int, self._vectors), cells=allocate_array(Span, 2 * MAX_COUNT)
+        )
+        self._envelope: Envelope | None = None
+        self._idle_batches: list[Batch] = []
+        self.set_ranking(shard.manifest.ranking)
 
     def set_ranking(self, ranking: RankingConfig) -> None:
-        context = self.shard.context
-        for name in (*WEIGHT_FIELDS, "entry_budget", "seed_rank_limit", "head_limit"):
-            context[name] = getattr(ranking, name)
-        context["probe_factor"] = round(256 * math.sqrt(ranking.probe_weight))
-        self.rank_weights[:] = np.arange(1.0, MAX_SEEDS + 1) ** -ranking.seed_recency_exponent
-
-    def warm(self) -> None:
-        """Load the kernels, and map the pages of the files."""
-        compile_kernels()
-        self.shard.touch_pages()
+        self._context.ranking = Ranking(**{name: getattr(ranking, name) for name in Ranking.__annotations__})
+        rank_weights = np.arange(1.0, ranking.seed_rank_limit + 1) ** -ranking.seed_recency_exponent
+        self._context.seed_selector.rank_weights = Array.convert(Float32, rank_weights)
 
     def expire_trending(self) -> None:
-        self._trending_time_ms = -math.inf
+        self._context.trending_time_ms = -(1 << 62)
+
+    def group_requests(self, records: NDArray[np.void]) -> list[RequestGroup]:
+        """Split contiguous `records`, each of which starts with a PACKED_REQUEST, by the shard of their users."""
+        groups, start, record_bytes = [], 0, Array[int](UInt8, records.view(np.uint8).data)
+        while start < len(records):
+            count = route_requests(self._router, record_bytes, records.itemsize, start)
+            messages = self._messages.copy_messages()
+            for shard, message in messages.items():
+                rows = (
+                    range(start, start + count)
+                    if len(messages) == 1
+                    else start + (self._request_shards[:count] == shard).nonzero()[0]
+                )
+                groups.append(RequestGroup(shard, rows, message))
+            start += count
+        return groups
+
+    def respond(self, group: RequestGroup, get_envelope: Callable[[], Envelope]) -> Exchange[PackedResponses]:
+        """Return the responses of `group`, which its shard ranks. `get_envelope` is called after the last round."""
+        if group.shard != self.shard.number:
+            replies = yield from exchange_with_peers({group.shard: group.message})
+            return (yield from self._respond_from_reply(group, replies[group.shard], get_envelope))
+        batch = self._take_batch()
+        inputs = yield from self._plan_batch(batch, group.message)
+        rank_requests(self._context, batch)
+        del inputs
+        return (yield from self._write_responses(batch, len(group.rows), get_envelope))
+
+    def answer(self, message: Buffer) -> Exchange[bytes]:
+        """Return the reply to a peer's message, or raise ValueError if the message is malformed."""
+        kind = get_message_kind(message)
+        if kind not in (RANK_REQUESTS, READ_SEEDS):
+            return self.shard.answer_read(message)
+        batch = self._take_batch()
+        inputs = yield from self._plan_batch(batch, message)
+        if kind == RANK_REQUESTS:
+            rank_requests(self._context, batch)
+            reply = self.shard.output[: write_results(self._context, batch, self.shard.reader.output)]
+        else:
+            request = batch.requests.values[0]
+            seeds = batch.seeds.values[: request["seeds"]["length"]]
+            reply = msgspec.msgpack.encode((int(request["cluster"]), seeds["key"].tolist(), seeds["weight"].tolist()))
+        del inputs
+        self._release_batch(batch)
+        return reply
 
     def recommend(
-        self, requests: Sequence[bytes | Request], get_envelope: Callable[[], Envelope], now_ms: int
+        self, requests: Sequence[bytes | Request], get_envelope: Callable[[], Envelope]
     ) -> Exchange[Responses]:
-        """Return one response per request. A `bytes` request is a user ID with default options.
-
-        `get_envelope` is called after the last round.
-        """
-        slices: list[PackedResponses] = []
-        yield from self.recommend_packed(*pack_requests(requests), get_envelope, now_ms, slices.append)
-        bounds = [part.vectors.cumsum(axis=1) - self.shard.output_address for part in slices]
-        bodies = [self.shard.output[start:end] for part in bounds for start, end in part.tolist()]
-        return Responses(bodies, sum(part.degraded_count for part in slices))
-
-    def recommend_packed(
-        self,
-        records: NDArray[np.void],
-        item_lists: Mapping[int, Request],
-        get_envelope: Callable[[], Envelope],
-        now_ms: int,
-        send_responses: Callable[[PackedResponses], None],
-        slice_size: int | None = None,
-    ) -> Exchange[None]:
-        """Recommend without a Python object per request.
-
-        Each of `records` starts with the layout of PACKED_REQUEST. `item_lists` has, by row, the validated
-        requests with `seed_items` or `exclude_items`. With `slice_size`, that many requests are answered at a
-        time, and a round without messages precedes each slice, in which the caller can do other work.
-        """
-        batch = yield from self._read_inputs(records, item_lists, now_ms)
-        step, has_all_ids = slice_size or MAX_BATCH_SIZE, self.shard.has_all_item_ids
-        slices = [(start, min(start + step, len(records))) for start in range(0, len(records), step)]
-        if not has_all_ids:
-            for start, end in slices:
-                if slice_size:
-                    yield {}
-                self._rank_rows(batch, start, end)
-            plan_id_reads(self._context, batch.results_address, batch.results_end)
-            yield from self._run_round(batch)
-            attach_remote_ids(batch.cursors_address, batch.results_address, batch.results_end)
-        for start, end in slices:
-            if slice_size:
-                yield {}
-            if (envelope := get_envelope()) != self._envelope:
-                self._envelope, self._fragments = envelope, encode_fragments(envelope)
-                self._writer["fragments"] = get_address(self._fragments)
-            if has_all_ids:
-                self._rank_rows(batch, start, end, self._writer_address)
+        """Return one response per request. A `bytes` request is a user ID with default options."""
+        buffers: list[Bytes] = []
+        bodies, degraded_count, output_address = [b""] * len(requests), 0, self.shard.reader.output.span[0]
+        groups = self.group_requests(pack_requests(requests, buffers))
+        # One round ranks a group on each other shard. Only a very large batch has further groups for a shard.
+        messages = {group.shard: group.message for group in groups if group.shard != self.shard.number}
+        replies = yield from exchange_with_peers(messages)
+        for group in groups:
+            if messages.get(group.shard) is group.message:
+                responses = yield from self._respond_from_reply(group, replies[group.shard], get_envelope)
             else:
-                write_responses(self._writer_address, batch.requests_address, start, end)
-            degraded_count = end - start if envelope.pool_degraded else self._degraded_count[0]
-            send_responses(PackedResponses(self._vectors[: end - start], degraded_count))
-        self._release(batch)
+                responses = yield from self.respond(group, get_envelope)
+            for row, (address, size) in zip(group.rows, responses.vectors.tolist(), strict=True):
+                bodies[row] = self.shard.output[address - output_address : address - output_address + size]
+            degraded_count += responses.degraded_count
+        return Responses(bodies, degraded_count)
 
-    def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Exchange[Candidates]:
-        """Return what `recommend` would, as indexes."""
-        batch = yield from self._read_inputs(*pack_requests(requests), now_ms)
-        self._rank_rows(batch, 0, len(requests))
-        ends = batch.requests["results_end"][: len(requests)]
-        offsets = np.concatenate([[0], (ends - batch.results_address) // RESULT_SIZE])
-        results = batch.results[: offsets[-1]]
-        scores, sources = np.divmod(results["score_and_sources"], 1 << SOURCE_BIT_COUNT)
-        self._release(batch)
-        return Candidates(offsets, results["key"].copy(), (scores / 1e6).astype(np.float32), sources.astype(np.uint8))
+    def rank(self, group: RequestGroup) -> Exchange[Candidates]:
+        """Return the results of a group of this shard as item keys."""
+        batch = self._take_batch()
+        inputs = yield from self._plan_batch(batch, group.message)
+        rank_requests(self._context, batch)
+        del inputs
+        offsets = compute_offsets(batch.requests.values["result_count"][: len(group.rows)])
+        scores, sources = np.divmod(batch.result_values.values[: offsets[-1]], 1 << SOURCE_BIT_COUNT)
+        keys = batch.result_keys.values[: offsets[-1]].copy()
+        self._release_batch(batch)
+        return Candidates(offsets, keys, (scores / 1e6).astype(np.float32), sources.astype(np.uint8))
 
-    def find_similar_items(self, item_id: bytes, count: int) -> Exchange[Neighbors]:
-        return self._find_neighbors(item_id, count, ITEM_IDS, ITEM_LISTS, "hidden_items")
+    def _plan_batch(self, batch: Batch, message: Buffer) -> Exchange[list[Bytes]]:
+        """Return the buffers that must stay alive until the batch is ranked."""
+        inputs: list[Bytes] = [Array(UInt8, message)]
+        if open_batch(self._context, batch, inputs[0]):
+            inputs += yield from self._run_round(batch)
+        if plan_list_reads(self._context, batch):
+            inputs += yield from self._run_round(batch)
+        return inputs
 
-    def find_similar_users(self, user_id: bytes, count: int) -> Exchange[Neighbors]:
-        return self._find_neighbors(user_id, count, USER_IDS, USER_LISTS, "deleted_users")
+    def _respond_from_reply(
+        self, group: RequestGroup, reply: Buffer, get_envelope: Callable[[], Envelope]
+    ) -> Exchange[PackedResponses]:
+        batch = self._take_batch()
+        read_results(batch, len(group.rows), Array(UInt8, reply))
+        return (yield from self._write_responses(batch, len(group.rows), get_envelope))
 
-    def _find_neighbors(
-        self, node_id: bytes, count: int, id_table: int, list_table: int, bitmap: str
-    ) -> Exchange[Neighbors]:
-        check_range("byte length of the ID", len(node_id), 1, MAX_ID_BYTES)
-        check_range("count", count, 1, MAX_COUNT)
-        shard = self.shard
-        node_indexes = (yield from shard.find_nodes(id_table, Rows.from_buffers([node_id])))["index"]
-        if node_indexes[0] == NO_INDEX or shard.live_state.read_bits(bitmap, node_indexes)[0]:
-            return Neighbors([], [])
-        ((indexes, weights),) = yield from shard.read_lists(list_table, node_indexes)
-        rows = np.flatnonzero(~shard.live_state.read_bits(bitmap, indexes))[:count]
-        ids = yield from shard.read_ids(id_table, indexes[rows])
-        return Neighbors(ids, [float(f"{weight:.4g}") for weight in weights[rows].tolist()])
+    def _write_responses(
+        self, batch: Batch, count: int, get_envelope: Callable[[], Envelope]
+    ) -> Exchange[PackedResponses]:
+        has_remote_ids = not self._has_all_item_ids and plan_id_reads(self._context, batch)
+        inputs = (yield from self._run_round(batch)) if has_remote_ids else None
+        if (envelope := get_envelope()) != self._envelope:
+            self._envelope, self._writer.fragments = envelope, Array(UInt8, encode_fragments(envelope))
+        degraded_count = write_responses(self._context, batch, self._writer)
+        del inputs
+        self._release_batch(batch)
+        return PackedResponses(self._vectors[:count], count if envelope.pool_degraded else degraded_count)
 
-    def _read_inputs(
-        self, records: NDArray[np.void], item_lists: Mapping[int, Request], now_ms: int
-    ) -> Exchange[_Batch]:
-        check_range("batch size", len(records), 0, MAX_BATCH_SIZE)
-        profiles = (yield from encode_request_profiles(self.shard, item_lists)) if item_lists else {}
-        batch = self._idle_batches.pop() if self._idle_batches else _Batch(len(self._message_sizes))
-        arguments = self._context, batch.requests_address, len(records)
-        if not plan_profile_reads(*arguments, get_address(records), records.strides[0]):
-            raise InvalidInputError("a request's count or user_id_length is out of range")
-        for row, profile in profiles.items():
-            batch.requests["request_profile"][row] = get_address(profile)
-            batch.buffers.append(profile)
-        yield from self._run_round(batch)
+    def _run_round(self, batch: Batch) -> Exchange[list[Bytes]]:
+        """Have the outbox's messages answered, point the batch at the replies, and return them."""
+        replies = yield from exchange_with_peers(self._messages.copy_messages())
+        arrays: list[Bytes] = [Array(UInt8, reply) for reply in replies.values()]
+        batch.replies.values["data"][list(replies)] = [array.span for array in arrays]
+        return arrays
 
-        batch.with_trending = bool(abs(now_ms - self._trending_time_ms) >= TRENDING_REFRESH_MS)
-        plan_list_reads(*arguments, batch.cursors_address, batch.lists_address, batch.with_trending)
-        yield from self._run_round(batch, batch.with_trending)
-        batch.time_ms, batch.results_end = now_ms, batch.results_address
-        return batch
+    def _take_batch(self) -> Batch:
+        return self._idle_batches.pop() if self._idle_batches else _create_batch(self.shard.manifest.shard_count)
 
-    def _rank_rows(self, batch: _Batch, start: int, end: int, writer: int = 0) -> None:
-        """Rank the batch's next rows. Other batches may have used the engine since its previous ones."""
-        if with_trending := start == 0 and batch.with_trending:
-            # The results of batches in flight may point into the previous list.
-            self._trending, self._trending_time_ms = bytearray(_TRENDING_SIZE), batch.time_ms
-            self.shard.context["trending"] = get_address(memoryview(self._trending))
-        batch.buffers.append(self._trending)
-        addresses = self._context, batch.cursors_address, batch.requests_address
-        batch.results_end = rank_requests(*addresses, start, end, batch.results_end, with_trending, writer)
-
-    def _run_round(self, batch: _Batch, includes_empty: bool = False) -> Exchange[None]:
-        """Have the messages in the outbox answered, and point the batch's cursors at the replies."""
-        messages = {
-            shard: self._outbox[OUTBOX_STRIDE * shard : OUTBOX_STRIDE * shard + size + COPY_SIZE]
-            for shard, size in enumerate(self._message_sizes.tolist())
-            if size > MESSAGE_HEADER_SIZE or includes_empty
-        }
-        own_message, cursors = messages.pop(self.shard.number, None), batch.cursors
-        cursors[:] = self._null_cursors
-        if messages:
-            replies = yield from exchange_with_peers(messages)
-            batch.buffers.append(replies)
-            spans = replies.spans if isinstance(replies, RawReplies) else None
-            for shard in messages:
-                cursors[shard] = spans[shard][0] if spans else get_address(replies[shard])
-        if own_message:
-            batch.buffers.append(reply := self.shard.answer(own_message))
-            cursors[self.shard.number] = get_address(reply)
-
-    def _release(self, batch: _Batch) -> None:
-        batch.buffers.clear()
+    def _release_batch(self, batch: Batch) -> None:
         if len(self._idle_batches) < _MAX_IDLE_BATCHES:
             self._idle_batches.append(batch)

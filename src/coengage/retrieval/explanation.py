@@ -7,40 +7,36 @@ import msgspec
 import numpy as np
 
 from coengage.core.rows import Rows
-from coengage.index.formats import CODE_COUNT, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
-from coengage.index.texts import encode_texts
+from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
+from coengage.jit.types import Bytes
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.messages import READ_PROFILES, Exchange, encode_message
-from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED
-from coengage.retrieval.request_profiles import encode_request_profiles
-from coengage.retrieval.requests import U2I2I, Envelope, Request
+from coengage.retrieval.messages import READ_SEEDS, Exchange, exchange_with_peers
+from coengage.retrieval.requests import ALL_SOURCES, U2I2I, Envelope, Request
+from coengage.retrieval.routing import pack_requests
 
 _REASON_COUNT = 3
 
 
-def explain(
-    engine: Engine, request: Request, get_envelope: Callable[[], Envelope], now_ms: int
-) -> Exchange[dict[str, Any]]:
+def _read_seeds(engine: Engine, request: Request) -> Exchange[tuple[int, list[int], list[float]]]:
+    """Return the request's cluster, and its seeds' indexes and weights."""
+    buffers: list[Bytes] = []
+    ((shard, _, message),) = engine.group_requests(pack_requests([request._replace(sources=ALL_SOURCES)], buffers))
+    message = bytes([READ_SEEDS]) + message[1:]
+    if shard == engine.shard.number:
+        return msgspec.msgpack.decode((yield from engine.answer(message)))
+    return msgspec.msgpack.decode((yield from exchange_with_peers({shard: message}))[shard])
+
+
+def explain(engine: Engine, request: Request, get_envelope: Callable[[], Envelope]) -> Exchange[dict[str, Any]]:
     """Return the response with `cluster`, `seeds`, and `reasons`: the seeds that weigh most for each item."""
     shard = engine.shard
-    responses = yield from engine.recommend([request], lambda: get_envelope()._replace(http_head=b""), now_ms)
+    cluster, all_seeds, all_weights = yield from _read_seeds(engine, request)
+    is_visible = ~shard.find_blocked(np.array(all_seeds, np.uint32))
+    seeds, seed_weights = np.array(all_seeds, np.uint32)[is_visible], np.array(all_weights)[is_visible]
+    seed_ids = yield from shard.read_ids(ITEM_IDS, seeds)
+    seed_lists = yield from shard.read_lists(ITEM_LISTS, seeds)
+    responses = yield from engine.recommend([request], lambda: get_envelope()._replace(http_head=b""))
     response = msgspec.json.decode(responses.bodies[0])
-
-    user_ids = Rows.from_buffers([request.user_id])
-    message = encode_message(READ_PROFILES, USER_IDS, 1, encode_texts(user_ids))
-    profiles = [*(yield from shard.exchange({int(shard.find_shards(user_ids)[0]): message})).values()]
-    profiles += (yield from encode_request_profiles(shard, {0: request})).values()
-    headers = [np.frombuffer(profile, np.uint32, CODE_COUNT + 1).tolist() for profile in profiles]
-    seeds = np.concatenate(
-        [
-            np.frombuffer(profile, SEED, header[-1], PROFILE_HEADER_SIZE)
-            for profile, header in zip(profiles, headers, strict=True)
-        ]
-    )
-    seeds = seeds[~shard.live_state.read_bits("hidden_items", seeds["index"])]
-    seed_ids = yield from shard.read_ids(ITEM_IDS, seeds["index"])
-    seed_lists = yield from shard.read_lists(ITEM_LISTS, seeds["index"])
-    seed_weights = seeds["level"] * engine.rank_weights[seeds["newer_count"]]
 
     item_ids = Rows.from_buffers([item_id.encode() for item_id in response["items"]])
     item_indexes = (yield from shard.find_nodes(ITEM_IDS, item_ids))["index"].tolist()
@@ -53,5 +49,4 @@ def explain(
         [seed_id for _, seed_id in sorted(contributions[index])[:_REASON_COUNT]] if sources & U2I2I else []
         for index, sources in zip(item_indexes, response["sources"], strict=True)
     ]
-    cluster = next((header[0] for header in headers if header[0] != NO_INDEX), None)
-    return response | {"cluster": cluster, "seeds": seed_ids, "reasons": reasons}
+    return response | {"cluster": None if cluster == NO_INDEX else cluster, "seeds": seed_ids, "reasons": reasons}

@@ -1,5 +1,6 @@
 """Drives the engines of all shards in one process."""
 
+import sys
 import threading
 from collections.abc import Sequence
 from pathlib import Path
@@ -11,14 +12,15 @@ import pyarrow as pa
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
+from coengage.jit.types import Bytes
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import explain
-from coengage.retrieval.live_state import DEFAULT_LIVE_BYTES
-from coengage.retrieval.live_writer import LiveWriter
+from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Result
+from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.requests import Envelope, Neighbors, Request
-
-_BATCH_SIZE = 128
+from coengage.retrieval.routing import pack_requests
+from coengage.retrieval.shard import Shard
 
 
 def _get_envelope() -> Envelope:
@@ -28,16 +30,12 @@ def _get_envelope() -> Envelope:
 class LocalEngine:
     """Serves a manifest's files from `directory`. Calls from several threads are serialized."""
 
-    def __init__(
-        self, manifest: Manifest, directory: Path, *, pool_window: float = 900.0, live_bytes: int = DEFAULT_LIVE_BYTES
-    ) -> None:
-        self.engines = [
-            Engine(manifest, shard, directory, pool_window=pool_window, live_bytes=live_bytes)
-            for shard in range(manifest.shard_count)
-        ]
-        self._writers = [LiveWriter(engine) for engine in self.engines]
+    def __init__(self, manifest: Manifest, directory: Path, **shard_options: Any) -> None:
+        shards = [Shard(manifest, number, directory, **shard_options) for number in range(manifest.shard_count)]
+        self.engines = [Engine(shard) for shard in shards]
+        self._writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
         self._front = self.engines[0]
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
 
     def run(self, exchange: Exchange[Result]) -> Result:
         """Answer the messages of a generator of any of the engines, and return its result."""
@@ -45,7 +43,9 @@ class LocalEngine:
             try:
                 messages = next(exchange)
                 while True:
-                    messages = exchange.send({shard: self.engines[shard].answer(messages[shard]) for shard in messages})
+                    messages = exchange.send(
+                        {shard: self.run(self.engines[shard].answer(messages[shard])) for shard in messages}
+                    )
             except StopIteration as stop:
                 return stop.value
 
@@ -54,53 +54,70 @@ class LocalEngine:
             for engine in self.engines:
                 engine.set_ranking(ranking)
 
+    def set_clock(self, now_ms: int) -> None:
+        with self._lock:
+            for writer in self._writers:
+                writer.set_clock(now_ms)
+
     def recommend(self, requests: Sequence[bytes | Request], now_ms: int) -> list[bytes]:
         """Return each request's JSON response."""
-        batches = self._prepare_batches(requests, now_ms)
-        return [
-            body for batch in batches for body in self.run(self._front.recommend(batch, _get_envelope, now_ms)).bodies
-        ]
+        self.set_clock(now_ms)
+        return self.run(self._front.recommend(requests, _get_envelope)).bodies
 
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Candidates:
-        results = [self.run(self._front.rank(batch, now_ms)) for batch in self._prepare_batches(requests, now_ms)]
+        """Return what `recommend` would, as item keys. The graph must have one shard, and `requests` an element."""
+        self.set_clock(now_ms)
+        (engine,), buffers = self.engines, list[Bytes]()
+        with self._lock:
+            results = [
+                self.run(engine.rank(group)) for group in engine.group_requests(pack_requests(requests, buffers))
+            ]
         offsets, *columns = zip(*results, strict=True)
         return Candidates(
             compute_offsets(np.concatenate([np.diff(part) for part in offsets])), *map(np.concatenate, columns)
         )
 
     def explain(self, request: Request, now_ms: int) -> dict[str, Any]:
-        self._set_clock(now_ms)
-        return self.run(explain(self._front, request, _get_envelope, now_ms))
+        self.set_clock(now_ms)
+        return self.run(explain(self._front, request, _get_envelope))
 
     def find_similar_items(self, item_id: bytes, count: int) -> Neighbors:
-        return self.run(self._front.find_similar_items(item_id, count))
+        return self.run(find_similar_items(self._front.shard, item_id, count))
 
     def find_similar_users(self, user_id: bytes, count: int) -> Neighbors:
-        return self.run(self._front.find_similar_users(user_id, count))
+        return self.run(find_similar_users(self._front.shard, user_id, count))
 
-    def apply_events(self, events: pa.Table, now_ms: int) -> None:
-        self._front.expire_trending()
-        if len(self._writers) == 1:
-            self.run(self._writers[0].apply_events(events, now_ms))
-            return
-        shards = self._front.shard.find_shards(Rows.from_arrow(events["user_id"]))
-        for shard, writer in enumerate(self._writers):
-            self.run(writer.apply_events(events.filter(shards == shard), now_ms))
+    def apply_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> None:
+        """Apply live events in LOGGED_EVENT_SCHEMA, which are ordered by offset."""
+        shards = self._front.shard.find_shards(Rows.from_arrow(events["user_id"])) if len(self.engines) > 1 else None
+        with self._lock:
+            self.set_clock(now_ms)
+            for shard, writer in enumerate(self._writers):
+                if own_events := events if shards is None else events.filter(shards == shard):
+                    self.run(writer.prepare_events(own_events, now_ms, not_before_ms))()
+            self._broadcast_activities(now_ms)
 
     def apply_hides(self, hides: pa.Table) -> None:
-        self._front.expire_trending()
-        for writer in self._writers:
-            self.run(writer.apply_hides(hides))
+        with self._lock:
+            for writer in self._writers:
+                self.run(writer.prepare_hides(hides))()
 
-    def apply_deletions(self, deletions: pa.Table) -> None:
-        self._front.expire_trending()
-        for writer in self._writers:
-            self.run(writer.apply_deletions(deletions))
+    def apply_deletions(self, deletions: pa.Table, now_ms: int) -> None:
+        with self._lock:
+            self.set_clock(now_ms)
+            for writer in self._writers:
+                writer.apply_deletions(deletions)
+                self.run(writer.resolve_removals())
+            self._broadcast_activities(now_ms)
 
-    def _set_clock(self, now_ms: int) -> None:
-        for writer in self._writers:
-            writer.set_clock(now_ms)
-
-    def _prepare_batches(self, requests: Sequence[bytes | Request], now_ms: int) -> list[Sequence[bytes | Request]]:
-        self._set_clock(now_ms)
-        return [requests[start : start + _BATCH_SIZE] for start in range(0, max(1, len(requests)), _BATCH_SIZE)]
+    def _broadcast_activities(self, now_ms: int) -> None:
+        for sender in self._writers:
+            sender.complete_offset(sys.maxsize)
+            for receiver in self._writers:
+                offset = -1
+                while offset < sys.maxsize:
+                    receiver.apply_frame(frame := sender.activity_log.read_frame(offset), now_ms)
+                    offset = frame.end_offset
+            sender.activity_log.clear_blocks()
+        for engine in self.engines:
+            engine.expire_trending()

@@ -1,108 +1,121 @@
-"""Messages between shards. Each is a MESSAGE header and `count` queries, and is answered in query order.
+"""Messages between shards. Each is a MessageHeader and `count` queries, and is answered in query order.
 
-    kind           query                   answer
-    FIND_NODES     text                    NODE
-    READ_IDS       uint32 index            text
-    READ_PROFILES  text                    profile (profiles.py)
-    READ_LISTS     LIST_QUERY              row, cut to the length
+    kind           query                    answer
+    FIND_NODES     encoded ID               Node
+    READ_IDS       uint32 index             encoded ID, which is empty for a deleted user
+    READ_DEGREES   uint32 item index        uint32 number of users
+    READ_LISTS     uint32 index             list
+    RANK_REQUESTS  request (routing.py)     results (result_messages.py)
+    READ_SEEDS     one request              MessagePack of its cluster, seed indexes and seed weights
 
-READ_LISTS continues with `queue_count` QUEUE_QUERY records. Its reply starts with the 64-bit offset of the
-live lists that follow the rows: the trending sample if requested, then one per QUEUE_QUERY.
-A message ends with COPY_SIZE bytes of padding, and a reply with ROW_PADDING.
+Messages and replies end with ROW_PADDING bytes.
 """
 
-import ctypes
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Generator, Mapping
 from typing import TypeAlias, TypeVar
 
 import numpy as np
 
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
-from coengage.index.formats import CODE_COUNT
-from coengage.index.texts import COPY_SIZE
-from coengage.jit.intrinsics import compile_helper, compile_inline, view_struct
-from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
+from coengage.core.slots import SLOT_BITS
+from coengage.index.encoded_ids import get_slot
+from coengage.index.formats import ROW_PADDING, USER_IDS
+from coengage.jit.arrays import define_view
+from coengage.jit.intrinsics import compile_inline
+from coengage.jit.memory import allocate_array, map_private_memory
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_dtype, get_size
 
 Result = TypeVar("Result")
 # Yields one round's messages by shard, and is sent their replies.
 Exchange: TypeAlias = Generator[dict[int, bytes], Mapping[int, Buffer], Result]
 
-PROTOCOL_VERSION = 1
-FIND_NODES, READ_IDS, READ_PROFILES, READ_LISTS = range(4)
-MALFORMED, OVERRUN = -1, -2  # Returned instead of the size of a reply.
-MESSAGE = np.dtype(
-    [
-        ("protocol_version", "i1"),
-        ("kind", "i1"),
-        ("table", "i1"),
-        ("with_trending", "?"),
-        ("probe_factor", "<i2"),
-        ("queue_count", "<i2"),
-        ("count", "<i4"),
-        ("byte_count", "<i4"),  # With the header, without the padding.
-    ]
-)
-NODE = np.dtype([("index", "<u4"), ("code", "<u4")])
-LIST_QUERY = np.dtype([("index", "<u4"), ("length", "<u2")])
-MESSAGE_HEADER_SIZE, NODE_SIZE, LIST_QUERY_SIZE = MESSAGE.itemsize, NODE.itemsize, LIST_QUERY.itemsize
-CODES_SIZE = 4 * CODE_COUNT
-QUEUE_QUERY_SIZE = CODES_SIZE + 2  # The user's codes, and a salt that selects overflow entries.
-# The distance between the shards' messages in the outbox. The odd number of cache lines avoids set conflicts.
-OUTBOX_STRIDE = 4 * MAX_BATCH_SIZE * MAX_COUNT + 5 * 64
+FIND_NODES, READ_IDS, READ_DEGREES, READ_LISTS, RANK_REQUESTS, READ_SEEDS = range(6)
+# The odd number of cache lines avoids set conflicts between the messages of an Outbox.
+MAX_MESSAGE_SIZE = (4 << 20) + 5 * 64
 
 
-class RawReplies(Mapping[int, Buffer]):
-    """Replies whose memory lives as long as this object. Kernels read it in place, and indexing copies it."""
+class MessageHeader(Struct):
+    kind: UInt16
+    table: UInt16
+    count: UInt32
 
-    def __init__(self) -> None:
-        self.spans: dict[int, tuple[int, int]] = {}  # Address and size, by shard.
 
-    def __getitem__(self, shard: int) -> bytes:
-        return ctypes.string_at(*self.spans[shard])
+class Node(Struct):
+    index: UInt32
+    code: UInt32
 
-    def __iter__(self) -> Iterator[int]:
-        return iter(self.spans)
 
-    def __len__(self) -> int:
-        return len(self.spans)
+class Outbox(Struct):
+    """One message per shard."""
+
+    messages: Bytes
+    sizes: Array[int]  # Without the padding.
+    query_count: int
+
+
+HEADER_SIZE = get_size(MessageHeader)
+view_message_header = define_view(MessageHeader)
+
+
+@compile_inline
+def get_shard(id_hash: int, shard_count: int) -> int:
+    return (get_slot(id_hash) * shard_count) >> SLOT_BITS
+
+
+@compile_inline
+def reset_outbox(outbox: Outbox) -> None:
+    for shard in range(len(outbox.sizes)):
+        outbox.sizes[shard] = 0
+    outbox.query_count = 0
+
+
+@compile_inline
+def append_query(outbox: Outbox, shard: int, kind: int, table: int, size: int) -> Bytes:
+    """Add a query of `size` bytes to the message for `shard`, and return its memory."""
+    message, start = outbox.messages[MAX_MESSAGE_SIZE * shard :], max(outbox.sizes[shard], HEADER_SIZE)
+    header = view_message_header(message, 0)
+    if start + size + ROW_PADDING > MAX_MESSAGE_SIZE:
+        raise ValueError("a message exceeds MAX_MESSAGE_SIZE")
+    header.kind, header.table, header.count = kind, table, 1 if start == HEADER_SIZE else header.count + 1
+    outbox.sizes[shard] = start + size
+    outbox.query_count += 1
+    return message[start:]
+
+
+class MessageBuilder:
+    """An Outbox that kernels fill and Python reads."""
+
+    def __init__(self, shard_count: int) -> None:
+        self._memory = map_private_memory(MAX_MESSAGE_SIZE * shard_count)
+        self.outbox = Outbox(messages=Array(UInt8, self._memory), sizes=allocate_array(int, shard_count))
+        self._sizes = self.outbox.sizes.values.data
+
+    def copy_messages(self) -> dict[int, bytes]:
+        return {
+            shard: self._memory[MAX_MESSAGE_SIZE * shard : MAX_MESSAGE_SIZE * shard + size + ROW_PADDING]
+            for shard, size in enumerate(self._sizes.tolist())
+            if size
+        }
+
+
+def get_message_kind(message: Buffer) -> int:
+    return int.from_bytes(message[:2], "little")
+
+
+def reads_live_state(message: Buffer) -> bool:
+    kind = get_message_kind(message)
+    return kind in (RANK_REQUESTS, READ_SEEDS) or (
+        kind == READ_IDS and int.from_bytes(message[2:4], "little") == USER_IDS
+    )
 
 
 def exchange_with_peers(messages: dict[int, bytes]) -> Exchange[Mapping[int, Buffer]]:
     replies = (yield messages) if messages else {}
-    if set(replies) != messages.keys():
+    if replies.keys() != messages.keys():
         raise UnavailableError(f"expected replies from shards {sorted(messages)}, got {sorted(replies)}")
     return replies
 
 
-@compile_helper
-def reset_outbox(context_address: int, kind: int, table: int, with_trending: bool) -> None:
-    context = view_struct(context_address, CONTEXT)
-    for shard in range(context.shard_count):
-        message = view_struct(context.outbox + OUTBOX_STRIDE * shard, MESSAGE)
-        message.protocol_version, message.kind, message.table = PROTOCOL_VERSION, kind, table
-        message.with_trending, message.probe_factor = with_trending, context.probe_factor
-        message.count, message.queue_count, message.byte_count = 0, 0, MESSAGE_HEADER_SIZE
-
-
-@compile_inline
-def append_query(outbox: int, shard: int, size: int) -> int:
-    """Add a query of `size` bytes to the message for `shard`, and return its address."""
-    message = view_struct(outbox + OUTBOX_STRIDE * shard, MESSAGE)
-    message.count += 1
-    message.byte_count += size
-    return outbox + OUTBOX_STRIDE * shard + message.byte_count - size
-
-
-@compile_inline
-def append_queue_query(outbox: int, shard: int) -> int:
-    message = view_struct(outbox + OUTBOX_STRIDE * shard, MESSAGE)
-    message.count -= 1
-    message.queue_count += 1
-    return append_query(outbox, shard, QUEUE_QUERY_SIZE)
-
-
 def encode_message(kind: int, table: int, count: int, queries: Buffer) -> bytes:
-    header = np.array((PROTOCOL_VERSION, kind, table, False, 0, 0, count, MESSAGE_HEADER_SIZE + len(queries)), MESSAGE)
-    return b"".join([header.tobytes(), queries, bytes(COPY_SIZE)])
+    return b"".join([np.array((kind, table, count), get_dtype(MessageHeader)).tobytes(), queries, bytes(ROW_PADDING)])

@@ -1,181 +1,174 @@
-"""Turns a batch of requests into each round's messages."""
+"""The steps of a batch before its ranking. Each may leave messages in the outbox, whose replies the next one reads."""
 
-import numpy as np
+import math
 
-from coengage.core.slots import SLOT_BITS
-from coengage.events.schema import MAX_ID_BYTES
-from coengage.index.formats import CLUSTER_LISTS, ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS
-from coengage.index.tables import (
-    LOCAL,
-    PART,
-    find_hot_row,
-    find_part,
-    get_table,
-    locate_hot_entry,
-    locate_offset,
-    locate_row,
-)
-from coengage.index.texts import copy_text, get_slot, hash_text, write_text
-from coengage.jit.intrinsics import (
-    compile_entry,
-    compile_helper,
-    compile_inline,
-    copy_bytes,
-    load_u32,
-    prefetch_pointers,
-    store_u16,
-    store_u32,
-    to_int64,
-    view_array,
-    view_struct,
-)
-from coengage.jit.memory import define_struct
-from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.live_lists import LIVE_LIST
+from coengage.index.encoded_ids import copy_id, get_encoded_size, hash_id, measure_ids
+from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, ITEM_LISTS, NO_INDEX, ROW_PADDING
+from coengage.index.lists import get_entry_offset, view_list_header
+from coengage.index.tables import LOCAL, Lookup, find_nodes, find_part, get_code, get_hot_row, get_row, prefetch_offset
+from coengage.jit.arrays import as_uint32, prefetch_element
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.types import Array, Bytes, get_size
+from coengage.retrieval.context import Batch, Context, RequestState
+from coengage.retrieval.graph_reads import as_nodes
+from coengage.retrieval.live.items import find_new_key
 from coengage.retrieval.messages import (
-    CODES_SIZE,
-    LIST_QUERY,
-    LIST_QUERY_SIZE,
-    READ_IDS,
+    FIND_NODES,
+    HEADER_SIZE,
+    MAX_MESSAGE_SIZE,
     READ_LISTS,
-    READ_PROFILES,
+    Node,
     append_query,
-    append_queue_query,
+    get_shard,
     reset_outbox,
+    view_message_header,
 )
-from coengage.retrieval.profiles import PROFILE_HEADER_SIZE, SEED, SEED_SIZE, locate_seen_items
-from coengage.retrieval.requests import DEFAULT_COUNT, FALLBACK, MAX_COUNT, U2I2I, U2U2I
-from coengage.retrieval.selection import RESULT, RESULT_SIZE
+from coengage.retrieval.profiles import find_profiles, get_home_cluster
+from coengage.retrieval.requests import MAX_COUNT, MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, U2I2I
+from coengage.retrieval.routing import OPTIONS_SIZE, REQUEST_HEADER_SIZE, view_list_lengths, view_options
+from coengage.retrieval.seeds import Seed, select_seeds
 
-_OPTION_FIELDS = ("count", "sources", "exclude_seen")
-PACKED_REQUEST = define_struct(*_OPTION_FIELDS, "user_id_length", user_id=f"S{MAX_ID_BYTES}")
-_USER_ID_OFFSET = PACKED_REQUEST.itemsize - MAX_ID_BYTES
-# `request_profile` (or 0) holds the request's own item lists. `codes` is 0 if no cluster is read.
-REQUEST = define_struct(
-    *_OPTION_FIELDS,
-    "request_profile",
-    *("user_hash", "profile", "codes", "cluster_list", "second_cluster_list"),
-    *("lists", "lists_end", "results", "results_end", "is_degraded"),
-)
-# A seed's list. `row` is 0 while it is on the shard of `part`.
-SEED_LIST = define_struct("row", "part", index=np.uint32, weight=np.float32, length=np.int64)
-REQUEST_SIZE, SEED_LIST_SIZE = REQUEST.itemsize, SEED_LIST.itemsize
-MAX_ENTRY_BUDGET = 32768
-MIN_PREFIX_LENGTH = 4
-_PREFETCHED_REQUESTS = 16
-_ROUNDING_OFFSET = 0.2371  # Far from simple fractions, so that a rounding error never changes a prefix length.
+_LISTED_SEED_WEIGHT = math.log1p(1)  # That of a user's newest click.
+_NODE_SIZE = get_size(Node)
 
 
 @compile_inline
-def _get_shard(id_hash: int, shard_count: int) -> int:
-    return (get_slot(id_hash) * shard_count) >> SLOT_BITS
-
-
-@compile_entry
-def plan_profile_reads(context_address: int, requests: int, request_count: int, records: int, stride: int) -> bool:
-    """Start a batch from PACKED_REQUEST `records`. Return false if one is out of range."""
-    context = view_struct(context_address, CONTEXT)
-    reset_outbox(context_address, READ_PROFILES, USER_IDS, False)
-    text = context.lookups
-    for row in range(request_count):
-        request = view_struct(requests + REQUEST_SIZE * row, REQUEST)
-        record = view_struct(records + stride * row, PACKED_REQUEST)
-        if not (0 <= record.user_id_length <= MAX_ID_BYTES and 1 <= record.count <= MAX_COUNT):
-            return False
-        request.count, request.sources, request.exclude_seen = record.count, record.sources, record.exclude_seen != 0
-        size = write_text(text, records + stride * row + _USER_ID_OFFSET, record.user_id_length) - text
-        request.user_hash, request.request_profile = hash_text(text), 0
-        copy_text(append_query(context.outbox, _get_shard(request.user_hash, context.shard_count), size), text)
-    return True
+def take_reply_bytes(batch: Batch, shard: int, size: int) -> Bytes:
+    """Return the unread part of a shard's reply, and mark `size` bytes of it as read."""
+    data = batch.replies[shard].data
+    if size + ROW_PADDING > len(data):
+        raise ValueError("a reply is truncated")
+    batch.replies[shard].data = data[size:]
+    return data
 
 
 @compile_helper
-def _add_seeds(context_address: int, profile: int, target: int) -> int:
-    """Until `_route_seeds`, each `row` is the address that it will read."""
-    context = view_struct(context_address, CONTEXT)
-    table, rank_weights = get_table(context.tables, ITEM_LISTS), view_array(context.rank_weights, np.float32)
-    for seed_address in range(profile + PROFILE_HEADER_SIZE, locate_seen_items(profile), SEED_SIZE):
-        seed, seed_list, index = view_struct(seed_address, SEED), view_struct(target, SEED_LIST), load_u32(seed_address)
-        seed_list.index, seed_list.weight = index, np.float32(seed.level) * rank_weights[seed.newer_count]
-        seed_list.part = part = find_part(table, index)
-        is_local = view_struct(part, PART).shard == LOCAL
-        seed_list.row = locate_offset(part, index) if is_local else locate_hot_entry(context.hot_table, index)
-        target += SEED_LIST_SIZE
-    return target
-
-
-@compile_helper
-def _route_seeds(context_address: int, request_address: int) -> None:
-    """Divide the entry budget among the seeds by weight. Locate the local lists and request the others."""
-    context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
-    lists, lists_end, total_weight = request.lists, request.lists_end, 0.0
-    # Without the fallback, a small budget would shorten the response although the lists have more items.
-    budget = context.entry_budget * max(1.0, request.count / DEFAULT_COUNT) if request.sources & FALLBACK else np.inf
-    for address in range(lists, lists_end, SEED_LIST_SIZE):
-        total_weight += view_struct(address, SEED_LIST).weight
-    entries_per_weight = min(budget, MAX_ENTRY_BUDGET) / total_weight
-    for address in range(lists, lists_end, SEED_LIST_SIZE):
-        seed_list = view_struct(address, SEED_LIST)
-        index, shard = to_int64(seed_list.index), view_struct(seed_list.part, PART).shard
-        seed_list.length = max(MIN_PREFIX_LENGTH, int(seed_list.weight * entries_per_weight + _ROUNDING_OFFSET))
-        seed_list.row = locate_row(seed_list.part, index) if shard == LOCAL else find_hot_row(context.hot_table, index)
-        if seed_list.row == 0:
-            query = view_struct(append_query(context.outbox, shard, LIST_QUERY_SIZE), LIST_QUERY)
-            query.index, query.length = index, seed_list.length
-
-
-@compile_helper
-def _plan_cluster_reads(context_address: int, request_address: int) -> None:
-    context, request = view_struct(context_address, CONTEXT), view_struct(request_address, REQUEST)
-    codes = request.profile if load_u32(request.profile) != NO_INDEX else request.request_profile
-    request.codes = request.cluster_list = request.second_cluster_list = 0
-    if request.sources & U2U2I and codes != 0 and load_u32(codes) != NO_INDEX:
-        table, second_code = get_table(context.tables, CLUSTER_LISTS), load_u32(codes + CODES_SIZE - 4)
-        if second_code != NO_INDEX:
-            request.second_cluster_list = locate_row(find_part(table, second_code), second_code)
-        request.codes, request.cluster_list = codes, locate_row(find_part(table, load_u32(codes)), load_u32(codes))
-        for shard in range(context.shard_count):
-            query = append_queue_query(context.outbox, shard)
-            copy_bytes(query, codes, CODES_SIZE)
-            store_u16(query + CODES_SIZE, request.user_hash)
+def _plan_item_lookups(context: Context, request: RequestState) -> None:
+    item_id = request.listed_ids
+    for _ in range(len(request.listed_keys)):
+        shard, size = get_shard(hash_id(item_id), context.graph.shard_count), get_encoded_size(item_id)
+        if shard != context.graph.shard:
+            copy_id(append_query(context.outbox, shard, FIND_NODES, ITEM_IDS, size), item_id)
+        item_id = item_id[size:]
 
 
 @compile_entry
-def plan_list_reads(
-    context_address: int, requests: int, request_count: int, reply_cursors: int, lists: int, with_trending: bool
-) -> None:
-    """Read the profiles from the replies, and write each request's SEED_LIST records from `lists` on."""
-    context = view_struct(context_address, CONTEXT)
-    reset_outbox(context_address, READ_LISTS, ITEM_LISTS, with_trending)
-    cursors = view_array(reply_cursors, np.int64)
-    addresses = range(requests, requests + REQUEST_SIZE * request_count, REQUEST_SIZE)
-    for address in addresses:
-        request = view_struct(address, REQUEST)
-        shard = _get_shard(request.user_hash, context.shard_count)
-        request.profile, request.lists = cursors[shard], lists
-        seen_items = locate_seen_items(request.profile)
-        cursors[shard] = seen_items + view_struct(seen_items, LIVE_LIST).byte_count
-        for profile in (request.request_profile, request.profile):
-            if profile != 0 and request.sources & U2I2I:
-                lists = _add_seeds(context_address, profile, lists)
-        request.lists_end = lists
-    for row, address in enumerate(addresses):
-        if row % _PREFETCHED_REQUESTS == 0:
-            last_request = view_struct(
-                requests + REQUEST_SIZE * (min(row + _PREFETCHED_REQUESTS, request_count) - 1), REQUEST
-            )
-            prefetch_pointers(view_struct(address, REQUEST).lists, last_request.lists_end, SEED_LIST_SIZE, 0)
-        _route_seeds(context_address, address)
-    for address in addresses:
-        _plan_cluster_reads(context_address, address)
+def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
+    """Read the requests of `message`, and find their users. Return the number of item IDs that other shards hold."""
+    if not HEADER_SIZE + ROW_PADDING <= len(message) <= MAX_MESSAGE_SIZE or view_message_header(message, 0).count > len(
+        batch.requests
+    ):
+        raise ValueError("the size or the count is out of range")
+    batch.request_count, data = view_message_header(message, 0).count, message[HEADER_SIZE:]
+    user_ids, listed_keys = context.user_ids, batch.listed_keys
+    reset_outbox(context.outbox)
+    for row in range(batch.request_count):
+        request, lengths = batch.requests[row], view_list_lengths(data, OPTIONS_SIZE)
+        request.options, request.profile, data = view_options(data, 0), batch.profiles[row], data[REQUEST_HEADER_SIZE:]
+        if (
+            not 1 <= request.options.count <= MAX_COUNT
+            or lengths.seed_count > MAX_SEED_ITEMS
+            or lengths.excluded_count > MAX_EXCLUDE_ITEMS
+        ):
+            raise ValueError("a request exceeds a limit")
+        listed_count = lengths.seed_count + lengths.excluded_count
+        size, user_id_size = measure_ids(data, 1 + listed_count), copy_id(user_ids, data)
+        request.listed_ids, request.listed_keys = data[user_id_size:], listed_keys[:listed_count]
+        request.listed_seed_count = lengths.seed_count
+        data, user_ids, listed_keys = data[size:], user_ids[user_id_size:], listed_keys[listed_count:]
+        if not context.graph.item_ids.is_replicated:
+            _plan_item_lookups(context, request)
+    user_ids = context.user_ids
+    for start in range(0, batch.request_count, len(context.lookups)):
+        lookups = context.lookups[: batch.request_count - start]
+        user_ids = user_ids[find_profiles(context.graph, context.live, user_ids, lookups, batch.profiles[start:]) :]
+    batch.peer_new_ids = message[:0]
+    return context.outbox.query_count
+
+
+@compile_helper
+def _resolve_item(context: Context, batch: Batch, lookup: Lookup) -> tuple[int, int]:
+    """Return a listed item's key and cluster code."""
+    graph, key, code = context.graph, lookup.index, get_code(lookup.codes, ITEM_CODE_COLUMN)
+    shard = get_shard(lookup.id_hash, graph.shard_count)
+    if not graph.item_ids.is_replicated and shard != graph.shard:
+        node = as_nodes(take_reply_bytes(batch, shard, _NODE_SIZE))[0]
+        key, code = node.index, node.code
+    return find_new_key(context.live.items, lookup.encoded_id) if key == NO_INDEX else key, code
+
+
+@compile_helper
+def _resolve_listed_items(context: Context, batch: Batch, request: RequestState, seeds: Array[Seed]) -> int:
+    """Fill `listed_keys`. Write the distinct seed items that the version knows to `seeds`, and return their number."""
+    item_ids, keys, seed_count = request.listed_ids, request.listed_keys, 0
+    for start in range(0, len(keys), len(context.lookups)):
+        lookups = context.lookups[: len(keys) - start]
+        item_ids = item_ids[find_nodes(context.graph.item_ids, item_ids, lookups) :]
+        for row in range(start, start + len(lookups)):
+            keys[row], code = _resolve_item(context, batch, lookups[row - start])
+            is_seed = row < request.listed_seed_count and keys[row] < context.graph.item_ids.row_count
+            for earlier_row in range(row if is_seed else 0):
+                is_seed &= keys[earlier_row] != keys[row]
+            if is_seed:
+                seed, seed_count = seeds[seed_count], seed_count + 1
+                seed.key, seed.weight, seed.time_ms = keys[row], _LISTED_SEED_WEIGHT, context.live.clock.now_ms
+                request.cluster = code if request.cluster == NO_INDEX else request.cluster
+    return seed_count
+
+
+@compile_helper
+def _locate_lists(context: Context, seeds: Array[Seed]) -> None:
+    """Set the rows of the seeds whose lists this server holds, and request the others."""
+    graph = context.graph
+    for row in range(len(seeds)):
+        seed = seeds[row]
+        part = find_part(graph.item_lists, seed.key)
+        if part.shard == LOCAL:
+            seed.row = get_row(part, seed.key)
+            continue
+        seed.row = get_hot_row(find_part(graph.hot_lists, seed.key), seed.key) if graph.has_hot_lists else part.data
+        if len(seed.row) == 0:
+            as_uint32(append_query(context.outbox, part.shard, READ_LISTS, ITEM_LISTS, 4))[0] = seed.key
+
+
+@compile_inline
+def _prefetch_offsets(context: Context, seeds: Array[Seed]) -> None:
+    graph = context.graph
+    for row in range(len(seeds)):
+        key = seeds[row].key
+        part = find_part(graph.item_lists, key)
+        if part.shard == LOCAL:
+            prefetch_offset(part, key)
+        elif graph.has_hot_lists:
+            part = find_part(graph.hot_lists, key)
+            prefetch_element(part.ranks, (key - part.first_index) >> 5)
 
 
 @compile_entry
-def plan_id_reads(context_address: int, results: int, results_end: int) -> None:
-    """Request the IDs of the results without a text."""
-    context = view_struct(context_address, CONTEXT)
-    reset_outbox(context_address, READ_IDS, ITEM_IDS, False)
-    for address in range(results, results_end, RESULT_SIZE):
-        result = view_struct(address, RESULT)
-        if result.text < 0:
-            store_u32(append_query(context.outbox, ~result.text, 4), result.key)
+def plan_list_reads(context: Context, batch: Batch) -> int:
+    """Choose each request's cluster and seeds. Return the number of lists that other shards hold."""
+    free_seeds = batch.seeds
+    reset_outbox(context.outbox)
+    for row in range(batch.request_count + 1):
+        if row < batch.request_count:
+            request, seed_count = batch.requests[row], 0
+            request.cluster = get_home_cluster(context.live, request.profile)
+            if request.options.sources & U2I2I:
+                seed_count = select_seeds(context.seed_selector, context.live, request.profile, free_seeds)
+            seed_count += _resolve_listed_items(context, batch, request, free_seeds[seed_count:])
+            request.seeds = free_seeds[: seed_count if request.options.sources & U2I2I else 0]
+            free_seeds = free_seeds[len(request.seeds) :]
+            _prefetch_offsets(context, request.seeds)
+        if row > 0:
+            _locate_lists(context, batch.requests[row - 1].seeds)
+    return context.outbox.query_count
+
+
+@compile_helper
+def attach_remote_lists(context: Context, batch: Batch, seeds: Array[Seed]) -> None:
+    table = context.graph.item_lists
+    for row in range(len(seeds)):
+        if len(seeds[row].row) == 0:
+            shard = find_part(table, seeds[row].key).shard
+            length = view_list_header(take_reply_bytes(batch, shard, 0), 0).length
+            seeds[row].row = take_reply_bytes(batch, shard, get_entry_offset(length, table.index_bits))

@@ -7,14 +7,15 @@ from coengage.core.errors import InvalidInputError
 from coengage.events.schema import MAX_ID_BYTES
 
 U2I2I, U2U2I, FALLBACK = 1, 2, 4
-ALL_SOURCES = U2I2I | U2U2I | FALLBACK
 SOURCE_BITS = {"u2i2i": U2I2I, "u2u2i": U2U2I, "fallback": FALLBACK}
+ALL_SOURCES = sum(SOURCE_BITS.values())
 
 DEFAULT_COUNT = 200
 MAX_COUNT = 1000
 MAX_SEED_ITEMS = 256
 MAX_EXCLUDE_ITEMS = 4096
 MAX_BATCH_SIZE = 512
+MAX_LISTED_ITEMS = MAX_SEED_ITEMS + MAX_EXCLUDE_ITEMS
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:

@@ -4,29 +4,28 @@ from typing import Any
 
 import numpy as np
 
-from coengage.index.tables import get_cell_text
-from coengage.index.texts import COPY_SIZE, ESCAPE_FLAG, TEXT_HEADER_SIZE, copy_text, get_text_size, needs_escape
-from coengage.jit.intrinsics import (
-    compile_entry,
-    compile_helper,
-    compile_inline,
-    copy_bytes,
-    is_likely,
-    load_u8,
-    load_u16,
-    prefetch_pointers,
-    store_i64,
-    store_u8,
-    store_u16,
-    to_int64,
-    view_array,
-    view_struct,
+from coengage.index.encoded_ids import (
+    COPY_SIZE,
+    ESCAPE_FLAG,
+    ID_HEADER_SIZE,
+    copy_id,
+    get_encoded_size,
+    measure_ids,
+    needs_escape,
 )
-from coengage.jit.memory import define_struct
-from coengage.jit.vectors import LANE_COUNT, define_record_store, load_fourths, scale_lanes
-from coengage.retrieval.planning import REQUEST, REQUEST_SIZE
-from coengage.retrieval.requests import ALL_SOURCES, Envelope
-from coengage.retrieval.selection import RESULT, RESULT_SIZE, SOURCE_BIT_COUNT
+from coengage.index.formats import ITEM_IDS
+from coengage.index.tables import LOCAL, find_part, get_cell, get_cell_id
+from coengage.jit.arrays import as_int64, as_uint16, as_uint32, copy_elements, get_array_address, prefetch_element
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, is_likely
+from coengage.jit.types import Array, Bytes, Int32, Struct
+from coengage.jit.vectors import LANE_COUNT, define_record_store, load_vector, scale_lanes
+from coengage.retrieval.context import Batch, Context, RequestState
+from coengage.retrieval.graph_reads import Span
+from coengage.retrieval.live.items import get_new_id
+from coengage.retrieval.messages import READ_IDS, append_query, reset_outbox
+from coengage.retrieval.planning import take_reply_bytes
+from coengage.retrieval.requests import ALL_SOURCES, MAX_COUNT, Envelope
+from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
 
 
 def _pack(text: str) -> int:
@@ -34,22 +33,27 @@ def _pack(text: str) -> int:
 
 
 _SCORE_SIZE, _store_scores = 9, define_record_store(b",0.000000", (3, 3, 3, 0, 1, 2, 4, 5, 6))
-_SOURCE_SIZE, _store_sources = 2, define_record_store(b",0", (3, 0))
 _ITEM_START, _ESCAPE_START = _pack(',"'), _pack("\\u00")
 _QUOTE, _OPEN_BRACKET, _ZERO = map(ord, '"[0')
-_HEX_DIGITS = np.array([_pack(f"{number:02x}") for number in range(128)], np.uint16)
+_HEX_DIGITS = np.array([_pack(f"{number:02x}") for number in range(128)])
+_SOURCE_TEXTS = np.array([_pack(f",{mask}") for mask in range(ALL_SOURCES + 1)], np.uint32)
+_SOURCE_SIZES = np.array([len(f",{mask}") for mask in range(ALL_SOURCES + 1)])
 _HTTP_HEAD, _HEAD_END, _BODY_START, _DEGRADED_BODY_START, _SCORES_KEY, _SOURCES_KEY, _BODY_END = range(7)
 _FRAGMENT_SIZE = 512
 _MAX_LENGTH_DIGITS = 10
 _LONG_RESULT_BYTES = 2 * COPY_SIZE + 11  # From this much JSON per result, the IDs' cells cross cache lines.
 
 
-# The responses of one call go from `output` to `end`. `vectors` gets the address and size of each.
-WRITER = define_struct("fragments", "output", "vectors", "end", "response_count", "degraded_count", "has_long_ids")
+class ResponseWriter(Struct):
+    fragments: Bytes
+    output: Bytes
+    vectors: Array[int]  # Receives the address and the size of each response.
+    cells: Array[Span]  # Scratch for the IDs of two requests.
+    has_long_ids: bool
 
 
 def encode_fragments(envelope: Envelope) -> bytes:
-    """Return the constant pieces of a response, as texts at multiples of _FRAGMENT_SIZE."""
+    """Return the constant pieces of a response, each after its 16-bit length, at multiples of _FRAGMENT_SIZE."""
     start = f'{{"version":{envelope.version},"stale":{str(envelope.stale).lower()},"pool_degraded":%s,"items":['
     fragments = [
         envelope.http_head,
@@ -66,50 +70,44 @@ def encode_fragments(envelope: Envelope) -> bytes:
 
 
 @compile_inline
-def _write_fragment(target: int, text: int) -> int:
-    copy_bytes(target, text + TEXT_HEADER_SIZE, load_u16(text))
-    return target + load_u16(text)
+def _get_fragment(fragments: Bytes, number: int) -> Bytes:
+    fragment = fragments[_FRAGMENT_SIZE * number :]
+    return fragment[2 : 2 + as_uint16(fragment)[0]]
+
+
+@compile_inline
+def _write_bytes(target: Bytes, source: Bytes) -> Bytes:
+    """This and the following kernels return the rest of `target`."""
+    copy_elements(target, source, len(source))
+    return target[len(source) :]
 
 
 @compile_helper
-def _write_escaped(target: int, text: int) -> int:
-    for address in range(text + TEXT_HEADER_SIZE, text + get_text_size(text)):
-        byte = load_u8(address)
-        if needs_escape(byte):
-            store_i64(target, _ESCAPE_START | (to_int64(_HEX_DIGITS[byte]) << 32))
-            target += 6
-        else:
-            store_u8(target, byte)
-            target += 1
+def _write_long_id(target: Bytes, cell: Bytes) -> Bytes:
+    """Write the ID, escaped if necessary, after ID_HEADER_SIZE bytes."""
+    encoded_id = get_cell_id(cell)
+    if as_uint16(encoded_id)[0] < ESCAPE_FLAG:
+        return target[copy_id(target, encoded_id) :]
+    target = target[ID_HEADER_SIZE:]
+    for index in range(ID_HEADER_SIZE, get_encoded_size(encoded_id)):
+        byte = encoded_id[index]
+        as_int64(target)[0] = _ESCAPE_START | _HEX_DIGITS[byte] << 32 if needs_escape(byte) else byte
+        target = target[6 if needs_escape(byte) else 1 :]
     return target
 
 
 @compile_inline
-def _close_array(bracket: int, end: int, next_fragment: int) -> int:
-    """Elements start with a comma. Replace the first one, which overwrote `bracket`."""
-    store_u8(bracket, _OPEN_BRACKET)
-    return _write_fragment(max(end, bracket + 1), next_fragment)
-
-
-@compile_helper
-def _write_long_id(start: int, cell: int) -> int:
-    text = get_cell_text(cell)
-    return copy_text(start, text) if load_u16(text) < ESCAPE_FLAG else _write_escaped(start + TEXT_HEADER_SIZE, text)
-
-
-@compile_inline
-def _write_ids(target: int, results: int, results_end: int) -> int:
-    for address in range(results, results_end, RESULT_SIZE):
-        cell, start = view_struct(address, RESULT).text, target
-        length = load_u16(cell)
-        if is_likely((length > 0) & (length <= COPY_SIZE - TEXT_HEADER_SIZE)):
-            copy_bytes(start, cell, COPY_SIZE)
-            target += TEXT_HEADER_SIZE + length
+def _write_ids(target: Bytes, cells: Array[Span]) -> Bytes:
+    for row in range(len(cells)):
+        cell, start = cells[row].data, target
+        length = as_uint16(cell)[0]
+        if is_likely((length > 0) & (length <= COPY_SIZE - ID_HEADER_SIZE)):
+            copy_elements(start, cell, COPY_SIZE)
+            target = target[ID_HEADER_SIZE + length :]
         else:
             target = _write_long_id(start, cell)
-        store_u16(start, _ITEM_START)  # The comma and the opening quote replace the text's header.
-        store_u8(target, _QUOTE)
-        target += 1
+        as_uint16(start)[0], target[0] = _ITEM_START, _QUOTE  # The comma and the opening quote replace the header.
+        target = target[1:]
     return target
 
 
@@ -120,82 +118,117 @@ def _split_digits(numbers: Any) -> Any:
     return hundreds * (1 - (10 << 8)) + tens * ((1 << 8) - (10 << 16)) + numbers * (1 << 16)
 
 
-@compile_helper
-def _write_arrays(target: int, results: int, results_end: int, fragments: int) -> int:
-    count, bracket = (results_end - results) // RESULT_SIZE, target - 1
-    end = _write_ids(bracket, results, results_end)
-    bracket = _close_array(bracket, end, fragments + _FRAGMENT_SIZE * _SCORES_KEY) - 1
+@compile_inline
+def _write_scores(target: Bytes, values: Array[Int32], count: int) -> Bytes:
     for row in range(0, count, LANE_COUNT):
-        scores = load_fourths(results + RESULT_SIZE * row) >> SOURCE_BIT_COUNT
+        scores = load_vector(values, row) >> SOURCE_BIT_COUNT
         thousands = scale_lanes(scores * 2 + 1, 1 / 2000)
-        _store_scores(bracket + _SCORE_SIZE * row, _split_digits(thousands), _split_digits(scores - thousands * 1000))
-    bracket = _close_array(bracket, bracket + _SCORE_SIZE * count, fragments + _FRAGMENT_SIZE * _SOURCES_KEY) - 1
-    for row in range(0, count, LANE_COUNT):
-        sources = load_fourths(results + RESULT_SIZE * row) & ALL_SOURCES
-        _store_sources(bracket + _SOURCE_SIZE * row, sources, sources)
-    return _close_array(bracket, bracket + _SOURCE_SIZE * count, fragments + _FRAGMENT_SIZE * _BODY_END)
-
-
-@compile_helper
-def _prepend_http_head(body: int, body_length: int, fragments: int) -> int:
-    start = body - load_u16(fragments + _FRAGMENT_SIZE * _HEAD_END)
-    _write_fragment(start, fragments + _FRAGMENT_SIZE * _HEAD_END)
-    while body_length > 0:
-        start -= 1
-        store_u8(start, _ZERO + body_length % 10)
-        body_length //= 10
-    start -= load_u16(fragments + _FRAGMENT_SIZE * _HTTP_HEAD)
-    _write_fragment(start, fragments + _FRAGMENT_SIZE * _HTTP_HEAD)
-    return start
-
-
-@compile_entry
-def attach_remote_ids(reply_cursors: int, results: int, results_end: int) -> None:
-    """Point the results at their texts in the replies to `plan_id_reads`."""
-    cursors = view_array(reply_cursors, np.int64)
-    for address in range(results, results_end, RESULT_SIZE):
-        result = view_struct(address, RESULT)
-        if result.text < 0:
-            shard = ~result.text
-            result.text = cursors[shard]
-            cursors[shard] += get_text_size(result.text)
+        _store_scores(target, _SCORE_SIZE * row, _split_digits(thousands), _split_digits(scores - thousands * 1000))
+    return target[_SCORE_SIZE * count :]
 
 
 @compile_inline
-def reset_writer(writer_address: int) -> None:
-    writer = view_struct(writer_address, WRITER)
-    writer.end, writer.response_count, writer.degraded_count = writer.output, 0, 0
+def _write_sources(target: Bytes, values: Array[Int32], count: int) -> Bytes:
+    for row in range(count):
+        mask = values[row] & ALL_SOURCES
+        as_uint32(target)[0] = _SOURCE_TEXTS[mask]
+        target = target[_SOURCE_SIZES[mask] :]
+    return target
+
+
+@compile_inline
+def _open_array(target: Bytes, fragment: Bytes) -> Bytes:
+    """Write `fragment` up to its bracket. Elements start with a comma, and `_close_array` replaces the first one."""
+    return _write_bytes(target, fragment[: len(fragment) - 1])
+
+
+@compile_inline
+def _close_array(start: Bytes, end: Bytes) -> Bytes:
+    start[0] = _OPEN_BRACKET
+    return start[max(len(start) - len(end), 1) :]
 
 
 @compile_helper
-def prefetch_ids(writer_address: int, request_address: int) -> None:
-    request = view_struct(request_address, REQUEST)
-    prefetch_pointers(request.results, request.results_end, RESULT_SIZE, 0)
-    if view_struct(writer_address, WRITER).has_long_ids:
-        prefetch_pointers(request.results, request.results_end, RESULT_SIZE, 2 * COPY_SIZE)
+def _write_body(target: Bytes, fragments: Bytes, request: RequestState, cells: Array[Span]) -> Bytes:
+    values, count = request.result_values, request.result_count
+    start = _open_array(target, _get_fragment(fragments, _DEGRADED_BODY_START if request.is_degraded else _BODY_START))
+    start = _open_array(_close_array(start, _write_ids(start, cells[:count])), _get_fragment(fragments, _SCORES_KEY))
+    start = _open_array(
+        _close_array(start, _write_scores(start, values, count)), _get_fragment(fragments, _SOURCES_KEY)
+    )
+    return _write_bytes(_close_array(start, _write_sources(start, values, count)), _get_fragment(fragments, _BODY_END))
 
 
 @compile_helper
-def write_response(writer_address: int, request_address: int) -> None:
-    writer, request = view_struct(writer_address, WRITER), view_struct(request_address, REQUEST)
-    fragments, vector = writer.fragments, view_array(writer.vectors + 16 * writer.response_count, np.int64)
-    head_length = load_u16(fragments + _FRAGMENT_SIZE * _HTTP_HEAD)
-    body = writer.end + head_length + _MAX_LENGTH_DIGITS + 4
-    body_start = fragments + _FRAGMENT_SIZE * (_DEGRADED_BODY_START if request.is_degraded else _BODY_START)
-    writer.end = end = _write_arrays(_write_fragment(body, body_start), request.results, request.results_end, fragments)
-    writer.has_long_ids = end - body > (request.results_end - request.results) // RESULT_SIZE * _LONG_RESULT_BYTES
-    vector[0] = _prepend_http_head(body, end - body, fragments) if head_length != 0 else body
-    vector[1] = end - vector[0]
-    writer.response_count += 1
-    writer.degraded_count += request.is_degraded
+def _prepend_http_head(writer: ResponseWriter, body_start: int, body_length: int) -> int:
+    """Return the start of the response in the output."""
+    head, head_end = _get_fragment(writer.fragments, _HTTP_HEAD), _get_fragment(writer.fragments, _HEAD_END)
+    start = body_start - len(head_end)
+    _write_bytes(writer.output[start:], head_end)
+    while body_length > 0:
+        start -= 1
+        writer.output[start], body_length = _ZERO + body_length % 10, body_length // 10
+    _write_bytes(writer.output[start - len(head) :], head)
+    return start - len(head)
 
 
 @compile_entry
-def write_responses(writer: int, requests: int, start: int, end: int) -> None:
-    """Write the responses of the ranked requests from row `start` to `end`."""
-    reset_writer(writer)
-    for row in range(start, end + 1):
-        if row < end:
-            prefetch_ids(writer, requests + REQUEST_SIZE * row)
-        if row > start:
-            write_response(writer, requests + REQUEST_SIZE * (row - 1))
+def plan_id_reads(context: Context, batch: Batch) -> int:
+    """Request the results' IDs that other shards hold, and return their number."""
+    table = context.graph.item_ids
+    reset_outbox(context.outbox)
+    for number in range(batch.request_count):
+        keys = batch.requests[number].result_keys
+        for row in range(batch.requests[number].result_count):
+            shard = find_part(table, keys[row]).shard if keys[row] < table.row_count else LOCAL
+            if shard != LOCAL:
+                as_uint32(append_query(context.outbox, shard, READ_IDS, ITEM_IDS, 4))[0] = keys[row]
+    return context.outbox.query_count
+
+
+@compile_helper
+def _find_new_id(context: Context, batch: Batch, key: int) -> Bytes:
+    encoded_id = batch.peer_new_ids
+    if len(encoded_id) == 0:
+        return get_new_id(context.live.items, key)
+    batch.peer_new_ids = encoded_id[measure_ids(encoded_id, 1) :]
+    return encoded_id
+
+
+@compile_helper
+def _locate_ids(context: Context, batch: Batch, request: RequestState, cells: Array[Span], are_long: bool) -> None:
+    table, keys, count = context.graph.item_ids, request.result_keys, request.result_count
+    for row in range(count):
+        if not is_likely(keys[row] < table.row_count):
+            cells[row].data = _find_new_id(context, batch, keys[row])
+            continue
+        part = find_part(table, keys[row])
+        if is_likely(part.shard == LOCAL):
+            cells[row].data = get_cell(part, keys[row])
+        else:
+            cells[row].data = take_reply_bytes(
+                batch, part.shard, get_encoded_size(take_reply_bytes(batch, part.shard, 0))
+            )
+    for row in range(count):
+        prefetch_element(cells[row].data, 0)
+    for row in range(count if are_long else 0):
+        prefetch_element(cells[row].data, 2 * COPY_SIZE)
+
+
+@compile_entry
+def write_responses(context: Context, batch: Batch, writer: ResponseWriter) -> int:
+    """Return the number of degraded responses. Each is written while the next one's IDs are loaded into the cache."""
+    head_size, end, degraded_count = len(_get_fragment(writer.fragments, _HTTP_HEAD)), 0, 0
+    cells, next_cells = writer.cells[:MAX_COUNT], writer.cells[MAX_COUNT:]
+    for row in range(-1, batch.request_count):
+        if row + 1 < batch.request_count:
+            _locate_ids(context, batch, batch.requests[row + 1], next_cells, writer.has_long_ids)
+        if row >= 0:
+            request, body_start = batch.requests[row], end + head_size + _MAX_LENGTH_DIGITS + 4
+            end = len(writer.output) - len(_write_body(writer.output[body_start:], writer.fragments, request, cells))
+            writer.has_long_ids = end - body_start > request.result_count * _LONG_RESULT_BYTES
+            start = _prepend_http_head(writer, body_start, end - body_start) if head_size != 0 else body_start
+            writer.vectors[2 * row], writer.vectors[2 * row + 1] = get_array_address(writer.output[start:]), end - start
+            degraded_count += request.is_degraded
+        cells, next_cells = next_cells, cells
+    return degraded_count

@@ -1,11 +1,21 @@
-"""Requests as records of fixed size, which a socket kernel can fill."""
+"""Encodes requests into one RANK_REQUESTS message per shard of their users.
+
+A request in a message is RequestOptions, ListLengths, and the encoded IDs of its user, seed items and excluded items.
+"""
+
+from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coengage.events.schema import MAX_ID_BYTES
-from coengage.jit.arrays import define_view
+from coengage.index.encoded_ids import ID_HEADER_SIZE, MAX_ENCODED_SIZE, copy_id, hash_id, write_id
+from coengage.index.formats import ROW_PADDING
+from coengage.jit.arrays import as_uint16, copy_elements, define_view
+from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, get_dtype, get_size
-from coengage.retrieval.requests import Request
+from coengage.retrieval.messages import MAX_MESSAGE_SIZE, RANK_REQUESTS, Outbox, append_query, get_shard, reset_outbox
+from coengage.retrieval.requests import MAX_LISTED_ITEMS, Request
 
 
 class RequestOptions(Struct):
@@ -16,6 +26,11 @@ class RequestOptions(Struct):
     exclude_seen: bool
 
 
+class ListLengths(Struct):
+    seed_count: UInt16
+    excluded_count: UInt16
+
+
 class PackedIds(Struct):
     """Each ID of a list is a 16-bit length and that many bytes. The user's ID follows this struct."""
 
@@ -24,13 +39,27 @@ class PackedIds(Struct):
     user_id_length: UInt16
 
 
+class Router(Struct):
+    own_shard: int
+    outbox: Outbox
+    shards: Array[UInt8]  # Of each routed request.
+    encoded_user_id: Bytes
+
+
 OPTIONS_SIZE = get_size(RequestOptions)
+REQUEST_HEADER_SIZE = OPTIONS_SIZE + get_size(ListLengths)
 USER_ID_OFFSET = OPTIONS_SIZE + get_size(PackedIds)
 # A request as a record of fixed size, which a socket kernel can fill.
 PACKED_REQUEST = np.dtype(
     [*get_dtype(RequestOptions).descr, *get_dtype(PackedIds).descr, ("user_id", f"S{MAX_ID_BYTES}")]
 )
-view_options, view_packed_ids = define_view(RequestOptions), define_view(PackedIds)
+_MAX_REQUEST_SIZE = REQUEST_HEADER_SIZE + MAX_ENCODED_SIZE * (1 + MAX_LISTED_ITEMS)
+assert 2 * _MAX_REQUEST_SIZE < MAX_MESSAGE_SIZE
+view_options, view_list_lengths, view_packed_ids = (
+    define_view(RequestOptions),
+    define_view(ListLengths),
+    define_view(PackedIds),
+)
 
 
 def pack_request(request: Request, buffers: list[Bytes]) -> tuple[object, ...]:
@@ -42,3 +71,47 @@ def pack_request(request: Request, buffers: list[Bytes]) -> tuple[object, ...]:
         spans.append(buffers[-1].span if ids else (0, 0))
     options = [getattr(request, name) for name in RequestOptions.__annotations__]
     return *options, *spans, len(request.user_id), request.user_id
+
+
+def pack_requests(requests: Sequence[bytes | Request], buffers: list[Bytes]) -> NDArray[np.void]:
+    """Validate `requests`, of which `bytes` are user IDs with default options."""
+    records, default_fields = [], pack_request(Request(), buffers)[:-2]
+    for value in requests:
+        if isinstance(value, bytes) and len(value) <= MAX_ID_BYTES:
+            records.append((*default_fields, len(value), value))
+            continue
+        request = value if isinstance(value, Request) else Request(value)
+        request.validate()
+        records.append(pack_request(request, buffers))
+    return np.array(records, PACKED_REQUEST)
+
+
+@compile_helper
+def _encode_list(target: Bytes, packed_ids: Bytes) -> int:
+    """Return the number of IDs."""
+    count, start = 0, 0
+    while start < len(packed_ids):
+        length = as_uint16(packed_ids[start:])[0]
+        count, start = count + 1, start + write_id(target[start:], packed_ids[start + ID_HEADER_SIZE :][:length])
+    return count
+
+
+@compile_entry
+def route_requests(router: Router, records: Bytes, record_size: int, start: int) -> int:
+    """Encode the records from row `start` on, each of which begins with a PACKED_REQUEST. Return how many fit."""
+    outbox, count = router.outbox, min(len(records) // record_size - start, len(router.shards))
+    reset_outbox(outbox)
+    for row in range(count):
+        record = records[record_size * (start + row) :]
+        ids, user_id = view_packed_ids(record, OPTIONS_SIZE), router.encoded_user_id
+        size = REQUEST_HEADER_SIZE + write_id(user_id, record[USER_ID_OFFSET:][: min(ids.user_id_length, MAX_ID_BYTES)])
+        shard = get_shard(hash_id(user_id), len(outbox.sizes)) if ids.user_id_length else router.own_shard
+        target = append_query(outbox, shard, RANK_REQUESTS, 0, size + len(ids.seed_items) + len(ids.exclude_items))
+        copy_elements(target, record, OPTIONS_SIZE)
+        copy_id(target[REQUEST_HEADER_SIZE:], user_id)
+        lengths, router.shards[row] = view_list_lengths(target, OPTIONS_SIZE), shard
+        lengths.seed_count = _encode_list(target[size:], ids.seed_items)
+        lengths.excluded_count = _encode_list(target[size + len(ids.seed_items) :], ids.exclude_items)
+        if outbox.sizes[shard] + _MAX_REQUEST_SIZE + ROW_PADDING > MAX_MESSAGE_SIZE:
+            return row + 1
+    return count

@@ -1,43 +1,44 @@
-"""One (version, shard): answers peers, and reads rows from whichever shards hold them."""
+"""One server's part of a version: answers peers' reads, and reads rows from whichever shards hold them."""
 
 import itertools
 import mmap
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Buffer, Rows
-from coengage.core.slots import SLOT_COUNT, get_shard_slots
-from coengage.index.formats import ENTRY_SIZE, ITEM_IDS, MAX_ROW_LENGTH, ROW_HEADER_SIZE, TABLE_NAMES, decode_row
+from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import MAX_ID_BYTES
+from coengage.index.encoded_ids import decode_ids, encode_ids
+from coengage.index.formats import ITEM_IDS, TABLE_NAMES
+from coengage.index.lists import decode_list, get_list_size
 from coengage.index.shard_files import ShardFiles
-from coengage.index.tables import LOOKUP_BLOCK_SIZE, LOOKUP_SIZE, create_hot_table, create_tables
-from coengage.index.texts import decode_texts, encode_texts
-from coengage.jit.intrinsics import get_address
-from coengage.jit.memory import Allocator, fill_struct, map_huge_pages, touch_resident_pages
-from coengage.retrieval.context import CONTEXT
-from coengage.retrieval.live_state import LiveState
+from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
+from coengage.jit.memory import allocate_array, map_huge_pages, touch_resident_pages
+from coengage.jit.types import Array, UInt8, get_dtype
+from coengage.retrieval.graph import create_graph
+from coengage.retrieval.graph_reads import READ_BLOCK_LENGTH, GraphReader, Span, answer_read
+from coengage.retrieval.live.state import DEFAULT_LIVE_BYTES, map_live_state
 from coengage.retrieval.messages import (
     FIND_NODES,
-    LIST_QUERY,
-    MALFORMED,
-    NODE,
-    OVERRUN,
+    READ_DEGREES,
     READ_IDS,
     READ_LISTS,
     Exchange,
+    Node,
     encode_message,
     exchange_with_peers,
 )
-from coengage.retrieval.profiles import SEED_TABLE_LENGTH
-from coengage.retrieval.shard_reads import DRAFT_CAPACITY, OUTPUT_CAPACITY, answer_message
+from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
 
 WeightedIndexes = tuple[NDArray[np.uint32], NDArray[np.float64]]
-_MAX_LOOKUP_COUNT = 1 << 16  # IDs per round.
+# A batch of responses whose IDs are the longest, with each byte escaped as six. Replies are smaller.
+_OUTPUT_CAPACITY = MAX_BATCH_SIZE * (MAX_COUNT + 1) * (6 * MAX_ID_BYTES + 32)
+_MAX_QUERY_COUNT = 16_000  # Per message, so that the longest IDs fit.
 
 
 class Shard:
@@ -46,112 +47,102 @@ class Shard:
         manifest: Manifest,
         number: int,
         files_path: Path,
-        live_path: Path | None,
-        pool_window: float,
-        live_bytes: int,
+        live_path: Path | None = None,
+        *,
+        pool_window: float = 900.0,
+        live_bytes: int = DEFAULT_LIVE_BYTES,
     ) -> None:
+        """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
         self.manifest, self.number = manifest, number
-        self.slots = get_shard_slots(number, manifest.shard_count)
         self.files = ShardFiles(manifest, number, files_path)
-        self.live_state = LiveState(self.files, number, self.slots, live_path, pool_window, live_bytes)
-        self.allocator = Allocator()
-        self.context = fill_struct(
-            CONTEXT,
-            shard_count=manifest.shard_count,
-            item_count=manifest.item_count,
-            tables=create_tables(self.files, number, self.allocator),
-            hot_table=create_hot_table(self.files, self.allocator),
-            popular=self.allocator.pin(self.files.common["popular"]),
-            live_state=self.live_state.address,
-            lookups=self.allocator.allocate(LOOKUP_SIZE * LOOKUP_BLOCK_SIZE),
-            drafts=self.allocator.allocate(DRAFT_CAPACITY),
-            seed_positions=self.allocator.allocate(2 * SEED_TABLE_LENGTH),
+        self.graph = create_graph(self.files, number, manifest.shard_count)
+        self.live, self._live_regions = map_live_state(self.files, number, live_path, pool_window, live_bytes)
+        self.output = map_huge_pages(_OUTPUT_CAPACITY)
+        self.reader = GraphReader(
+            graph=self.graph,
+            live=self.live,
+            lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
+            spans=allocate_array(Span, READ_BLOCK_LENGTH),
+            output=Array(UInt8, self.output),
         )
-        self.context_address = self.context.ctypes.data
-        self.output = map_huge_pages(OUTPUT_CAPACITY)
-        self.output_address = self.allocator.pin(np.frombuffer(self.output, np.uint8))
         self._is_replicated = [self.files.is_replicated(table) for table in range(len(TABLE_NAMES))]
-        self.has_all_item_ids = self._is_replicated[ITEM_IDS]
 
     def touch_pages(self) -> None:
         for arrays in self.files.files:
             for array in arrays.values():
                 array.ravel().view(np.uint8)[:: mmap.PAGESIZE].sum()
-        for region in self.live_state.regions.values():
+        for region in self._live_regions:
             touch_resident_pages(region)
 
-    def answer(self, message: Buffer) -> bytes:
-        size = answer_message(self.context_address, get_address(message), len(message), self.output_address)
-        if size == MALFORMED:
-            raise InvalidInputError(f"malformed message of size={len(message)} for shard {self.number}")
-        if size == OVERRUN:
-            raise UnavailableError(f"the live state of shard {self.number} was overwritten during a read")
-        return self.output[:size]
+    def answer_read(self, message: Buffer) -> bytes:
+        """Raise ValueError if `message` is malformed."""
+        return self.output[: answer_read(self.reader, Array(UInt8, message))]
 
-    def exchange(self, messages: dict[int, bytes]) -> Exchange[dict[int, Buffer]]:
-        """Run one round. This shard's own message is answered directly."""
-        own_message = messages.pop(self.number, None)
-        replies = dict((yield from exchange_with_peers(messages)))
-        if own_message is not None:
-            replies[self.number] = self.answer(own_message)
-        return replies
-
-    def find_nodes(self, table: int, ids: Rows, rows: NDArray[np.int64] | None = None) -> Exchange[NDArray[np.void]]:
-        """Return a NODE for each of the distinct `rows` of `ids`, or for all."""
-        rows = np.arange(ids.row_count) if rows is None else rows
-        shards = None if self._is_replicated[table] else self.find_shards(ids)
-        nodes = np.empty(len(rows), np.uint64)
-        for start in range(0, len(rows), _MAX_LOOKUP_COUNT):
-            chunk = rows[start : start + _MAX_LOOKUP_COUNT]
-            groups = {self.number: np.arange(len(chunk))} if shards is None else _group_rows(shards[chunk])
-            replies = yield from self.exchange(
-                {
-                    shard: encode_message(FIND_NODES, table, len(group), encode_texts(ids, chunk[group]))
-                    for shard, group in groups.items()
-                }
-            )
-            for shard, group in groups.items():
-                nodes[start + group] = np.frombuffer(replies[shard], np.uint64, len(group))
-        return nodes.view(NODE)
+    def find_blocked(self, keys: NDArray[np.uint32]) -> NDArray[np.bool_]:
+        return read_bits(self.live.items.blocked.values, keys)
 
     def find_shards(self, ids: Rows) -> NDArray[np.uint16]:
         return get_slots(hash_rows(ids, 0)).astype(np.uint16) * self.manifest.shard_count // SLOT_COUNT
 
+    def find_nodes(self, table: int, ids: Rows) -> Exchange[NDArray[np.void]]:
+        """Return a Node for each of `ids`."""
+        shards = np.full(ids.row_count, self.number, np.uint16) if self._is_replicated[table] else self.find_shards(ids)
+        nodes = np.empty(ids.row_count, np.uint64)
+        for rows, reply in (
+            yield from self._send_queries(FIND_NODES, table, shards, lambda rows: encode_ids(ids, rows))
+        ):
+            nodes[rows] = np.frombuffer(reply, np.uint64, len(rows))
+        return nodes.view(get_dtype(Node))
+
     def read_ids(self, table: int, indexes: NDArray[np.uint32]) -> Exchange[list[str]]:
-        groups = self._group_indexes(table, indexes)
-        replies = yield from self.exchange(
-            {
-                shard: encode_message(READ_IDS, table, len(rows), indexes[rows].tobytes())
-                for shard, rows in groups.items()
-            }
-        )
-        ids = [""] * len(indexes)
-        for shard, rows in groups.items():
-            for row, node_id in zip(rows.tolist(), decode_texts(replies[shard]), strict=False):
-                ids[row] = node_id
-        return ids
+        """A deleted user's ID is empty."""
+        ids = np.empty(len(indexes), object)
+        for rows, reply in (yield from self._send_indexes(READ_IDS, table, indexes)):
+            ids[rows] = np.array(list(decode_ids(reply, len(rows))), object)
+        return ids.tolist()
+
+    def read_degrees(self, items: NDArray[np.uint32]) -> Exchange[NDArray[np.uint32]]:
+        degrees = np.empty(len(items), np.uint32)
+        for rows, reply in (yield from self._send_indexes(READ_DEGREES, ITEM_IDS, items)):
+            degrees[rows] = np.frombuffer(reply, np.uint32, len(rows))
+        return degrees
 
     def read_lists(self, table: int, indexes: NDArray[np.uint32]) -> Exchange[Sequence[WeightedIndexes]]:
-        groups = self._group_indexes(table, indexes)
-        queries = np.array([(index, MAX_ROW_LENGTH) for index in indexes], LIST_QUERY)
-        replies = yield from self.exchange(
-            {
-                shard: encode_message(READ_LISTS, table, len(rows), queries[rows].tobytes())
-                for shard, rows in groups.items()
-            }
-        )
-        lists = {}
-        for shard, rows in groups.items():
-            offset = 8
+        lists, index_bits = {}, self.files.get_index_bits(table)
+        for rows, reply in (yield from self._send_indexes(READ_LISTS, table, indexes)):
+            offset = 0
             for row in rows.tolist():
-                lists[row] = decode_row(replies[shard], offset)
-                offset += ROW_HEADER_SIZE + ENTRY_SIZE * len(lists[row][0])
+                lists[row] = decode_list(reply, offset, index_bits)
+                offset += get_list_size(len(lists[row][0]), index_bits)
         return [lists[row] for row in range(len(indexes))]
 
-    def _group_indexes(self, table: int, indexes: NDArray[np.uint32]) -> dict[int, NDArray[np.int64]]:
+    def _send_indexes(
+        self, kind: int, table: int, indexes: NDArray[np.uint32]
+    ) -> Exchange[list[tuple[NDArray[np.int64], Buffer]]]:
+        shards = np.searchsorted(self.files.get_boundaries(table), indexes, side="right") - 1
         if self._is_replicated[table]:
-            return {self.number: np.arange(len(indexes))}
-        return _group_rows(np.searchsorted(self.files.get_boundaries(table), indexes, side="right") - 1)
+            shards[:] = self.number
+        return self._send_queries(kind, table, shards, lambda rows: indexes[rows].tobytes())
+
+    def _send_queries(
+        self, kind: int, table: int, shards: NDArray[np.integer], encode_queries: Callable[[NDArray[np.int64]], Buffer]
+    ) -> Exchange[list[tuple[NDArray[np.int64], Buffer]]]:
+        """Send each row's query to its element of `shards`. Return the rows of each message, with its reply."""
+        results: list[tuple[NDArray[np.int64], Buffer]] = []
+        groups = _group_rows(shards)
+        for start in range(0, max(map(len, groups.values()), default=0), _MAX_QUERY_COUNT):
+            parts = {shard: rows[start:][:_MAX_QUERY_COUNT] for shard, rows in groups.items() if start < len(rows)}
+            messages = {
+                shard: encode_message(kind, table, len(rows), encode_queries(rows)) for shard, rows in parts.items()
+            }
+            if self.number in messages:
+                results.append((parts[self.number], self.answer_read(messages.pop(self.number))))
+            results += [(parts[shard], reply) for shard, reply in (yield from exchange_with_peers(messages)).items()]
+        return results
+
+
+def read_bits(bitmap: NDArray[np.uint8], indexes: NDArray[np.uint32]) -> NDArray[np.bool_]:
+    return (bitmap[indexes >> 3] >> (indexes & 7)) & 1 == 1
 
 
 def _group_rows(shards: NDArray[np.integer]) -> dict[int, NDArray[np.int64]]:

@@ -1,36 +1,44 @@
 """Compiles the serving kernels, or loads them from the cache, before the first request needs them."""
 
 import contextlib
-import inspect
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import numba
 import numpy as np
 
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
-from coengage.index.texts import encode_texts
+from coengage.index.encoded_ids import encode_ids
+from coengage.jit.compile import get_declared_types
 from coengage.jit.intrinsics import get_address
-from coengage.retrieval.live_updates import apply_event_records, remove_live_user, set_new_item_hidden
-from coengage.retrieval.planning import PACKED_REQUEST, plan_id_reads, plan_list_reads, plan_profile_reads
-from coengage.retrieval.ranking import rank_requests
-from coengage.retrieval.response_json import attach_remote_ids, write_responses
-from coengage.retrieval.shard_reads import answer_message
+from coengage.retrieval.batch_ranking import rank_requests
+from coengage.retrieval.graph_reads import answer_read
+from coengage.retrieval.live.activities import apply_activities, remove_unknown_users
+from coengage.retrieval.live.counters import load_item_counts
+from coengage.retrieval.live.items import write_new_ids
+from coengage.retrieval.live.user_updates import apply_user_events, delete_users
+from coengage.retrieval.live.writer import set_items_hidden
+from coengage.retrieval.planning import open_batch, plan_list_reads
+from coengage.retrieval.response_json import plan_id_reads, write_responses
+from coengage.retrieval.result_messages import read_results, write_results
+from coengage.retrieval.routing import PACKED_REQUEST, route_requests
 
-_SCALAR_KERNELS: tuple[Any, ...] = (
-    *(plan_profile_reads, answer_message, plan_list_reads, rank_requests, plan_id_reads, attach_remote_ids),
-    *(write_responses, apply_event_records, remove_live_user, set_new_item_hidden),
+# The groups take similar times to compile.
+KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
+    (rank_requests,),
+    (open_batch, plan_list_reads, answer_read),
+    (route_requests, plan_id_reads, write_responses, read_results, write_results),
+    (apply_user_events, delete_users, set_items_hidden, write_new_ids),
+    (apply_activities, remove_unknown_users, load_item_counts),
 )
-_LARGE_KERNELS: tuple[Any, ...] = rank_requests, answer_message  # Each takes a third of the compile time.
 
 
-def _compile_scalar_kernel(kernel: Any) -> None:
-    parameters = inspect.signature(kernel).parameters.values()
-    kernel.compile(tuple(numba.typeof(parameter.annotation()) for parameter in parameters))
+def _compile_group(group: tuple[Any, ...]) -> None:
+    for kernel in group:
+        kernel.compile(get_declared_types(kernel))
 
 
 def _is_compiled(kernel: Any) -> bool:
@@ -40,13 +48,12 @@ def _is_compiled(kernel: Any) -> bool:
 @contextlib.contextmanager
 def compile_in_background() -> Iterator[None]:
     """Fill a cold cache in subprocesses while the body runs. A process compiles one kernel at a time."""
-    groups = [*([kernel] for kernel in _LARGE_KERNELS), set(_SCALAR_KERNELS) - set(_LARGE_KERNELS)]
     with contextlib.ExitStack() as stack:
         processes = []
-        for group in () if numba.config.DISABLE_JIT else groups:
-            if names := [kernel.__name__ for kernel in group if not _is_compiled(kernel)]:
+        for index, group in enumerate(KERNEL_GROUPS):
+            if not all(map(_is_compiled, group)):
                 # If a subprocess fails, the first call of its kernel compiles it and reports the error.
-                command = [sys.executable, "-P", "-m", __name__, *names]
+                command = [sys.executable, "-P", "-m", __name__, str(index)]
                 processes.append(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)))
                 stack.callback(processes[-1].kill)
         yield
@@ -63,11 +70,10 @@ def compile_event_loop_kernels() -> None:
 
 def compile_kernels() -> None:
     compile_event_loop_kernels()
-    for kernel in _SCALAR_KERNELS:
-        _compile_scalar_kernel(kernel)
-    encode_texts(Rows.from_buffers([b"id"]))
+    for group in KERNEL_GROUPS:
+        _compile_group(group)
+    encode_ids(Rows.from_buffers([b"id"]))
 
 
 if __name__ == "__main__":
-    for name in sys.argv[1:]:
-        _compile_scalar_kernel(globals()[name])
+    _compile_group(KERNEL_GROUPS[int(sys.argv[1])])

@@ -165,6 +165,7 @@ class ClusterInputs(NamedTuple):
     terms: Sequence[FileReference]
     boundaries: NDArray[np.int64]
     list_length: int
+    item_count: int
 
 
 def write_cluster_lists(store: Store, inputs: ClusterInputs, task: int) -> FileReference:
@@ -173,4 +174,6 @@ def write_cluster_lists(store: Store, inputs: ClusterInputs, task: int) -> FileR
     lists = unpack_lists(copy_rows(store.read_rows([(file, rows) for file in inputs.terms])))
     terms = ClusterTerms(repeat_rows(np.tile(rows, len(inputs.terms)), lists.offsets), lists.indexes, lists.weights)
     top_items = rank_cluster_items(terms, clusters, inputs.list_length)
-    return store.write_arrays(f"cluster-lists/{task}", encode_cluster_lists(clusters.start, top_items))
+    return store.write_arrays(
+        f"cluster-lists/{task}", encode_cluster_lists(clusters.start, top_items, inputs.item_count)
+    )

@@ -19,6 +19,7 @@ from coengage.build.tables import (
     write_columns,
     write_messages,
 )
+from coengage.config.events import get_weight_unit
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.ids import hash_ids
@@ -34,7 +35,6 @@ from coengage.graph.trends import (
     TrendCounts,
     compute_trend_decay,
     count_trends,
-    get_weight_unit,
     sum_trend_counts,
 )
 from coengage.graph.weights import (

@@ -10,14 +10,13 @@ from numpy.typing import NDArray
 from coengage.build.executor import Store
 from coengage.build.plan import Plan
 from coengage.build.stages.edges import HistoryFiles, PageRankResult, read_histories
-from coengage.build.stages.indexes import Nodes, ScoredItems
+from coengage.build.stages.indexes import Nodes, ScoredItems, TrendingItems
 from coengage.build.tables import (
     concatenate_columns,
     read_columns,
     read_lists,
     read_messages,
     select_columns,
-    write_messages,
 )
 from coengage.core.files import FileReference
 from coengage.core.ids import get_slots, hash_rows
@@ -25,34 +24,26 @@ from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
 from coengage.graph.budgets import get_lengths
 from coengage.graph.lists import (
-    concatenate_lists,
     slice_rows,
-    take_rows,
     truncate_rows,
 )
 from coengage.graph.pagerank import NodeType
 from coengage.graph.selection import select_top
-from coengage.graph.sorting import sort_lexically
 from coengage.index.encoders import (
     encode_common,
+    encode_item_counts,
     encode_item_lists,
     encode_user_lists,
+    estimate_item_id_size,
 )
-from coengage.index.formats import POPULAR_LENGTH
+from coengage.index.formats import POPULAR_LENGTH, ItemCounts
 from coengage.model.quantizer import get_level_sizes
-
-HOT_SHARE = 0.01
-MAX_HOT_ITEMS = 250_000
-
-
-class _HotLists(NamedTuple):
-    items: NDArray[np.uint32]
-    lists: NeighborLists
 
 
 class ListInputs(NamedTuple):
     plan: Plan
     shard_count: int
+    weight_unit: float
     nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
     histories: Sequence[HistoryFiles]
     ranks: Sequence[PageRankResult]
@@ -68,7 +59,7 @@ class ShardFile(NamedTuple):
 class ListResult(NamedTuple):
     users: list[ShardFile]
     items: list[ShardFile]
-    hot_lists: FileReference
+    item_id_size: int
 
 
 def split_shards(ids: Rows, shard_count: int) -> Iterator[tuple[int, int, int]]:
@@ -90,6 +81,8 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
             plan.get_first_index(NodeType.USER, partition) + start,
             select_columns(histories, slice(offsets[0], offsets[-1]))._replace(offsets=offsets - offsets[0]),
             slice_rows(neighbors, start, end),
+            plan.get_node_count(NodeType.USER),
+            inputs.weight_unit,
         )
         files.append(ShardFile(shard, end - start, store.write_arrays(f"user-lists/{partition}-{shard}", arrays)))
     return files
@@ -103,14 +96,11 @@ def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListRe
     neighbors = truncate_rows(neighbors, lengths)
     first_item, item_files = inputs.plan.get_first_index(NodeType.ITEM, partition), []
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
-        arrays = encode_item_lists(first_item + start, slice_rows(neighbors, start, end))
+        arrays = encode_item_lists(
+            first_item + start, slice_rows(neighbors, start, end), inputs.plan.get_node_count(NodeType.ITEM)
+        )
         item_files.append(ShardFile(shard, end - start, store.write_arrays(f"item-lists/{partition}-{shard}", arrays)))
-    hot_count = min(int(len(nodes.degrees) * HOT_SHARE), MAX_HOT_ITEMS // inputs.plan.partition_count)
-    hot_rows = sort_lexically(nodes.degrees)[::-1][: hot_count if inputs.shard_count > 1 else 0]
-    hot_items = (hot_rows + first_item).astype(np.uint32)
-    hot_lists = _HotLists(hot_items, take_rows(neighbors, hot_rows, budget.max_item_neighbors))
-    hot_file = write_messages(store, "hot-lists", partition, [hot_lists])
-    return ListResult(_write_user_lists(store, inputs, partition), item_files, hot_file)
+    return ListResult(_write_user_lists(store, inputs, partition), item_files, estimate_item_id_size(nodes.ids))
 
 
 class CommonInputs(NamedTuple):
@@ -128,12 +118,18 @@ def _get_shard_boundaries(files: Sequence[ShardFile], shard_count: int) -> NDArr
     return compute_offsets(node_counts)
 
 
+def _read_item_counts(store: Store, inputs: CommonInputs, partition: int) -> ItemCounts:
+    trends = read_columns(store, inputs.trends[partition], TrendingItems)
+    items = trends.items.astype(np.uint32) + np.uint32(inputs.plan.get_first_index(NodeType.ITEM, partition))
+    first_times = (trends.first_times // 1000).astype(np.uint32)
+    return ItemCounts(items, trends.degrees.astype(np.uint32), first_times, trends.log_counts.astype(np.float32))
+
+
 def write_common_file(store: Store, inputs: CommonInputs, task: int) -> FileReference:
     messages = read_messages(store, inputs.popular, 0, ScoredItems)
     for sender, message in enumerate(messages):
         message.items[:] += inputs.plan.get_first_index(NodeType.ITEM, sender)
     popular = concatenate_columns(messages)
-    hot_parts = read_messages(store, [part.hot_lists for part in inputs.lists], 0, _HotLists)
     user_files = [file for part in inputs.lists for file in part.users]
     item_files = [file for part in inputs.lists for file in part.items]
     parent_count, branch_count = get_level_sizes(inputs.plan.get_node_count(NodeType.USER))
@@ -143,7 +139,9 @@ def write_common_file(store: Store, inputs: CommonInputs, task: int) -> FileRefe
         cluster_count=parent_count * branch_count,
         branch_count=branch_count,
         popular=select_top(NeighborLists(np.array([0, len(popular.items)]), *popular), POPULAR_LENGTH),
-        hot_items=np.concatenate([part.items for part in hot_parts]),
-        hot_lists=concatenate_lists([part.lists for part in hot_parts]),
     )
-    return store.write_arrays(f"common/{task}", arrays)
+    counts = [_read_item_counts(store, inputs, partition) for partition in range(len(inputs.trends))]
+    all_items = range(inputs.plan.get_node_count(NodeType.ITEM))
+    return store.write_arrays(
+        f"common/{task}", {**arrays, **encode_item_counts(all_items, concatenate_columns(counts))}
+    )

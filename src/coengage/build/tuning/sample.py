@@ -7,6 +7,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.config import Config
+from coengage.config.events import get_weight_unit
 from coengage.core.ranking_metrics import ItemLists
 from coengage.core.rows import NeighborLists, Rows
 from coengage.core.slots import SLOT_COUNT
@@ -14,7 +15,6 @@ from coengage.events.schema import LOGGED_EVENT_SCHEMA, EventSource
 from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
 from coengage.graph.lists import get_entry_positions, repeat_rows
 from coengage.graph.sampling import truncate_histories
-from coengage.graph.trends import get_weight_unit
 from coengage.graph.weights import find_trusted_users
 from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors
 from coengage.model.encoder import DIMENSION, normalize_rows

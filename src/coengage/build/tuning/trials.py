@@ -31,7 +31,7 @@ from coengage.core.array_file import Arrays
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.ranking_metrics import ItemLists, compute_head_share, find_hits
-from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.core.rows import NeighborLists
 from coengage.events.schema import EventSource
 from coengage.graph.lists import create_empty_lists
 from coengage.graph.selection import select_top
@@ -41,12 +41,13 @@ from coengage.index.encoders import (
     encode_common,
     encode_item_ids,
     encode_item_lists,
-    encode_users,
+    encode_user_ids,
+    encode_user_lists,
 )
 from coengage.index.formats import POPULAR_LENGTH
 from coengage.model.quantizer import NO_CODE
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import DEFAULT_COUNT, MAX_BATCH_SIZE
+from coengage.retrieval.requests import DEFAULT_COUNT
 
 _THREADS_PER_GROUP = 4  # A round has few groups, and one of them has about ten rankings.
 _CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
@@ -89,7 +90,7 @@ def _encode_other_tables(
     data: _TrialData, statistics: ItemStatistics, newest_time: int, ranking: RankingConfig
 ) -> list[Arrays]:
     """Return all serving files except the item lists."""
-    sample, codes, _ = data
+    sample, codes = data.sample, data.codes
     histories, item_count, user_count = get_clustered_histories(sample), sample.item_ids.row_count, len(sample.users)
     sampling, budget = get_budgets(sample)
     cluster_count = codes[codes != NO_CODE].max() + 1  # A probe cluster may be no user's home.
@@ -97,16 +98,17 @@ def _encode_other_tables(
     popularity = NeighborLists(np.array([0, item_count]), np.arange(item_count, dtype=np.uint32), statistics.popularity)
     return [
         encode_item_ids(0, sample.item_ids, np.zeros(item_count, np.uint32), statistics.degrees),
-        encode_users(0, sample.user_ids, codes[sample.users], sample.user_histories, create_empty_lists(user_count)),
-        encode_cluster_lists(0, rank_cluster_items(cluster_terms, range(cluster_count), budget.cluster_items)),
+        encode_user_ids(0, sample.user_ids, codes[sample.users]),
+        encode_user_lists(0, sample.user_histories, create_empty_lists(user_count), user_count, weight_unit=1.0),
+        encode_cluster_lists(
+            0, rank_cluster_items(cluster_terms, range(cluster_count), budget.cluster_items), item_count
+        ),
         encode_common(
             user_boundaries=[0, user_count],
             item_boundaries=[0, item_count],
             cluster_count=cluster_count,
             branch_count=1,
             popular=select_top(popularity, POPULAR_LENGTH),
-            hot_items=popularity.indexes[:0],
-            hot_lists=create_empty_lists(0),
         ),
     ]
 
@@ -122,7 +124,9 @@ def _write_serving_files(
 
     def write_lists(block: ListBlock) -> dict[float, FileReference]:
         return {
-            exponent: store.write_arrays("lists", encode_item_lists(block.first_item, lists))
+            exponent: store.write_arrays(
+                "lists", encode_item_lists(block.first_item, lists, data.sample.item_ids.row_count)
+            )
             for exponent, lists in zip(rankings, block.compute_lists(), strict=True)
         }
 
@@ -156,11 +160,7 @@ class _ServedGroup:
             shard_files=[self.files[ranking.edge_exponent]],
             export_files=[],
         )
-        engine, user_ids = LocalEngine(manifest, self.directory), self.user_ids[:user_count]
-        # The largest batches make the fewest calls, each of which must reacquire the GIL.
-        batches = (user_ids[start : start + MAX_BATCH_SIZE] for start in range(0, len(user_ids), MAX_BATCH_SIZE))
-        offsets, items = zip(*(engine.run(engine.engines[0].rank(batch, 0))[:2] for batch in batches), strict=True)
-        return ItemLists(compute_offsets(np.concatenate(list(map(np.diff, offsets)))), np.concatenate(items))
+        return ItemLists(*LocalEngine(manifest, self.directory).rank(self.user_ids[:user_count], 0)[:2])
 
     def score_ranking(self, ranking: RankingConfig) -> float:
         """Return the weighted log recall, less the cost of the requests."""

@@ -14,10 +14,8 @@ from coengage.build.executors.dask_executor import should_broadcast
 from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import BYTES_PER_REFERENCE, get_partition_count
-from coengage.build.stages.lists import HOT_SHARE, MAX_HOT_ITEMS
 from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
-from coengage.index.encoders import REPLICATED_ID_BYTES
 from coengage.model.quantizer import get_level_sizes
 
 Terms = dict[str, float]
@@ -32,6 +30,7 @@ _OPERAND_READS_PER_ROW = 35
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
 _PROCESS_BYTES = 250e6
 _HOT_ROW_BYTES = 800
+HOT_SHARE, MAX_HOT_ITEMS, REPLICATED_ID_BYTES = 0.01, 250_000, 1 << 30
 _MAX_LIVE_EVENTS = 110e6  # These fill a shard's ring buffers.
 _MAX_LIVE_TABLE_USERS = 1 << 20  # A shard's live hash tables stop growing at this user count.
 

@@ -41,6 +41,7 @@ class LogChunk(NamedTuple):
     deletions: pa.Table = DELETION_SCHEMA.empty_table()  # Of all slots, above the subscription's `log_offset`.
     events: pa.Table = LOGGED_EVENT_SCHEMA.empty_table()  # Without backfill and without deleted users' events.
     read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
+    offset: int = 0  # With `read_at`: the log is then applied up to this offset.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -133,7 +134,7 @@ class Subscription:
                 await self._apply_hides(poll.catalog, apply)
                 await self._apply_deletions(poll.catalog, apply)
                 await self._apply_events(poll.catalog, apply)
-                await apply(LogChunk(read_at=poll.started_at))
+                await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset))
             except UnavailableError as error:
                 logger.warning("cannot read the log", offset=self._event_offset, error=str(error))
             else:

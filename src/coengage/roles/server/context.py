@@ -49,7 +49,7 @@ class ServerContext:
             age_seconds=snapshot.state.get_age(),
             stale=snapshot.is_stale(),
             pool_lag_seconds=loaded.get_pool_lag(),
-            pool_degraded=loaded.is_lagging(),
+            pool_degraded=loaded.is_pool_degraded() or loaded.local_shard.live.status.has_dropped_events,
         )
 
     async def check_ready(self) -> None:

@@ -9,16 +9,13 @@ import numpy as np
 from coengage.core.rows import Buffer
 
 MAX_PAYLOAD_BYTES = 1 << 30
-FRAME_FORMAT = "IQqHH"
-FRAME = np.dtype(list(zip(("payload_size", "call_id", "version", "shard", "kind"), FRAME_FORMAT, strict=True)))
-FRAME_HEADER_SIZE = FRAME.itemsize
-_HEADER = struct.Struct(f"<{FRAME_FORMAT}")
+_HEADER = struct.Struct("<IQqHH")  # Payload size, call ID, version, shard and kind.
 _MIN_BUFFER_BYTES = 32 << 10
 _MIN_READ_BYTES = 4 << 10
 
 
 class FrameProtocol(asyncio.BufferedProtocol):
-    """The control channel's framing; shards/stream_kernels.py has that of shard reads. Payloads are not copied."""
+    """Received payloads are not copied, and stay valid."""
 
     transport: asyncio.Transport
 

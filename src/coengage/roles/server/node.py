@@ -32,14 +32,17 @@ from coengage.roles.server.reloading import reload_on_signal
 from coengage.roles.server.request_process import ProcessSettings, lower_background_priority
 from coengage.roles.server.retriever import Retriever
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shards.service import SHARD_PORT_OFFSET
+from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
 from coengage.roles.server.shared_memory import SharedFile
 from coengage.roles.server.storage_outage import StorageOutageCheck
+from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
 from coengage.roles.server.versions.agent import VersionAgent
 from coengage.roles.server.versions.graph_host import GraphHost
+from coengage.roles.server.versions.live_feed import FeedResources
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
+from coengage.transport.peer_session import create_peer_session
 from coengage.transport.security import resolve_bind_address
 
 
@@ -73,16 +76,20 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             config.build.refresh_interval,
         )
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
+        activities = ActivityService()
+        session = await stack.enter_async_context(create_peer_session(config, CONNECT_TIMEOUT))
         log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
         tailer = await stack.enter_async_context(LogTailer(config, etcd, files, node_state.clock))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
-        host = GraphHost(config.serving, node_state.clock, pool, shards, tailer, pacer, tasks)
+        resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
+        host = GraphHost(config.serving, pool, tailer, resources)
         agent = VersionAgent(config, etcd, files, directory, host, serving_state, pacer)
         retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
         file_service = FileService(config, directory)
+        file_service.application.router.add_get(ACTIVITIES_PATH, activities.handle_subscription)
         file_service.application.add_routes([create_traffic_route(context)])
         await stack.enter_async_context(file_service)
         routes = RouteTable(ROUTES)

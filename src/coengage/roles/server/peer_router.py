@@ -1,18 +1,14 @@
 """Answers the reads that lagging servers forward (failover.py), on connections that PeerTransport authenticated."""
 
-import ctypes
-
 import msgspec
 
 from coengage.core.errors import CoengageError
 from coengage.events.schema import MAX_BODY_BYTES
-from coengage.retrieval.engine import PackedResponses
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.failover import BATCH_PATH, LAGGING_STATUS, PROBE_PATH, ForwardedBatch, ForwardedResponses
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.request_queue import create_batch
-from coengage.roles.server.http.responses import Content, HttpError
+from coengage.roles.server.http.responses import Content, HttpError, get_json_response_head
 from coengage.roles.server.http.route import Route, RouteTable
 from coengage.roles.server.reads import ReadRunner
 from coengage.roles.server.retriever import Retriever
@@ -23,15 +19,11 @@ async def _answer_probe(retriever: Retriever) -> None:
 
 
 async def _answer_batch(retriever: Retriever, request: HttpRequest) -> Content:
-    forwarded, result = msgspec.msgpack.decode(request.body, type=ForwardedBatch), ForwardedResponses()
-
-    def copy_responses(responses: PackedResponses) -> None:
-        result.responses += [ctypes.string_at(*vector) for vector in responses.vectors.tolist()]
-        result.degraded_count += responses.degraded_count
-
+    forwarded = msgspec.msgpack.decode(request.body, type=ForwardedBatch)
     snapshot = await retriever.confirm_snapshot(forwarded.min_version)
-    await snapshot.recommend_packed(create_batch(forwarded.requests), copy_responses)
-    result.is_stale = snapshot.is_stale()
+    result = ForwardedResponses(
+        *await snapshot.recommend(forwarded.requests, get_json_response_head()), snapshot.is_stale()
+    )
     return Content([msgspec.msgpack.encode(result)], "application/msgpack")
 
 

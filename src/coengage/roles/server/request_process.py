@@ -94,7 +94,6 @@ class RequestProcess:
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
         metrics.register_process()
         self._shards = ShardClient(config, metrics)
-        self._shard_service = ShardService(self._shards.streams)
         retriever = Retriever(config.serving, settings.node_state, self._versions, self._shards, self._confirm_version)
         self._forwarder = ReadForwarder(config)
         self._clients = ConnectionGroup(metrics, config.serving)
@@ -127,17 +126,17 @@ class RequestProcess:
 
     async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:
-            self._versions[files.version] = await open_version(files, self._config.serving)
-            self._shard_service.set_versions(self._versions.values())
+            loaded = await open_version(files, self._config.serving)
+            await asyncio.to_thread(lambda: loaded.engine)  # It allocates huge pages.
+            self._versions[files.version] = loaded
 
     async def warm_version(self, version: int) -> None:
         """Map the replayed live state now, so that the first requests have no page faults."""
         async with self._version_lock:
-            await asyncio.to_thread(self._versions[version].engine.warm)
+            await asyncio.to_thread(self._versions[version].warm)
 
     async def unload_version(self, version: int) -> None:
         async with self._version_lock:
-            self._shard_service.set_versions(loaded for loaded in self._versions.values() if loaded.version != version)
             await release_version(self._versions, version)
 
     async def start_serving(self) -> None:
@@ -177,7 +176,7 @@ class RequestProcess:
         await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)
 
     async def _serve_peer(self, connection: socket.socket) -> None:
-        await self._peer_transport.accept(self._shard_service.create_protocol, connection)
+        await self._peer_transport.accept(lambda: ShardService(self._versions, self._shards), connection)
 
 
 async def _run_process(control_socket: socket.socket) -> None:

@@ -1,28 +1,22 @@
 """Runs the engine across shards. Every response with a version passes the lease and staleness checks here."""
 
-import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import UnavailableError
-from coengage.retrieval.engine import PackedResponses
+from coengage.retrieval.engine import PackedResponses, RequestGroup
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import Exchange
-from coengage.retrieval.planning import PACKED_REQUEST
+from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.requests import Envelope, Request, Responses
-from coengage.roles.server.http.request_queue import Batch
 from coengage.roles.server.http.responses import get_json_response_head
 from coengage.roles.server.node_state import NodeState
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shards.read_kernels import LIVE_READ
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 
 Result = TypeVar("Result")
-
-_SLICE_SIZE = 128  # A peer's read waits for at most this many requests.
-_SINGLE_SHARD_SLICE_SIZE = 256
 
 
 class Retriever:
@@ -39,7 +33,6 @@ class Retriever:
         self.shards = shards
         self.serving_state = SharedServingState(node_state.serving_state_path)
         self.versions = versions
-        self.slice_lock = asyncio.Lock()  # Batches finish in order, instead of sharing the CPU.
         self._confirm_version = confirm_version
 
     def is_lagging(self) -> bool:
@@ -75,7 +68,7 @@ class ServingSnapshot:
         self.state = state
         self.loaded = retriever.versions[state.version]
         self._retriever = retriever
-        self._is_lagging = self.loaded.is_lagging()
+        self._is_lagging, self._is_pool_degraded = self.loaded.is_lagging(), self.loaded.is_pool_degraded()
 
     def is_stale(self) -> bool:
         return self.state.get_age() > self._retriever.config.stale_after
@@ -90,50 +83,35 @@ class ServingSnapshot:
             )
         return is_stale
 
-    async def recommend(self, requests: Sequence[Request]) -> Responses:
-        now_ms = self._retriever.clock.get_time_ms()
-        return await self._run_exchange(self.loaded.engine.recommend(requests, self._create_envelope, now_ms))
+    async def recommend(self, requests: Sequence[Request], http_head: bytes = b"") -> Responses:
+        return await self._run_exchange(
+            self.loaded.engine.recommend(requests, lambda: self._create_envelope(http_head))
+        )
 
-    async def recommend_packed(self, batch: Batch, send_responses: Callable[[PackedResponses], None]) -> None:
-        """Call `send_responses` with the HTTP responses of consecutive slices of `batch`."""
-        now_ms, get_envelope = (
-            self._retriever.clock.get_time_ms(),
-            lambda: self._create_envelope(get_json_response_head()),
-        )
-        slice_size = _SLICE_SIZE if self.loaded.manifest.shard_count > 1 else _SINGLE_SHARD_SLICE_SIZE
-        has_lists = (batch.records["seed_items"]["length"] | batch.records["exclude_items"]["length"]) > 0
-        item_lists = dict(
-            zip(has_lists.nonzero()[0].tolist(), batch.select_rows(has_lists).list_requests(), strict=True)
-        )
-        records = batch.records[list(PACKED_REQUEST.names or ())].astype(PACKED_REQUEST)
-        exchange = self.loaded.engine.recommend_packed(
-            records, item_lists, get_envelope, now_ms, send_responses, slice_size
-        )
-        await self._run_exchange(exchange)
+    async def respond(self, group: RequestGroup) -> PackedResponses:
+        """Return the HTTP responses of `group`, which are valid until the caller awaits."""
+        exchange = self.loaded.engine.respond(group, lambda: self._create_envelope(get_json_response_head()))
+        return await self._run_exchange(exchange)
 
     async def explain(self, request: Request) -> dict[str, Any]:
-        now_ms = self._retriever.clock.get_time_ms()
-        return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope, now_ms))
+        return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope))
 
     async def find_similar(self, namespace: Literal["items", "users"], node_id: bytes, count: int) -> dict[str, Any]:
-        engine = self.loaded.engine
-        find_neighbors = engine.find_similar_items if namespace == "items" else engine.find_similar_users
-        ids, scores = await self._run_exchange(find_neighbors(node_id, count))
+        find_neighbors = find_similar_items if namespace == "items" else find_similar_users
+        ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, count))
         flags = {"stale": self.check_staleness(), "pool_degraded": self._is_lagging}
         return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
 
     def _create_envelope(self, http_head: bytes = b"") -> Envelope:
-        return Envelope(self.state.version, self.check_staleness(), self._is_lagging, http_head)
+        return Envelope(
+            self.state.version, self.check_staleness(), self._is_lagging or self._is_pool_degraded, http_head
+        )
 
     async def _run_exchange(self, exchange: Exchange[Result]) -> Result:
         try:
             messages = next(exchange)
             while True:
-                if not messages:
-                    async with self._retriever.slice_lock:
-                        while not (messages := exchange.send({})):
-                            await asyncio.sleep(0)
-                replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, LIVE_READ, messages)
+                replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, messages)
                 self._is_lagging |= is_lagging
                 messages = exchange.send(replies)
         except StopIteration as stop:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, OverloadError, UnavailableError
 from coengage.core.tasks import start_task
 from coengage.jit.intrinsics import get_address
-from coengage.retrieval.engine import PackedResponses
+from coengage.retrieval.engine import RequestGroup
 from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import NO_MIN_VERSION, Batch
@@ -121,22 +121,28 @@ class Responder:
             await self._answer_group(batch, snapshot)
 
     async def _answer_group(self, batch: Batch, snapshot: ServingSnapshot) -> None:
-        remaining = batch.records
+        """Other shards' users are answered in the background, so that no request waits for another one's peer."""
+        groups, own_shard = snapshot.loaded.engine.group_requests(batch.records), snapshot.loaded.shard
+        own_groups = [group for group in groups if group.shard == own_shard]
+        if len(own_groups) < len(groups):
+            for group in groups:
+                if group.shard != own_shard:
+                    start_task(self._answer_shard_group(batch, group, snapshot))
+            await asyncio.sleep(0)  # Their messages are sent first.
+        for group in own_groups:
+            await self._answer_shard_group(batch, group, snapshot)
+        self._metrics.increment(Counter.BATCHES)
 
-        def send_slice(responses: PackedResponses) -> None:
-            nonlocal remaining
-            vectors = responses.vectors
-            records, remaining = remaining[: len(vectors)], remaining[len(vectors) :]
-            self._send_responses(records, vectors, 200)
-            self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
-
+    async def _answer_shard_group(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot) -> None:
+        records = batch.records if len(group.rows) == len(batch.records) else batch.records.take(group.rows)
         try:
-            await snapshot.recommend_packed(batch, send_slice)
+            responses = await snapshot.respond(group)
         except Exception as error:
-            self._refuse_requests(remaining, convert_error(error))
+            self._refuse_requests(records, convert_error(error))
         else:
-            self._metrics.increment(Counter.BATCHES)
-            self._metrics.increment(Counter.STALE_RESPONSES, len(batch.records) * snapshot.is_stale())
+            self._send_responses(records, responses.vectors, 200)
+            self._metrics.increment(Counter.DEGRADED_RESPONSES, responses.degraded_count)
+            self._metrics.increment(Counter.STALE_RESPONSES, len(records) * snapshot.is_stale())
 
     def _refuse_requests(self, records: NDArray[np.void], error: CoengageError) -> None:
         response = encode_error_response(error)

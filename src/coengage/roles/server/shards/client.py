@@ -1,26 +1,33 @@
 """Reads from other shards: one message per shard and round, hedged to another replica."""
 
 import asyncio
-import random
 from collections.abc import Mapping, Sequence
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
-from coengage.roles.server.frames import FRAME_HEADER_SIZE
 from coengage.roles.server.metrics import Counter, SharedMetrics
 from coengage.roles.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
-from coengage.roles.server.shards.peer import AVOIDED, HEALTHY, SLOW, SLOW_SECONDS, UNRESPONSIVE, ShardPeer
-from coengage.roles.server.shards.read_kernels import FRESH, LAGGING
-from coengage.roles.server.shards.streams import PeerStreams, ReceivedReplies
-from coengage.roles.server.versions.routes import ShardRoute
+from coengage.roles.server.shards.peer import (
+    AVOIDED,
+    DEGRADED,
+    FRESH,
+    HEALTHY,
+    LAGGING,
+    READ,
+    SLOW,
+    SLOW_SECONDS,
+    UNRESPONSIVE,
+    ShardPeer,
+)
+from coengage.roles.server.versions.routes import ShardRoute, order_by_group
 from coengage.transport.peer_transport import PeerTransport
 
 READ_TIMEOUT = 2.0
 _REORDER_INTERVAL = 0.1
 _LATENCY_DECAY = 0.95  # Per reordering, so that a replica that was slow is tried again.
-_LATENCY_JITTER = 2.0  # Spreads the reads over replicas whose latencies differ by less than this factor.
+_GROUP_PREFERENCE = 2.0  # Another replica group's server is used only if its latency is lower by this factor.
 
 
 class _Round:
@@ -28,21 +35,17 @@ class _Round:
 
     def __init__(
         self,
-        streams: PeerStreams,
         version: int,
-        kind: int,
         messages: Mapping[int, Buffer],
         replicas: Sequence[Sequence[ShardPeer]],
     ) -> None:
-        self._streams = streams
-        self._version, self._kind, self._messages, self._replicas = version, kind, messages, replicas
+        self._version, self._messages, self._replicas = version, messages, replicas
         self._tried_peers: set[ShardPeer] = set()
         self._outstanding_counts = dict.fromkeys(messages, 0)
         self._loop = asyncio.get_running_loop()
         self._completion: asyncio.Future[None] = self._loop.create_future()
-        self.replies = ReceivedReplies()
-        self._spans = self.replies.spans
-        self._lagging_replies: dict[int, tuple[int, int]] = {}  # Used unless a fresh one arrives promptly.
+        self.replies = dict[int, Buffer]()
+        self._lagging_replies: dict[int, Buffer] = {}  # Used unless a fresh one arrives promptly.
         self.is_lagging, self.byte_count = False, 0
 
     @property
@@ -51,23 +54,16 @@ class _Round:
 
     async def run(self, hedge_delay: float) -> None:
         # The timeout is counted in timer expirations, so that a pause of this process doesn't exhaust it.
-        self._timer = self._loop.call_later(hedge_delay, self._hedge_reads, hedge_delay)
-        self._streams.deliver_replies()  # They determine the peers' health.
-        self._streams.waiters.add(self._count_missing_replies)
+        self._timer: asyncio.Handle = self._loop.call_later(hedge_delay, self._hedge_reads, hedge_delay)
         try:
             for shard in self._messages:
-                if not self._queue_read(shard, UNRESPONSIVE):
+                if not self._send_read(shard, UNRESPONSIVE):
                     self._fail(shard)
-            self._streams.send_queued_reads()
             await self._completion
         finally:
             self._timer.cancel()
-            self._streams.waiters.remove(self._count_missing_replies)
 
-    def _count_missing_replies(self) -> int:
-        return len(self._messages) - len(self._spans)
-
-    def _queue_read(self, shard: int, worst_health: int) -> bool:
+    def _send_read(self, shard: int, worst_health: int) -> bool:
         """Read from the healthiest untried replica. Return False if none has `worst_health` or better."""
         now, chosen_peer = read_clock(), None
         for peer in self._replicas[shard]:
@@ -79,49 +75,45 @@ class _Round:
             return False
         self._tried_peers.add(chosen_peer)
         self._outstanding_counts[shard] += 1
-        chosen_peer.queue_read(self._version, shard, self._kind, self._messages[shard], self._receive_reply)
+        chosen_peer.send_read(self._version, shard, READ, self._messages[shard], self._receive_reply)
         return True
 
-    def _receive_reply(self, shard: int, kind: int, frame: int, payload_size: int) -> None:
-        self.replies.frames.append(frame)
-        self.byte_count += payload_size
-        span = frame + FRAME_HEADER_SIZE, payload_size
+    def _receive_reply(self, shard: int, kind: int, reply: Buffer) -> None:
+        self.byte_count += len(reply)
         self._outstanding_counts[shard] -= 1
-        if shard in self._spans or self._completion.done():
+        if shard in self.replies or self._completion.done():
             return
-        if kind == FRESH:
-            self._accept_reply(shard, span, is_lagging=False)
+        if kind in (FRESH, DEGRADED):
+            self._accept_reply(shard, reply, is_lagging=kind == DEGRADED)
             return
         if kind == LAGGING:
-            self._lagging_replies[shard] = span
+            self._lagging_replies[shard] = reply
         has_fallback = shard in self._lagging_replies
-        if self._outstanding_counts[shard] or self._queue_read(shard, SLOW if has_fallback else UNRESPONSIVE):
+        if self._outstanding_counts[shard] or self._send_read(shard, SLOW if has_fallback else UNRESPONSIVE):
             return
         if has_fallback:
             self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
         else:
             self._fail(shard)
 
-    def _accept_reply(self, shard: int, span: tuple[int, int], is_lagging: bool) -> None:
-        self._spans[shard] = span
+    def _accept_reply(self, shard: int, reply: Buffer, is_lagging: bool) -> None:
+        self.replies[shard] = reply
         self.is_lagging |= is_lagging
-        if len(self._spans) == len(self._messages) and not self._completion.done():
+        if len(self.replies) == len(self._messages) and not self._completion.done():
             self._completion.set_result(None)
 
     def _hedge_reads(self, elapsed: float) -> None:
         delay = min(elapsed, MAX_HEDGE_DELAY)
         self._timer = self._loop.call_later(delay, self._hedge_reads, elapsed + delay)
-        self._streams.deliver_replies()
-        for shard in self._messages.keys() - self._spans.keys():
+        for shard in self._messages.keys() - self.replies.keys():
             if elapsed < SLOW_SECONDS:
-                self._queue_read(shard, SLOW)
+                self._send_read(shard, SLOW)
             elif shard in self._lagging_replies:
                 self._accept_reply(shard, self._lagging_replies[shard], is_lagging=True)
             elif elapsed < READ_TIMEOUT:
-                self._queue_read(shard, AVOIDED)
+                self._send_read(shard, AVOIDED)
             else:
                 self._fail(shard)
-        self._streams.send_queued_reads()
 
     def _fail(self, shard: int) -> None:
         if not self._completion.done():
@@ -133,7 +125,8 @@ class ShardClient:
     def __init__(self, config: Config, metrics: SharedMetrics) -> None:
         self._transport = PeerTransport(config)
         self._metrics = metrics
-        self.streams = PeerStreams()
+        self._own_address = config.node.address
+        self._addresses: dict[int, list[list[str]]] = {}  # By version and shard, with this server's group first.
         self._peers: dict[str, ShardPeer] = {}
         self._replicas: dict[int, list[list[ShardPeer]]] = {}  # By version and shard, in order of preference.
         self._reordered_at = 0.0
@@ -144,22 +137,29 @@ class ShardClient:
         for address in self._peers.keys() - addresses:
             asyncio.get_running_loop().call_later(2 * READ_TIMEOUT, self._peers.pop(address).close)
         for address in addresses - self._peers.keys():
-            self._peers[address] = ShardPeer(address, self._transport, self.streams, self._hedge_delay)
+            self._peers[address] = ShardPeer(address, self._transport, self._hedge_delay)
+        self._addresses = {version: order_by_group(shards, self._own_address) for version, shards in routes.items()}
         self._replicas = {
-            version: [[self._peers[address] for address in route.ready or route.mapped] for route in shards]
+            version: [
+                [self._peers[address] for address in addresses if address in (route.ready or route.mapped)]
+                for route, addresses in zip(shards, self._addresses[version], strict=True)
+            ]
             for version, shards in routes.items()
         }
+        self._group = {replicas[0] for shards in self._replicas.values() for replicas in shards if replicas}
 
-    async def read_shards(
-        self, version: int, kind: int, messages: Mapping[int, Buffer]
-    ) -> tuple[Mapping[int, Buffer], bool]:
+    def get_addresses(self, version: int, shard: int) -> list[str]:
+        """Return the servers that have mapped the shard, starting with that of this server's replica group."""
+        return self._addresses[version][shard] if version in self._addresses else []
+
+    async def read_shards(self, version: int, messages: Mapping[int, Buffer]) -> tuple[Mapping[int, Buffer], bool]:
         """Return every shard's reply, and whether any came from a replica whose live state lags."""
         if version not in self._replicas:
             raise UnavailableError(f"version {version} is no longer loaded")
         if (now := read_clock()) - self._reordered_at > _REORDER_INTERVAL:
             self._reordered_at = now
             self._reorder_replicas()
-        read_round = _Round(self.streams, version, kind, messages, self._replicas[version])
+        read_round = _Round(version, messages, self._replicas[version])
         await read_round.run(self._hedge_delay.seconds)
         self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
         self._metrics.increment(Counter.HEDGED_SHARD_READS, read_round.message_count - len(messages))
@@ -171,4 +171,6 @@ class ShardClient:
             peer.mean_latency *= _LATENCY_DECAY
         for shards in self._replicas.values():
             for replicas in shards:
-                replicas.sort(key=lambda peer: (peer.mean_latency + 0.001) * random.uniform(1, _LATENCY_JITTER))
+                replicas.sort(
+                    key=lambda peer: (peer.mean_latency + 0.001) * (1 if peer in self._group else _GROUP_PREFERENCE)
+                )

@@ -1,41 +1,50 @@
-"""Accepts the connections of other servers, and tells the kernel that answers their reads which versions to use."""
+"""Answers the messages that other servers send to this server's shard port."""
 
-import functools
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Mapping
 
-import numpy as np
-from numba.core.types import CompileResultWAP
+import structlog
 
-from coengage.retrieval.shard_reads import answer_message
-from coengage.roles.server.shards.handover import SocketHandover
-from coengage.roles.server.shards.read_kernels import SERVED_VERSION
-from coengage.roles.server.shards.streams import PeerStreams
+from coengage.core.errors import UnavailableError
+from coengage.core.tasks import start_task
+from coengage.retrieval.messages import RANK_REQUESTS, Exchange, get_message_kind, reads_live_state
+from coengage.roles.server.frames import FrameProtocol
+from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shards.peer import DEGRADED, FRESH, LAGGING, PING, REFUSED
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
-SHARD_PORT_OFFSET = 1
+logger = structlog.get_logger(__name__)
 
 
-def _get_function_address(kernel: Any) -> int:
-    return CompileResultWAP(kernel.overloads[kernel.signatures[0]]).address
+class ShardService(FrameProtocol):
+    """One accepted connection."""
 
+    def __init__(self, versions: Mapping[int, LoadedVersion], shards: ShardClient) -> None:
+        super().__init__()
+        self._versions, self._shards = versions, shards
 
-def _describe_version(loaded: LoadedVersion) -> tuple[float, ...]:
-    shard = loaded.engine.shard
-    addresses = _get_function_address(answer_message), shard.context_address, shard.output_address
-    return loaded.version, loaded.shard, *addresses, np.asarray(loaded.applied_at).ctypes.data, loaded.max_lag
+    def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
+        loaded, is_live = self._versions.get(version), reads_live_state(payload)
+        if kind == PING or loaded is None or loaded.shard != shard or (is_live and not loaded.is_replayed()):
+            self.send_frame(call_id, version, shard, FRESH if kind == PING else REFUSED, b"")
+            return
+        is_degraded = get_message_kind(payload) == RANK_REQUESTS and loaded.is_pool_degraded()
+        reply_kind = LAGGING if is_live and loaded.is_lagging() else DEGRADED if is_degraded else FRESH
+        exchange = loaded.engine.answer(payload)
+        try:
+            start_task(self._finish_answer((call_id, version, shard), reply_kind, exchange, next(exchange)))
+        except StopIteration as stop:
+            self.send_frame(call_id, version, shard, reply_kind, stop.value)
+        except ValueError as error:
+            logger.warning("a peer sent a malformed message", cause=str(error))
+            self.transport.abort()
 
-
-class ShardService:
-    def __init__(self, streams: PeerStreams) -> None:
-        self._streams = streams
-        self._bounds = np.zeros(2, np.int64)
-
-    def set_versions(self, versions: Iterable[LoadedVersion]) -> None:
-        """Answer from `versions`, whose engines must be warm. They stay mapped until the next call."""
-        self._versions = list(versions)
-        self._records = np.array([_describe_version(loaded) for loaded in self._versions], SERVED_VERSION)
-        self._bounds[:] = self._records.ctypes.data, self._records.ctypes.data + self._records.nbytes
-
-    def create_protocol(self) -> SocketHandover:
-        return SocketHandover(functools.partial(self._streams.add_stream, versions=self._bounds.ctypes.data))
+    async def _finish_answer(
+        self, call: tuple[int, int, int], kind: int, exchange: Exchange[bytes], messages: dict[int, bytes]
+    ) -> None:
+        try:
+            while True:
+                messages = exchange.send((await self._shards.read_shards(call[1], messages))[0])
+        except StopIteration as stop:
+            self.send_frame(*call, kind, stop.value)
+        except UnavailableError:
+            self.send_frame(*call, REFUSED, b"")

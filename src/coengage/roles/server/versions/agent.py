@@ -65,7 +65,6 @@ class _HeldVersion:
     graph: GraphSummary
     holding: Holding
     routes: list[ShardRoute]
-    all_shards_mapped: asyncio.Event = field(default_factory=asyncio.Event)
     unload_time: float | None = None
     task: asyncio.Task[None] = field(init=False)
 
@@ -240,8 +239,6 @@ class VersionAgent:
         reports = self._snapshot.get_servers().values()
         for held in self._held.values():
             held.routes = update_routes(held.routes, held.version, reports)
-            if all(route.mapped for route in held.routes):
-                held.all_shards_mapped.set()
         routes = {version: held.routes for version, held in self._held.items()}
         if routes != self._routes:
             self._routes = routes
@@ -284,7 +281,6 @@ class VersionAgent:
         try:
             await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
             self._set_holding(held, replace(held.holding, phase="mapped"))
-            await held.all_shards_mapped.wait()
             await self._host.replay(held.version)
             self._set_holding(held, Holding(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)

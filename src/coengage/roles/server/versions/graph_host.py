@@ -7,17 +7,20 @@ from pathlib import Path
 from typing import NamedTuple
 
 from coengage.config.serving import ServingConfig
-from coengage.core.clock import SteadyClock
 from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
-from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.process_pool import ProcessPool
-from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shared_memory import SharedFile
-from coengage.roles.server.versions.live_feed import LiveFeed
-from coengage.roles.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
+from coengage.roles.server.versions.live_feed import FeedResources, LiveFeed
+from coengage.roles.server.versions.loaded_version import (
+    FRESHNESS_BYTES,
+    LoadedVersion,
+    VersionLocation,
+    open_version,
+    release_version,
+)
 from coengage.roles.server.versions.routes import ShardRoute
 
 _CATCH_UP_TIMEOUT = 30.0
@@ -32,26 +35,12 @@ class _LiveFiles(NamedTuple):
 
 
 class GraphHost:
-    """Implements VersionHost. The log is followed in `tasks`, so that an unexpected error stops the node."""
+    """Implements VersionHost."""
 
-    def __init__(
-        self,
-        config: ServingConfig,
-        clock: SteadyClock,
-        pool: ProcessPool,
-        shards: ShardClient,
-        tailer: LogTailer,
-        pacer: Pacer,
-        tasks: asyncio.TaskGroup,
-    ) -> None:
+    def __init__(self, config: ServingConfig, pool: ProcessPool, tailer: LogTailer, resources: FeedResources) -> None:
         self.versions: dict[int, LoadedVersion] = {}
-        self._config = config
-        self._clock = clock
-        self._pool = pool
-        self._shards = shards
-        self._tailer = tailer
-        self._pacer = pacer
-        self._tasks = tasks
+        self._config, self._pool, self._tailer, self._resources = config, pool, tailer, resources
+        self._shards, self._pacer, self._tasks = resources.shards, resources.pacer, resources.tasks
         self._image_paths: dict[int, Path] = {}  # By version.
         self._live_files: dict[Path, _LiveFiles] = {}
         self._feeds: dict[Path, LiveFeed] = {}
@@ -61,7 +50,7 @@ class GraphHost:
         if image_path not in self._live_files:
             self._live_files[image_path] = _LiveFiles(
                 self._pacer.create_file(f"live-{manifest.build_id}"),
-                SharedFile(f"freshness-{manifest.build_id}", 8),
+                SharedFile(f"freshness-{manifest.build_id}", FRESHNESS_BYTES),
                 self._tailer.subscribe(get_shard_slots(shard, manifest.shard_count), manifest.log_offset),
             )
         live = self._live_files[image_path]
@@ -69,9 +58,7 @@ class GraphHost:
         if image_path not in self._feeds:
             # This process goes first, so that the request processes find the kernels in the disk cache.
             writable = await open_version(files, self._config)
-            self._feeds[image_path] = await asyncio.to_thread(
-                LiveFeed, writable, self._shards, self._clock, self._pacer
-            )
+            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, self._resources)
         self._image_paths[version] = image_path
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._pool.load_version(files)
@@ -87,7 +74,8 @@ class GraphHost:
         await self._pool.warm_version(version)
         # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
-        while loaded.get_pool_lag() > self._config.pool_max_lag / 2 and time.monotonic() < deadline:
+        max_lag = self._config.pool_max_lag / 2
+        while (loaded.get_log_lag() > max_lag or feed.has_late_stream(max_lag)) and time.monotonic() < deadline:
             await asyncio.sleep(0.02)
 
     async def unload(self, version: int) -> None:

@@ -1,4 +1,4 @@
-"""Applies the log to the live state of one version."""
+"""Applies the log, and the activities of all shards, to the live state of one version."""
 
 import asyncio
 import functools
@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
+import aiohttp
 import pyarrow as pa
 import structlog
 
@@ -14,11 +15,12 @@ from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.live_writer import LiveWriter
+from coengage.retrieval.live.activity_log import ActivityFrame
+from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shards.read_kernels import GRAPH_READ
+from coengage.roles.server.versions.activity_streams import ActivitySender, ActivityService, ActivityStream
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 Result = TypeVar("Result")
@@ -26,7 +28,21 @@ Result = TypeVar("Result")
 _MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunks at once.
 _RETRY_DELAY = 0.25
 _MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
+_MAX_HEAD_COUNT = 1000
+_OVERDUE_SHARE = 0.35  # Of `pool_max_lag`. A stream that is this late changes its replica before responses degrade.
 _logger = structlog.get_logger(__name__)
+
+
+class FeedResources(NamedTuple):
+    """What the feeds of all versions share."""
+
+    event_weights: Mapping[str, float]
+    clock: SteadyClock
+    pacer: Pacer
+    shards: ShardClient
+    activities: ActivityService
+    session: aiohttp.ClientSession
+    tasks: asyncio.TaskGroup  # An unexpected error in one of its tasks stops the node.
 
 
 class _Finished(NamedTuple, Generic[Result]):
@@ -44,71 +60,150 @@ def _advance_exchange(
 
 
 class LiveFeed:
-    def __init__(self, loaded: LoadedVersion, shards: ShardClient, clock: SteadyClock, pacer: Pacer) -> None:
-        """The engine of `loaded` runs in other threads, so nothing else may use it."""
-        self._loaded = loaded
-        self._writer = LiveWriter(loaded.engine)
-        self._shards = shards
-        self._clock = clock
-        self._pacer = pacer
+    """It starts paused."""
+
+    def __init__(self, loaded: LoadedVersion, resources: FeedResources) -> None:
+        """The kernels of `loaded` run in other threads, so nothing else may use it."""
+        self._loaded, self._resources, self._version = loaded, resources, loaded.version
+        self._clock, self._pacer = resources.clock, resources.pacer
+        self._writer = LiveWriter(loaded.local_shard, resources.event_weights)
+        self._writer.set_clock(self._clock.get_time_ms())
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
         self._pending: deque[asyncio.Task[None]] = deque()
         self._prepare_lock, self._write_lock = asyncio.Lock(), asyncio.Lock()  # They are fair, which keeps the order.
-        self._version = loaded.version
         self._is_active = asyncio.Event()
-        self._is_active.set()
+        self._sender_key = loaded.manifest.build_id, loaded.shard
+        self._streams = [
+            ActivityStream(
+                resources.session,
+                loaded.manifest.build_id,
+                shard,
+                functools.partial(self._get_replicas, shard),
+                self._apply_remote_frame,
+            )
+            for shard in range(loaded.manifest.shard_count)
+            if shard != loaded.shard
+        ]
+        self._stream_tasks: list[asyncio.Task[None]] = []
+        self._own_offset = 0  # This shard's activities are applied up to it.
+        # The offset and the start time of each log read that some stream has not reached.
+        self._heads: deque[tuple[int, float]] = deque(maxlen=_MAX_HEAD_COUNT)
 
     def pause(self) -> None:
-        """Block the next call of `apply_chunk`, and the retries of the current one."""
-        self._is_active.clear()
+        """Stop the streams, and block the next call of `apply_chunk` and the retries of the current one."""
+        if self._is_active.is_set():
+            self._is_active.clear()
+            self._sender.close()
+            if self._resources.activities.senders.get(self._sender_key) is self._sender:
+                del self._resources.activities.senders[self._sender_key]
+            for task in self._stream_tasks:
+                task.cancel()
 
     def resume(self, version: int) -> None:
-        """Continue with reads from the peers of `version`, which must have the same graph."""
+        """Continue with the peers of `version`, which must have the same graph."""
         self._version = version
         self._is_active.set()
+        self._resources.activities.senders[self._sender_key] = self._sender = ActivitySender(self._writer.activity_log)
+        self._stream_tasks = [
+            self._resources.tasks.create_task(stream.run(self._update_pool_time)) for stream in self._streams
+        ]
+
+    def has_late_stream(self, max_lag: float) -> bool:
+        """Return whether a shard with a reachable replica trails this server's log reads by over `max_lag` seconds."""
+        offset = max(self._get_head_offset(max_lag), 1)
+        return any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
 
     async def apply_chunk(self, chunk: LogChunk) -> None:
         """Large chunks of events may be applied in the background, in order, and before any other kind of chunk."""
         await self._is_active.wait()
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
-            await self._run_until_applied(lambda: self._writer.apply_hides(chunk.hides), is_inline=False)
+            await self._write(await self._run_until_applied(lambda: self._writer.prepare_hides(chunk.hides), False))
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
-            await self._run_until_applied(lambda: self._writer.apply_deletions(chunk.deletions), is_inline=False)
+            await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
+            await self._run_until_applied(self._writer.resolve_removals, is_inline=False)
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
             await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
-            self._pending.append(asyncio.create_task(self._apply_in_threads(chunk.events)))
+            self._pending.append(asyncio.create_task(self._apply_events(chunk.events, is_inline=False)))
             # The overlap takes about two cores, and delays requests. See journal/rollback.md.
             if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
                 await self._wait_for_pending_chunks(0)
         elif chunk.events.num_rows:
-            (await self._prepare_events(chunk.events, is_inline=True))()
+            await self._apply_events(chunk.events, is_inline=True)
         if chunk.read_at is not None:
             await self._wait_for_pending_chunks(0)
-            self._writer.set_clock(self._clock.get_time_ms())
-            self._loaded.set_applied_time(chunk.read_at)
-            self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - chunk.read_at))
+            await self._finish_read(chunk.offset, chunk.read_at)
 
     async def close(self) -> None:
-        await cancel_tasks(*self._pending)
+        self.pause()
+        await cancel_tasks(*self._pending, *self._stream_tasks)
         self._pending.clear()
+
+    async def _finish_read(self, offset: int, read_at: float) -> None:
+        self._writer.complete_offset(offset)
+        self._writer.set_clock(self._clock.get_time_ms())
+        self._sender.notify_subscribers()
+        while self._own_offset < offset:
+            frame = self._writer.activity_log.read_frame(self._own_offset)
+            self._own_offset = frame.end_offset
+            await self._apply_frame(frame, follows_failover=False)
+        self._heads.append((offset, read_at))
+        self._update_pool_time()
+        self._loaded.set_applied_time(read_at)
+        self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at))
+        overdue_offset = self._get_head_offset(timeout := _OVERDUE_SHARE * self._loaded.max_lag)
+        for stream in self._streams:
+            if stream.applied_offset < overdue_offset:
+                stream.leave_replica(timeout)
+
+    def _get_head_offset(self, min_age: float) -> int:
+        """Return the offset of the latest log read that some stream has not reached for `min_age` seconds, or 0."""
+        max_time = read_clock() - min_age
+        return next((offset for offset, read_at in reversed(self._heads) if read_at <= max_time), 0)
+
+    def _update_pool_time(self) -> None:
+        min_offset = min([self._own_offset, *(stream.applied_offset for stream in self._streams)])
+        while self._heads and self._heads[0][0] <= min_offset:
+            self._loaded.set_pool_time(self._heads.popleft()[1])
+
+    def _get_replicas(self, shard: int) -> list[str]:
+        return self._resources.shards.get_addresses(self._version, shard)
+
+    async def _apply_remote_frame(self, frame: ActivityFrame, follows_failover: bool) -> None:
+        await self._apply_frame(frame, follows_failover)
+        if not frame.is_last:
+            await self._pacer.wait_for_bytes(len(frame.activities) + len(frame.keys))
+
+    async def _apply_frame(self, frame: ActivityFrame, follows_failover: bool) -> None:
+        if frame.keys or frame.has_dropped_events:
+            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), follows_failover)
+            await self._write(apply, is_inline=len(frame.keys) <= 4 * _MAX_INLINE_EVENTS and not follows_failover)
+
+    async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
+        """Call `write` after all earlier ones, even if this is cancelled."""
+
+        async def write_in_thread() -> None:
+            async with self._write_lock:
+                await asyncio.to_thread(write)
+
+        if is_inline and not self._write_lock.locked():
+            write()
+        else:
+            await asyncio.shield(write_in_thread())
 
     async def _wait_for_pending_chunks(self, max_count: int) -> None:
         while len(self._pending) > max_count:
             await self._pending.popleft()
 
-    async def _apply_in_threads(self, events: pa.Table) -> None:
+    async def _apply_events(self, events: pa.Table, is_inline: bool) -> None:
         async with self._prepare_lock:
-            write_events = await self._prepare_events(events, is_inline=False)
-        async with self._write_lock:
-            await asyncio.to_thread(write_events)
-
-    async def _prepare_events(self, events: pa.Table, is_inline: bool) -> Callable[[], None]:
-        return await self._run_until_applied(
-            lambda: self._writer.prepare_events(events, self._clock.get_time_ms(), self._previous_read_ms), is_inline
-        )
+            write_events = await self._run_until_applied(
+                lambda: self._writer.prepare_events(events, self._clock.get_time_ms(), self._previous_read_ms),
+                is_inline,
+            )
+        await self._write(write_events, is_inline)
 
     async def _run_until_applied(self, create_exchange: Callable[[], Exchange[Result]], is_inline: bool) -> Result:
         while True:
@@ -125,4 +220,4 @@ class LiveFeed:
             advance = functools.partial(_advance_exchange, exchange, replies)
             if isinstance(step := advance() if is_inline else await asyncio.to_thread(advance), _Finished):
                 return step.result
-            replies, _ = await self._shards.read_shards(self._version, GRAPH_READ, step)
+            replies, _ = await self._resources.shards.read_shards(self._version, step)

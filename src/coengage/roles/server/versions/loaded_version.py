@@ -1,6 +1,7 @@
 """One process's view of a graph version that its server has loaded."""
 
 import asyncio
+import functools
 import gc
 import math
 import weakref
@@ -11,10 +12,13 @@ from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
 from coengage.retrieval.engine import Engine
+from coengage.retrieval.shard import Shard
+from coengage.retrieval.warmup import compile_kernels
 from coengage.roles.server.shared_memory import map_shared_file
 
 Key = TypeVar("Key")
 
+FRESHNESS_BYTES = 16
 _COLLECTION_DELAY = 10.0  # Longer than any request.
 
 
@@ -26,7 +30,9 @@ class VersionLocation(NamedTuple):
     shard: int
     files_path: Path
     live_path: Path
-    freshness_path: Path  # One float64: `read_clock` at the start of the last applied log read, or 0.
+    # Two float64 times of `read_clock`, or 0: the start of the last applied log read, and of the last one that the
+    # activities of all shards have reached.
+    freshness_path: Path
 
 
 class LoadedVersion:
@@ -34,7 +40,7 @@ class LoadedVersion:
         self.version = files.version
         self.manifest = files.manifest
         self.shard = files.shard
-        self.engine = Engine(
+        self.local_shard = Shard(
             files.manifest,
             files.shard,
             files.files_path,
@@ -45,24 +51,42 @@ class LoadedVersion:
         self.applied_at = map_shared_file(files.freshness_path).cast("d")
         self.max_lag = config.pool_max_lag
 
+    @functools.cached_property
+    def engine(self) -> Engine:
+        return Engine(self.local_shard)
+
+    def warm(self) -> None:
+        """Load the kernels, and map the pages of the files and of the live state."""
+        compile_kernels()
+        self.local_shard.touch_pages()
+
+    def set_pool_time(self, applied_at: float) -> None:
+        self.applied_at[1] = applied_at
+
     def set_applied_time(self, applied_at: float) -> None:
         self.applied_at[0] = applied_at
 
     def is_replayed(self) -> bool:
         return self.applied_at[0] > 0
 
-    def get_pool_lag(self) -> float:
-        """Return the seconds by which the live state may trail the log. It grows if the main process stops."""
+    def get_log_lag(self) -> float:
+        """Return the seconds by which hides and this shard's users may trail the log. It grows if the writer stops."""
         return read_clock() - self.applied_at[0] if self.is_replayed() else math.inf
 
+    def get_pool_lag(self) -> float:
+        return read_clock() - self.applied_at[1] if self.applied_at[1] else math.inf
+
     def is_lagging(self) -> bool:
+        return self.get_log_lag() > self.max_lag
+
+    def is_pool_degraded(self) -> bool:
         return self.get_pool_lag() > self.max_lag
 
 
 async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedVersion:
     """Map a version's pages and compile its kernels, off the event loop."""
     loaded = await asyncio.to_thread(LoadedVersion, files, config)
-    await asyncio.to_thread(loaded.engine.warm)
+    await asyncio.to_thread(loaded.warm)
     return loaded
 
 

@@ -1,6 +1,6 @@
 """Which servers hold each shard of a version."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from coengage.publication.records import ServerReport
@@ -11,6 +11,16 @@ class ShardRoute(NamedTuple):
 
     mapped: tuple[str, ...] = ()
     ready: tuple[str, ...] = ()
+
+
+def order_by_group(routes: Sequence[ShardRoute], own_address: str) -> list[list[str]]:
+    """Return each shard's servers, starting with that of the replica group of `own_address`.
+
+    The n-th servers of all shards, by address, form a group. Messages within a group share connections and packets.
+    """
+    shards = [sorted(route.mapped) for route in routes]
+    group = next((addresses.index(own_address) for addresses in shards if own_address in addresses), 0)
+    return [[addresses[(group + step) % len(addresses)] for step in range(len(addresses))] for addresses in shards]
 
 
 def update_routes(routes: list[ShardRoute], version: int, reports: Iterable[ServerReport]) -> list[ShardRoute]:

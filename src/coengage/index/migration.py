@@ -1,0 +1,42 @@
+"""Converts the arrays of a serving file of format version 2, in memory, when it is loaded."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.array_file import Arrays
+from coengage.core.rows import Rows, compute_offsets
+from coengage.index.encoders import encode_hot_lists
+from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
+from coengage.index.histories import encode_histories
+from coengage.index.lists import LIST_HEADER_SIZE, WIDE_INDEX_BITS, decode_list
+
+_ENTRY = np.dtype([("item", "<u4"), ("level", "u1")])
+_TIE_FLAG = 0x80  # The next, older entry has the same timestamp.
+_LEVELS_PER_STRENGTH = 24
+
+
+def _convert_histories(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> Arrays:
+    """Version 2 has an order but no times or types, so entries get times within the first second of 1970."""
+    is_entry = np.ones(offsets[-1], np.bool_)
+    is_entry[offsets[:-1, None] + np.arange(LIST_HEADER_SIZE)] = False
+    entries, lengths = data[: offsets[-1]][is_entry].view(_ENTRY), (np.diff(offsets) - LIST_HEADER_SIZE) // 5
+    starts, time_steps = compute_offsets(lengths), compute_offsets(entries["level"] < _TIE_FLAG)
+    times_ms = 999 + np.repeat(time_steps[starts[:-1]], lengths) - time_steps[:-1]
+    strengths = entries["level"] % _TIE_FLAG / np.float32(_LEVELS_PER_STRENGTH)
+    return encode_histories(starts, entries["item"], strengths, times_ms, np.full(len(entries), 0xFF, np.uint8))
+
+
+def convert_version_2(arrays: dict[str, NDArray[Any]]) -> None:
+    arrays["format_version"] = np.array([FORMAT_VERSION])
+    if "histories.data" in arrays:
+        histories = _convert_histories(arrays["histories.offsets"], arrays["histories.data"])
+        arrays |= {f"histories.{name}": array for name, array in histories.items()}
+    if "popular" in arrays:
+        items, weights = decode_list(arrays.pop("popular").data, 0, WIDE_INDEX_BITS)
+        arrays |= {"popular_items": items, "popular_weights": weights[:FUSED_POPULAR_LENGTH].astype(np.float32)}
+        arrays["index_bits"] = np.array([WIDE_INDEX_BITS, WIDE_INDEX_BITS])
+        hot_items, hot_rows = arrays.pop("hot_items"), Rows(arrays.pop("hot_offsets"), arrays.pop("hot_data"))
+        order = np.argsort(hot_items)
+        arrays |= encode_hot_lists(range(arrays["item_boundaries"][-1]), hot_items[order], hot_rows.take(order))

@@ -1,0 +1,143 @@
+"""Answers the messages (messages.py) that read a shard's tables."""
+
+from coengage.index.encoded_ids import MAX_ENCODED_SIZE, copy_id, measure_ids
+from coengage.index.formats import ITEM_DEGREE_COLUMN, ITEM_IDS, ITEM_LISTS, ROW_PADDING, USER_IDS, USER_LISTS
+from coengage.index.lists import MAX_LIST_SIZE, get_entry_offset, view_list_header
+from coengage.index.tables import (
+    LOCAL,
+    Lookup,
+    Table,
+    find_nodes,
+    find_part,
+    get_cell,
+    get_cell_id,
+    get_code,
+    get_row,
+    prefetch_offset,
+)
+from coengage.jit.arrays import as_uint32, copy_elements, define_cast, fill_array, prefetch_element
+from coengage.jit.intrinsics import compile_entry, compile_helper
+from coengage.jit.memory import CACHE_LINE_SIZE
+from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
+from coengage.retrieval.graph import Graph
+from coengage.retrieval.live.items import is_bit_set
+from coengage.retrieval.live.state import LiveState
+from coengage.retrieval.messages import (
+    FIND_NODES,
+    HEADER_SIZE,
+    MAX_MESSAGE_SIZE,
+    READ_DEGREES,
+    READ_IDS,
+    READ_LISTS,
+    Node,
+    view_message_header,
+)
+
+READ_BLOCK_LENGTH = 128  # Queries whose cache misses overlap.
+_MAX_BLOCK_SIZE = READ_BLOCK_LENGTH * max(MAX_LIST_SIZE, MAX_ENCODED_SIZE) + ROW_PADDING
+_NODE_SIZE = get_size(Node)
+as_nodes = define_cast(Array[Node])
+
+
+class Span(Struct):
+    data: Bytes
+
+
+class GraphReader(Struct):
+    graph: Graph
+    live: LiveState
+    lookups: Array[Lookup]
+    spans: Array[Span]  # READ_BLOCK_LENGTH of them.
+    output: Bytes
+
+
+@compile_helper
+def _write_nodes(reader: GraphReader, table: Table, encoded_ids: Bytes, count: int) -> int:
+    measure_ids(encoded_ids, count)
+    for start in range(0, count, len(reader.lookups)):
+        lookups, nodes = reader.lookups[: count - start], as_nodes(reader.output)[start:]
+        encoded_ids = encoded_ids[find_nodes(table, encoded_ids, lookups) :]
+        for row in range(len(lookups)):
+            nodes[row].index, nodes[row].code = lookups[row].index, get_code(lookups[row].codes, 0)
+    return _NODE_SIZE * count
+
+
+@compile_helper
+def _write_ids(reader: GraphReader, table: Table, indexes: Array[UInt32], omits_deleted: bool, target: Bytes) -> int:
+    cells, size = reader.spans, 0
+    for row in range(len(indexes)):
+        is_deleted = omits_deleted and is_bit_set(reader.live.deleted_users, indexes[row])
+        cells[row].data = (
+            get_cell(find_part(table, indexes[row]), indexes[row]) if not is_deleted else reader.graph.empty_row
+        )
+    for row in range(len(indexes)):
+        prefetch_element(cells[row].data, 0)
+    for row in range(len(indexes)):
+        size += copy_id(target[size:], get_cell_id(cells[row].data))
+    return size
+
+
+@compile_helper
+def _write_degrees(table: Table, indexes: Array[UInt32], target: Bytes) -> int:
+    for row in range(len(indexes)):
+        part = find_part(table, indexes[row])
+        codes = part.codes[part.code_count * (indexes[row] - part.first_index) :][: part.code_count]
+        as_uint32(target)[row] = get_code(codes, ITEM_DEGREE_COLUMN)
+    return 4 * len(indexes)
+
+
+@compile_helper
+def _write_lists(rows: Array[Span], table: Table, indexes: Array[UInt32], target: Bytes) -> int:
+    size = 0
+    for row in range(len(indexes)):
+        prefetch_offset(find_part(table, indexes[row]), indexes[row])
+    for row in range(len(indexes)):
+        rows[row].data = get_row(find_part(table, indexes[row]), indexes[row])
+        prefetch_element(rows[row].data, 0)
+        prefetch_element(rows[row].data, CACHE_LINE_SIZE)
+    for row in range(len(indexes)):
+        row_size = get_entry_offset(view_list_header(rows[row].data, 0).length, table.index_bits)
+        copy_elements(target[size:], rows[row].data, row_size)
+        size += row_size
+    return size
+
+
+@compile_helper
+def _answer_indexes(reader: GraphReader, table: Table, kind: int, omits_deleted: bool, indexes: Array[UInt32]) -> int:
+    for row in range(len(indexes)):
+        if indexes[row] >= table.row_count or find_part(table, indexes[row]).shard != LOCAL:
+            raise ValueError("an index is not in this shard")
+    size = 0
+    for start in range(0, len(indexes), READ_BLOCK_LENGTH):
+        block, target = indexes[start : start + READ_BLOCK_LENGTH], reader.output[size:]
+        if len(target) < _MAX_BLOCK_SIZE:
+            raise ValueError("the reply is too large")
+        if kind == READ_IDS:
+            size += _write_ids(reader, table, block, omits_deleted, target)
+        elif kind == READ_DEGREES:
+            size += _write_degrees(table, block, target)
+        else:
+            size += _write_lists(reader.spans, table, block, target)
+    return size
+
+
+@compile_entry
+def answer_read(reader: GraphReader, message: Bytes) -> int:
+    """Write the reply to `reader.output` and return its size, or raise ValueError if `message` is malformed."""
+    if not HEADER_SIZE + ROW_PADDING <= len(message) <= MAX_MESSAGE_SIZE:
+        raise ValueError("the size is out of range")
+    graph, header, queries = reader.graph, view_message_header(message, 0), message[HEADER_SIZE:]
+    if header.kind == READ_LISTS and header.table in (ITEM_LISTS, USER_LISTS):
+        table = graph.item_lists if header.table == ITEM_LISTS else graph.user_lists
+    elif header.kind < READ_LISTS and header.table in (ITEM_IDS, USER_IDS):
+        table = graph.item_ids if header.table == ITEM_IDS else graph.user_ids
+    else:
+        raise ValueError("the kind or the table is invalid")
+    if header.kind == FIND_NODES:
+        size = _write_nodes(reader, table, queries, header.count)
+    elif 4 * header.count + ROW_PADDING == len(queries):
+        size = _answer_indexes(reader, table, header.kind, header.table == USER_IDS, as_uint32(queries)[: header.count])
+    else:
+        raise ValueError("the size does not match the count")
+    fill_array(reader.output[size : size + ROW_PADDING], 0)
+    return size + ROW_PADDING

@@ -1,0 +1,111 @@
+"""The activities of one shard by log offset, from which servers read frames. See journal/live-broadcast.md."""
+
+import bisect
+import threading
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE
+from coengage.jit.types import Array, UInt8, UInt32, get_dtype, get_size
+from coengage.retrieval.live.activities import REMOVAL, SAMPLED, SAMPLING_STEP, Activity
+from coengage.retrieval.live.items import write_new_ids
+from coengage.retrieval.live.pool import PROTECTED_SECONDS
+from coengage.retrieval.live.state import LiveState
+
+MAX_FRAME_LENGTH = 100_000  # A frame ends with the offset of this activity.
+# Activities of all shards that are kept complete however old they are. Beyond them and PROTECTED_SECONDS, a sample
+# remains, for the counters only. That bounds what a server must apply when it loads a version.
+COMPLETE_ACTIVITY_COUNT = 16_000_000
+ACTIVITY_BYTES = np.dtype((np.void, get_size(Activity)))  # NumPy copies these faster than records with fields.
+
+
+class ActivityBlock(NamedTuple):
+    offsets: NDArray[np.int64]
+    keys: NDArray[np.uint32]
+    activities: NDArray[np.void]
+
+    def select_rows(self, rows: slice | NDArray[np.int64]) -> "ActivityBlock":
+        return ActivityBlock(self.offsets[rows], self.keys[rows], self.activities[rows])
+
+
+class ActivityFrame(msgspec.Struct, array_like=True):
+    """All activities after the reader's offset, up to `end_offset`."""
+
+    end_offset: int
+    is_last: bool  # The sender has no later complete offset.
+    sent_at_ms: int
+    has_dropped_events: bool
+    activities: bytes
+    keys: bytearray
+    new_ids: bytes  # The encoded ID for each key of a new item.
+
+
+def _sample_block(block: ActivityBlock) -> ActivityBlock:
+    is_removal = block.activities.view(get_dtype(Activity))["flags"] & REMOVAL != 0
+    rows = np.flatnonzero(is_removal | ((np.arange(len(is_removal)) + block.offsets) % SAMPLING_STEP == 0))
+    sample, is_sampled = block.select_rows(rows), ~is_removal[rows]
+    fields = sample.activities.view(get_dtype(Activity))
+    fields["flags"][is_sampled] |= SAMPLED
+    fields["pool_level"][is_sampled] = 0
+    return sample
+
+
+class ActivityLog:
+    """One thread may append while others read."""
+
+    def __init__(self, live: LiveState, shard_count: int) -> None:
+        self.complete_offset = 0  # All activities up to this offset have been appended.
+        self._live = live
+        self._max_complete_count = COMPLETE_ACTIVITY_COUNT // shard_count
+        self._lock = threading.Lock()
+        self.clear_blocks()
+
+    def clear_blocks(self) -> None:
+        self._blocks: list[ActivityBlock] = []
+        self._newest_times: list[int] = []  # Each block's latest acknowledgement, in Unix seconds.
+        self._sampled_block_count = self._complete_count = 0
+
+    def append_block(self, block: ActivityBlock) -> None:
+        """Append activities that are not empty and are ordered by offset."""
+        with self._lock:
+            self._blocks.append(block)
+            self._newest_times.append(int(block.activities.view(get_dtype(Activity))["acknowledged_at"].max()))
+            self._complete_count += len(block.keys)
+            min_time = self._live.clock.now_ms // 1000 - PROTECTED_SECONDS
+            while (
+                self._complete_count > self._max_complete_count
+                and self._newest_times[self._sampled_block_count] < min_time
+            ):
+                self._complete_count -= len(self._blocks[self._sampled_block_count].keys)
+                self._blocks[self._sampled_block_count] = _sample_block(self._blocks[self._sampled_block_count])
+                self._sampled_block_count += 1
+
+    def read_frame(self, after_offset: int) -> ActivityFrame:
+        end_offset, parts, length = self.complete_offset, [], 0
+        with self._lock:
+            first_index = bisect.bisect(self._blocks, after_offset, key=lambda block: block.offsets[-1])
+            for index in range(first_index, len(self._blocks)):
+                offsets = self._blocks[index].offsets
+                start = offsets.searchsorted(after_offset, "right")
+                if offsets[start] > end_offset:
+                    break
+                if length + len(offsets) - start > MAX_FRAME_LENGTH:
+                    end_offset = min(end_offset, int(offsets[start + max(MAX_FRAME_LENGTH - length, 0)]))
+                parts.append(self._blocks[index].select_rows(slice(start, offsets.searchsorted(end_offset, "right"))))
+                length += len(parts[-1].keys)
+        live, keys = self._live, bytearray().join(part.keys.data for part in parts)
+        new_count = np.count_nonzero(np.frombuffer(keys, np.uint32) >= live.items.known_count)
+        new_ids = np.empty(MAX_ENCODED_SIZE * new_count + COPY_SIZE, np.uint8)
+        size = write_new_ids(live.items, Array(UInt32, keys), Array(UInt8, new_ids))
+        return ActivityFrame(
+            end_offset=max(end_offset, after_offset),
+            is_last=end_offset == self.complete_offset,
+            sent_at_ms=live.clock.now_ms,
+            has_dropped_events=live.status.has_dropped_events and live.users.arena.usage.is_full,
+            activities=b"".join(part.activities.tobytes() for part in parts),
+            keys=keys,
+            new_ids=new_ids[:size].tobytes() + bytes(COPY_SIZE),
+        )

@@ -1,0 +1,113 @@
+"""An append-only arena, and exact maps from external IDs to 32-bit values whose nodes are in that arena."""
+
+from coengage.index.encoded_ids import are_ids_equal, get_encoded_size
+from coengage.jit.arrays import copy_elements, define_view, order_memory, prefetch_element
+from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.memory import CACHE_LINE_SIZE
+from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
+
+NO_POSITION = 0
+_ALIGNMENT = 16  # A position is a 32-bit multiple of this many bytes.
+MAX_ARENA_SIZE = _ALIGNMENT << 32
+_PADDING = 256  # Vector loads may pass the end of the last allocation.
+
+
+class ArenaUsage(Struct):
+    size: int
+    is_full: bool  # Stays set, so that an ID which a map has refused is never added later.
+
+
+class Arena(Struct):
+    data: Bytes
+    usage: ArenaUsage
+
+
+class IdMap(Struct):
+    arena: Arena
+    buckets: Array[UInt32]  # A power of two of linked lists.
+
+
+class MapNode(Struct):
+    """The encoded ID follows."""
+
+    next_position: UInt32
+    value: UInt32
+
+
+_NODE_SIZE = get_size(MapNode)
+_view_node = define_view(MapNode)
+
+
+@compile_inline
+def allocate_bytes(arena: Arena, size: int) -> int:
+    """Return the position of `size` zero bytes, or NO_POSITION if the arena is full."""
+    usage = arena.usage
+    position = usage.size // _ALIGNMENT + 1
+    usage.is_full |= _ALIGNMENT * position + size + _PADDING > len(arena.data)
+    if usage.is_full:
+        return NO_POSITION
+    usage.size += size + -size % _ALIGNMENT
+    return position
+
+
+@compile_inline
+def get_bytes(arena: Arena, position: int) -> Bytes:
+    return arena.data[_ALIGNMENT * position :]
+
+
+@compile_inline
+def get_node(id_map: IdMap, position: int) -> MapNode:
+    """The node at NO_POSITION has the value 0."""
+    return _view_node(get_bytes(id_map.arena, position), 0)
+
+
+@compile_inline
+def get_node_id(id_map: IdMap, position: int) -> Bytes:
+    return get_bytes(id_map.arena, position)[_NODE_SIZE:]
+
+
+@compile_inline
+def _get_bucket(id_map: IdMap, id_hash: int) -> int:
+    return id_hash & (len(id_map.buckets) - 1)
+
+
+@compile_inline
+def prefetch_bucket(id_map: IdMap, id_hash: int) -> None:
+    prefetch_element(id_map.buckets, _get_bucket(id_map, id_hash))
+
+
+@compile_inline
+def prefetch_position(arena: Arena, position: int) -> None:
+    prefetch_element(arena.data, _ALIGNMENT * position)
+    prefetch_element(arena.data, _ALIGNMENT * position + CACHE_LINE_SIZE)
+
+
+@compile_inline
+def prefetch_first_node(id_map: IdMap, id_hash: int) -> None:
+    prefetch_position(id_map.arena, id_map.buckets[_get_bucket(id_map, id_hash)])
+
+
+@compile_helper
+def find_position(id_map: IdMap, encoded_id: Bytes, id_hash: int) -> int:
+    """Return the position of the ID's node, or NO_POSITION."""
+    position = id_map.buckets[_get_bucket(id_map, id_hash)]
+    order_memory()
+    while position != NO_POSITION and not are_ids_equal(encoded_id, get_node_id(id_map, position)):
+        position = get_node(id_map, position).next_position
+    return position
+
+
+@compile_helper
+def add_node(id_map: IdMap, encoded_id: Bytes, id_hash: int, value: int) -> int:
+    """Add an ID that the map lacks. Return the position of its node, or NO_POSITION if the arena is full."""
+    position, bucket = (
+        allocate_bytes(id_map.arena, _NODE_SIZE + get_encoded_size(encoded_id)),
+        _get_bucket(id_map, id_hash),
+    )
+    if position != NO_POSITION:
+        node = get_node(id_map, position)
+        node.next_position, node.value = id_map.buckets[bucket], value
+        copy_elements(get_node_id(id_map, position), encoded_id, get_encoded_size(encoded_id))
+        order_memory()
+        id_map.buckets[bucket] = position
+    return position

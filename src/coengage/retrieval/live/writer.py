@@ -1,0 +1,182 @@
+"""Applies the log, and the activities of all shards, to one server's live state."""
+
+import zlib
+from collections.abc import Callable, Mapping
+
+import numpy as np
+import pyarrow as pa
+
+from coengage.config.events import get_type_mask, get_weight_unit
+from coengage.core.rows import Rows
+from coengage.index.encoded_ids import encode_ids, get_encoded_size
+from coengage.index.formats import ITEM_IDS, NO_INDEX
+from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.memory import allocate_array
+from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt32, get_dtype
+from coengage.retrieval.live.activities import IN_VERSION, Activity, apply_activities, remove_unknown_users
+from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
+from coengage.retrieval.live.counters import load_item_counts
+from coengage.retrieval.live.items import LiveItems, find_new_key, intern_new_item, set_blocking_bit
+from coengage.retrieval.live.user_updates import (
+    MAX_REMOVALS_PER_USER,
+    EventColumns,
+    EventType,
+    UserWriter,
+    apply_user_events,
+    delete_users,
+)
+from coengage.retrieval.messages import Exchange, Node
+from coengage.retrieval.profiles import Profile
+from coengage.retrieval.shard import Shard
+
+
+@compile_entry
+def set_items_hidden(items: LiveItems, nodes: Array[Node], item_ids: Bytes, is_hidden: Array[bool]) -> None:
+    """A full live state may refuse a new item's key. That item is never served, so it needs no bit."""
+    for row in range(len(nodes)):
+        key = nodes[row].index
+        if key == NO_INDEX:
+            key = intern_new_item(items, item_ids) if is_hidden[row] else find_new_key(items, item_ids)
+        if key != NO_INDEX:
+            set_blocking_bit(items, items.hidden, key, is_hidden[row])
+        item_ids = item_ids[get_encoded_size(item_ids) :]
+
+
+class LiveWriter:
+    """The only writer of a live state. Its writes must not overlap. A call that fails in a round can be repeated."""
+
+    def __init__(self, shard: Shard, event_weights: Mapping[str, float]) -> None:
+        """Events count only if `event_weights` has their type, and with the version's weight if that has one."""
+        self._shard, self._live = shard, shard.live
+        self.activity_log = ActivityLog(shard.live, shard.manifest.shard_count)
+        self._users = UserWriter(
+            graph=shard.graph,
+            live=shard.live,
+            lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
+            profiles=allocate_array(Profile, LOOKUP_BLOCK_LENGTH),
+        )
+        version_weights = shard.manifest.event_weights
+        self._event_types = {
+            name: (
+                version_weights.get(name, weight) / get_weight_unit(version_weights),
+                zlib.crc32(name.encode()) & 0xFFFF,
+                get_type_mask(name, version_weights),
+            )
+            for name, weight in event_weights.items()
+        }
+        self._deleted_counts = allocate_array(UInt32, shard.manifest.item_count)
+        # Deletions are applied before earlier events of other users, so their activities wait for those.
+        self._removals: list[ActivityBlock] = []
+
+    def set_clock(self, now_ms: int) -> None:
+        """Set the time of all readers. The first call also loads the version's counts."""
+        self._live.clock.now_ms = now_ms
+        if self._live.clock.epoch == 0:
+            self._live.clock.epoch = max(now_ms // 1000, 1)
+            for *columns, log_counts in self._shard.files.get_item_counts():
+                items, user_counts, first_times = (Array[int](UInt32, column) for column in columns)
+                cut_time = self._shard.manifest.cut_time_ms // 1000
+                load_item_counts(
+                    self._live.counters, items, user_counts, first_times, Array(Float32, log_counts), cut_time
+                )
+
+    def prepare_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> Exchange[Callable[[], None]]:
+        """Return the write of `events`: live events of this shard's users in LOGGED_EVENT_SCHEMA, ordered by offset.
+
+        Acknowledgement times are clamped to [`not_before_ms`, `now_ms`], against wrong clocks.
+        """
+        offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()
+        item_ids = Rows.from_arrow(events["item_id"])
+        columns = EventColumns(
+            user_ids=Array(UInt8, encode_ids(Rows.from_arrow(events["user_id"]))),
+            item_ids=Array(UInt8, encode_ids(item_ids)),
+            items=Array(Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids))),
+            timestamps=Array(int, events["timestamp"].to_numpy()),
+            acknowledged_at=Array(int, events["acknowledged_at"].to_numpy().clip(not_before_ms, now_ms)),
+            type_indexes=Array.convert(UInt32, types.indices.to_numpy()),
+            types=Array.convert(
+                EventType, [self._event_types.get(name, (0, 0, 0)) for name in types.dictionary.to_pylist()]
+            ),
+            first_unread_row=offsets.searchsorted(self._shard.manifest.log_offset, "right"),
+        )
+
+        def write_events() -> None:
+            self._reserve_activities(len(offsets))
+            apply_user_events(self._users, columns)
+            activities = self._users.activities.values.view(ACTIVITY_BYTES)
+            self._append_activities([ActivityBlock(offsets, self._users.keys.values, activities)], offsets[-1])
+            self.activity_log.complete_offset = int(offsets[-1]) - 1  # More events may have the last offset.
+
+        return write_events
+
+    def prepare_hides(self, hides: pa.Table) -> Exchange[Callable[[], None]]:
+        """Return the write of `hides`, which are in HIDE_SCHEMA."""
+        item_ids, is_hidden = Rows.from_arrow(hides["item_id"]), Array[bool](bool, hides["is_hidden"].to_numpy())
+        nodes = Array[Node](Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids)))
+        return lambda: set_items_hidden(self._live.items, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
+
+    def apply_deletions(self, deletions: pa.Table) -> None:
+        """Apply `deletions` in DELETION_SCHEMA before any later event. `resolve_removals` must follow."""
+        ids, offsets = Rows.from_arrow(deletions["user_id"]), deletions["offset"].to_numpy()
+        rows = np.flatnonzero(
+            (self._shard.find_shards(ids) == self._shard.number) & (offsets > self._shard.manifest.log_offset)
+        )
+        user_ids, offsets = encode_ids(ids, rows), offsets[rows]
+        while len(offsets):
+            self._reserve_activities(8 * MAX_REMOVALS_PER_USER)
+            ends = np.empty(len(offsets), np.int64)
+            user_count, size = delete_users(self._users, Array(UInt8, user_ids), Array(int, ends))
+            count, repeated_offsets = (
+                self._users.activity_count,
+                np.repeat(offsets[:user_count], np.diff(ends[:user_count], prepend=0)),
+            )
+            activities = self._users.activities.values.view(ACTIVITY_BYTES)
+            self._removals.append(ActivityBlock(repeated_offsets, self._users.keys.values[:count], activities[:count]))
+            user_ids, offsets = user_ids[size:], offsets[user_count:]
+
+    def resolve_removals(self) -> Exchange[None]:
+        """Give the removals of the version's engagements their items' numbers of users."""
+        for block in self._removals:
+            activities = block.activities.view(get_dtype(Activity))
+            rows = np.flatnonzero((activities["flags"] & IN_VERSION != 0) & (activities["cluster"] == 0))
+            activities["cluster"][rows] = yield from self._shard.read_degrees(block.keys[rows])
+
+    def complete_offset(self, offset: int) -> None:
+        """Record that all events and deletions up to `offset` are applied."""
+        self._append_activities([], offset)
+        self.activity_log.complete_offset = offset
+
+    def apply_frame(self, frame: ActivityFrame, now_ms: int, follows_failover: bool = False) -> None:
+        """With `follows_failover`, earlier frames of the same shard came from another replica."""
+        live, activities = self._live, Array[Activity](Activity, frame.activities)
+        if frame.has_dropped_events:
+            live.status.has_dropped_events = True
+        if follows_failover:
+            remove_unknown_users(live, activities)
+        self.set_clock(max(now_ms, live.clock.now_ms))
+        clock_difference = round((now_ms - frame.sent_at_ms) / 1000)
+        apply_activities(
+            live,
+            activities,
+            Array(UInt32, frame.keys),
+            Array(UInt8, frame.new_ids),
+            clock_difference,
+            self._deleted_counts,
+        )
+
+    def _reserve_activities(self, count: int) -> None:
+        self._users.activities = Array(Activity, np.zeros(count, get_dtype(Activity)))
+        self._users.keys, self._users.activity_count = Array(UInt32, np.zeros(count, np.uint32)), 0
+
+    def _append_activities(self, blocks: list[ActivityBlock], end_offset: int) -> None:
+        """Append `blocks` and the removals up to `end_offset`, in the order of their offsets."""
+        if self._removals:
+            merged = ActivityBlock(*map(np.concatenate, zip(*blocks, *self._removals, strict=True)))
+            order = np.argsort(merged.offsets, kind="stable")
+            due_rows, later_rows = np.split(order, [np.count_nonzero(merged.offsets <= end_offset)])
+            blocks, self._removals = (
+                [merged.select_rows(rows)] if len(rows) else [] for rows in (due_rows, later_rows)
+            )
+        for block in blocks:
+            self.activity_log.append_block(block)

@@ -1,0 +1,1 @@
+"""Summation, filtering and selection of candidates."""

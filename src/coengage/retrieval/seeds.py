@@ -1,0 +1,165 @@
+"""Chooses a user's seed items from the live events and the history.
+
+Items are ordered by time. An item's rank is the summed strength of the newer items, in multiples of its own strength.
+So equal times share a rank, and weak engagements don't displace a strong one.
+"""
+
+from coengage.index.histories import (
+    LEVEL_MASK,
+    TIE_FLAG,
+    get_detail,
+    get_entry_time,
+    get_history_items,
+    view_history_header,
+)
+from coengage.index.strengths import STRENGTHS
+from coengage.jit.arrays import order_memory
+from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.memory import allocate_array
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt32
+from coengage.jit.vectors import LANE_COUNT
+from coengage.retrieval.live.id_map import NO_POSITION, prefetch_position
+from coengage.retrieval.live.state import LiveState
+from coengage.retrieval.live.user_events import (
+    MAX_BLOCK_COUNT,
+    MAX_LIVE_EVENTS,
+    find_key,
+    get_block,
+    get_block_events,
+    get_block_keys,
+)
+from coengage.retrieval.profiles import Profile
+
+MAX_USER_SEEDS = 256
+RANK_ROUNDING = 0.4871  # Far from simple fractions, so that a rounding error never changes a rank.
+_SORT_GAPS = (1093, 364, 121, 40, 13, 4, 1)
+_MAX_INSERTION_SORT_LENGTH = 300  # Events mostly arrive in order, so larger gaps only bound the worst case.
+
+
+class Seed(Struct):
+    row: Bytes  # The item's list, which is empty while it is on another shard.
+    key: UInt32
+    weight: Float32
+    time_ms: int
+
+
+class Engagement(Struct):
+    time_ms: int
+    key: UInt32
+    level: UInt32
+
+
+class SeedSelector(Struct):
+    rank_weights: Array[Float32]  # As many as `ranking.seed_rank_limit`.
+    engagements: Array[Engagement]  # Scratch: a user's live items, newest first.
+    live_keys: Array[UInt32]  # Scratch: their keys, in any order.
+
+
+def create_seed_selector() -> SeedSelector:
+    capacity = MAX_LIVE_EVENTS + LANE_COUNT
+    return SeedSelector(engagements=allocate_array(Engagement, capacity), live_keys=allocate_array(UInt32, capacity))
+
+
+@compile_helper
+def _sort_by_time(engagements: Array[Engagement], count: int) -> None:
+    """Shellsort, with element `count` as scratch."""
+    for gap in _SORT_GAPS:
+        for end in range(gap, count if gap == 1 or count > _MAX_INSERTION_SORT_LENGTH else 0):
+            if engagements[end - gap].time_ms < engagements[end].time_ms:
+                engagements[count], row = engagements[end], end
+                while row >= gap and engagements[row - gap].time_ms < engagements[count].time_ms:
+                    engagements[row] = engagements[row - gap]
+                    row -= gap
+                engagements[row] = engagements[count]
+
+
+@compile_inline
+def _sum_newer_strengths(engagements: Array[Engagement], time_ms: int) -> float:
+    total = 0.0
+    for row in range(len(engagements)):
+        total += STRENGTHS[engagements[row].level] if engagements[row].time_ms > time_ms else 0.0
+    return total
+
+
+@compile_helper
+def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profile) -> int:
+    """Collect the live items that the version knows, without blocks that can hold no seed. Return their number."""
+    arena, engagements, history = live.users.arena, selector.engagements, view_history_header(profile.history, 0)
+    position, count, rank_limit = profile.block_position, 0, len(selector.rank_weights)
+    for _ in range(MAX_BLOCK_COUNT):
+        if position == NO_POSITION:
+            break
+        block, keys, events = (
+            get_block(arena, position),
+            get_block_keys(arena, position),
+            get_block_events(arena, position),
+        )
+        length, position = block.length, block.previous_position
+        order_memory()
+        prefetch_position(arena, position)
+        if count >= rank_limit:
+            newer_strength = _sum_newer_strengths(
+                engagements[:count], max(block.max_time_ms, 1000 * history.newest_time)
+            )
+            if newer_strength >= rank_limit * STRENGTHS[max(block.max_level, history.max_level)]:
+                break
+        for row in range(length - 1, -1, -1):
+            engagement, key, level = engagements[count], keys[row], events[row].level
+            engagement.time_ms, engagement.key, engagement.level, selector.live_keys[count] = (
+                events[row].time_ms,
+                key,
+                level,
+                key,
+            )
+            count += (level != 0) & (key < live.items.known_count)
+    _sort_by_time(engagements, count)
+    return count
+
+
+@compile_helper
+def _replace_weakest(seeds: Array[Seed], key: int, weight: float, time_ms: int) -> float:
+    """Return the weakest seed's previous weight."""
+    weakest = seeds[0]
+    for row in range(len(seeds)):
+        if seeds[row].weight <= weakest.weight:
+            weakest = seeds[row]
+    min_weight = weakest.weight
+    if weight > min_weight:
+        weakest.key, weakest.weight, weakest.time_ms = key, weight, time_ms
+    return min_weight
+
+
+@compile_helper
+def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seeds: Array[Seed]) -> int:
+    """Write up to MAX_USER_SEEDS seeds, and return their number. One more element of `seeds` is used as scratch."""
+    history, engagements, rank_weights = profile.history, selector.engagements, selector.rank_weights
+    live_count, header = _collect_engagements(selector, live, profile), view_history_header(history, 0)
+    max_level = max(
+        header.max_level, get_block(live.users.arena, profile.block_position).max_level if live_count else 0
+    )
+    live_row, history_row, seed_count, previous_time_ms = 0, 0, 0, -1
+    newer_strength, total_strength, min_weight = 0.0, 0.0, 0.0
+    while live_row < live_count or history_row < header.length:
+        detail, is_superseded = get_detail(history, history_row), False
+        time_ms = 1000 * get_entry_time(history, detail) if history_row < header.length else -1
+        if live_row < live_count and engagements[live_row].time_ms >= time_ms:
+            key, level, time_ms = engagements[live_row].key, engagements[live_row].level, engagements[live_row].time_ms
+            is_tied, previous_time_ms, live_row = time_ms == previous_time_ms, time_ms, live_row + 1
+        else:
+            key, level, is_tied = get_history_items(history)[history_row], detail & LEVEL_MASK, detail & TIE_FLAG != 0
+            is_superseded, history_row = find_key(selector.live_keys, 0, live_count, key) < live_count, history_row + 1
+        newer_strength = newer_strength if is_tied else total_strength
+        if newer_strength >= len(rank_weights) * STRENGTHS[max_level & LEVEL_MASK]:
+            break
+        if is_superseded:
+            continue
+        total_strength += STRENGTHS[level]
+        rank = newer_strength / STRENGTHS[level] + RANK_ROUNDING
+        if rank < len(rank_weights):
+            seed = seeds[seed_count]
+            seed.key, seed.weight, seed.time_ms = key, STRENGTHS[level] * rank_weights[int(rank)], time_ms
+            if seed_count < MAX_USER_SEEDS:
+                seed_count += 1
+            elif seed.weight > min_weight:
+                min_weight = _replace_weakest(seeds[:seed_count], key, seed.weight, time_ms)
+    return seed_count

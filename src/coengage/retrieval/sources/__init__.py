@@ -1,0 +1,1 @@
+"""The candidate sources. table.py lists them."""

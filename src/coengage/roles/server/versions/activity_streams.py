@@ -1,0 +1,138 @@
+"""Each shard's activities, from one of its replicas to every other shard's servers. See journal/live-broadcast.md."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from coengage.core.clock import read_clock
+from coengage.retrieval.live.activity_log import ActivityFrame, ActivityLog
+
+ACTIVITIES_PATH = "/v1/activities"
+CONNECT_TIMEOUT = 2.0
+_HEARTBEAT_INTERVAL = 5.0  # An idle sender detects a closed connection only by a write.
+_RETRY_DELAY = 0.1
+_MAX_TIMEOUT_DOUBLINGS = 4
+_DECODER = msgspec.msgpack.Decoder(ActivityFrame)
+
+
+class ActivitySender:
+    """Streams one ActivityLog to its subscribers."""
+
+    def __init__(self, log: ActivityLog) -> None:
+        self._log = log
+        self._is_replayed = self._is_closed = False
+        self._progress = asyncio.Event()
+        self._cached_offsets, self._cached_frame = (-1, -1), b""  # Current subscribers all get the same frame.
+
+    def notify_subscribers(self) -> None:
+        """Call this whenever a read of the log has been applied."""
+        self._is_replayed, self._cached_offsets = True, (-1, -1)  # A frame has the time at which it was encoded.
+        self._progress.set()
+        self._progress.clear()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._progress.set()
+
+    async def send_frames(self, socket: web.WebSocketResponse, offset: int) -> None:
+        heartbeat_time = 0.0
+        while not self._is_closed:
+            if not self._is_replayed or (offset >= self._log.complete_offset and read_clock() < heartbeat_time):
+                await self._progress.wait()
+                continue
+            if self._cached_offsets != (offset, self._log.complete_offset):
+                frame = self._log.read_frame(offset)
+                self._cached_offsets, self._cached_frame = (offset, frame.end_offset), msgspec.msgpack.encode(frame)
+            offset, heartbeat_time = self._cached_offsets[1], read_clock() + _HEARTBEAT_INTERVAL
+            await socket.send_bytes(self._cached_frame)
+
+
+class ActivityService:
+    def __init__(self) -> None:
+        self.senders: dict[tuple[str, int], ActivitySender] = {}  # By build ID and shard.
+
+    async def handle_subscription(self, request: web.Request) -> web.StreamResponse:
+        sender = self.senders.get((request.query["build_id"], int(request.query["shard"])))
+        if sender is None:
+            raise web.HTTPNotFound
+        socket = web.WebSocketResponse(compress=False, timeout=CONNECT_TIMEOUT)
+        with contextlib.suppress(OSError):
+            await socket.prepare(request)
+            await sender.send_frames(socket, int(request.query["offset"]))
+        return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
+
+
+class ActivityStream:
+    """Receives one shard's frames, each offset once, from whichever replica keeps up."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        build_id: str,
+        shard: int,
+        get_replicas: Callable[[], Sequence[str]],
+        apply_frame: Callable[[ActivityFrame, bool], Awaitable[None]],
+    ) -> None:
+        """`apply_frame` must take effect even if it is cancelled. Its second argument is true after a failover."""
+        self.applied_offset = 0
+        self.is_unreachable = False
+        self._session, self._query = session, {"build_id": build_id, "shard": str(shard)}
+        self._get_replicas, self._apply_frame = get_replicas, apply_frame
+        self._received_offset = self._failure_count = 0
+        self._progress_time = 0.0  # Of the last connection attempt, or frame of a backlog.
+        self._interruption: asyncio.Timeout | None = None  # Set while the stream waits for its replica.
+
+    def leave_replica(self, timeout: float) -> None:
+        """Continue with the next replica, unless this one was chosen or sent a backlog within `timeout` seconds."""
+        timeout *= 2 ** min(self._failure_count // max(len(self._get_replicas()), 1), _MAX_TIMEOUT_DOUBLINGS)
+        if self._interruption and not self._interruption.expired() and read_clock() - self._progress_time > timeout:
+            self._interruption.reschedule(0)
+
+    async def run(self, on_progress: Callable[[], None]) -> NoReturn:
+        attempt_count = 0
+        while True:
+            replicas, self._progress_time = self._get_replicas(), read_clock()
+            is_connected = bool(replicas) and await self._receive_from(
+                replicas[attempt_count % len(replicas)], on_progress
+            )
+            self._failure_count, attempt_count = self._failure_count + 1, attempt_count + 1
+            if self._failure_count >= len(replicas):
+                self.is_unreachable = not is_connected
+                await asyncio.sleep(_RETRY_DELAY)
+
+    async def _receive_from(self, address: str, on_progress: Callable[[], None]) -> bool:
+        """Apply frames until the connection fails or is left. Return whether it was established."""
+        socket, first_offset = None, self._received_offset
+        try:
+            async with asyncio.timeout(None) as interruption:
+                self._interruption, follows_failover = interruption, first_offset > 0
+                query = self._query | {"offset": str(first_offset)}
+                socket = await self._session.ws_connect(
+                    f"http://{address}{ACTIVITIES_PATH}",
+                    params=query,
+                    max_msg_size=0,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=0),
+                )
+                self.is_unreachable = False
+                async for message in socket:
+                    if message.type != aiohttp.WSMsgType.BINARY:
+                        break
+                    frame = _DECODER.decode(message.data)
+                    self._interruption, self._received_offset, self._failure_count = None, frame.end_offset, 0
+                    await self._apply_frame(frame, follows_failover)
+                    self._interruption, self.applied_offset = interruption, frame.end_offset
+                    follows_failover &= not (frame.is_last and frame.end_offset > first_offset)
+                    self._progress_time = self._progress_time if frame.is_last else read_clock()
+                    on_progress()
+        except (aiohttp.ClientError, OSError):
+            pass
+        finally:
+            self._interruption = None
+            if socket:
+                await socket.close()
+        return socket is not None
