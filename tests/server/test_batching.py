@@ -1,4 +1,3 @@
-import asyncio
 from collections import deque
 from unittest.mock import Mock
 
@@ -83,17 +82,20 @@ def test_a_process_that_gets_only_early_arrivals_keeps_the_interval_while_anothe
 
 
 class BlockedResponder:
-    def __init__(self):
-        self.unblocked = asyncio.Event()
-        self.answered, self.shed = [], []
+    """Its batches keep running until one is shed."""
 
-    async def answer_batch(self, batch):
-        await self.unblocked.wait()
+    needs_rounds = True
+
+    def __init__(self):
+        self.running_count, self.answered, self.shed = 0, [], []
+
+    def answer_batch(self, batch):
+        self.running_count += not self.shed
         self.answered += batch.records["sequence"].tolist()
 
     def shed_batch(self, batch):
+        self.running_count = 0
         self.shed += batch.records["sequence"].tolist()
-        self.unblocked.set()
 
 
 async def test_under_overload_every_request_is_answered_or_shed_once():

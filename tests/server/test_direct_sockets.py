@@ -12,6 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coengage.jit.intrinsics import get_address
+from coengage.jit.types import Array
 from coengage.retrieval.requests import MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, Request
 from coengage.roles.server.http.direct_sockets import DirectSockets, get_template
 from coengage.roles.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
@@ -212,7 +213,7 @@ def test_responses_are_sent_in_order_and_the_unsent_bytes_remain(sizes, missing_
             )
         closed_response = b"for a closed connection that had the same descriptor"
         vectors = np.array([(get_address(response), len(response)) for response in [closed_response, *responses]])
-        assert not sockets.write_responses(queue.pop_batch(10).records, vectors)
+        assert not sockets.write_responses(queue.pop_batch(10), Array(int, vectors))
         received = client.recv(1 << 20)
     assert b"".join(responses[: missing_sequence + 1]).startswith(received)
     unsent = b"".join(ctypes.string_at(*vector) for vector in vectors.tolist())

@@ -1,13 +1,12 @@
 """Overload on real sockets. The engine is replaced by one that slowly echoes user IDs."""
 
 import asyncio
-from types import SimpleNamespace
+import time
 from unittest.mock import Mock
-
-import numpy as np
 
 from coengage.config.serving import ServingConfig
 from coengage.jit.intrinsics import get_address
+from coengage.jit.types import Array
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.batching.interval import BatchInterval
@@ -15,6 +14,7 @@ from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.request_queue import QUEUED_REQUEST
 from coengage.roles.server.http.responses import encode_response
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.router import Router
@@ -22,11 +22,16 @@ from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.waiting import wait_until_async
 
 
-async def echo_user_ids(batch, send_responses):
-    await asyncio.sleep(0.005)
-    responses = [encode_response(int(user_id))[0] for user_id in batch.records["user_id"]]
-    vectors = np.array([(get_address(response), len(response)) for response in responses])
-    send_responses(SimpleNamespace(vectors=vectors, degraded_count=0))
+class EchoEngine:
+    needs_rounds = False
+
+    def respond_locally(self, records, record_size, envelope):
+        time.sleep(0.005)
+        self._responses = [
+            encode_response(int(user_id))[0] for user_id in records.values.view(QUEUED_REQUEST)["user_id"]
+        ]
+        self.vectors = Array.convert(int, [(get_address(response), len(response)) for response in self._responses])
+        return 0
 
 
 def collect_statuses(port, pipeline_depth):
@@ -45,7 +50,7 @@ def collect_statuses(port, pipeline_depth):
 async def test_each_request_gets_its_own_response_or_a_refusal_in_order(monkeypatch):
     monkeypatch.setattr("coengage.roles.server.batching.batcher.MAX_BATCH_SIZE", 4)
     monkeypatch.setattr("coengage.roles.server.batching.batcher._BACKLOG_SECONDS", 0)
-    snapshot = SimpleNamespace(recommend_packed=echo_user_ids, is_stale=lambda: False)
+    snapshot = Mock(loaded=Mock(engine=EchoEngine()), is_stale=lambda: False)
     retriever, clients = (
         Mock(get_snapshot=lambda _: snapshot, is_lagging=lambda: False),
         ConnectionGroup(Mock(), ServingConfig()),

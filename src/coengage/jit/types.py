@@ -78,6 +78,11 @@ class Array(Generic[Element]):
 Bytes = Array[UInt8]
 
 
+def _create_scalar_property(field_format: struct.Struct, offset: int) -> property:
+    unpack = field_format.unpack_from
+    return property(lambda instance: unpack(instance._memory, offset)[0])
+
+
 class Struct:
     """A record of annotated fields without padding, which kernels receive by reference.
 
@@ -91,7 +96,9 @@ class Struct:
         cls._formats = {}
         for name, (dtype, offset, *_) in (get_dtype(cls).fields or {}).items():
             field_format = struct.Struct("qq" if dtype == _ARRAY_DTYPE else dtype.char)
-            cls._formats[name] = field_format, offset, get_numba_type(cls.__annotations__[name])
+            cls._formats[name] = field_format, offset, (field_type := get_numba_type(cls.__annotations__[name]))
+            if not isinstance(field_type, ArrayType | StructType):
+                setattr(cls, name, _create_scalar_property(field_format, offset))
 
     def __init__(self, memory: NDArray[np.uint8] | None = None, /, **fields: Any) -> None:
         """Use the start of `memory`, which other processes may share, or else new memory."""
@@ -102,7 +109,7 @@ class Struct:
 
     def _set_field(self, name: str, value: Any) -> None:
         field_format, offset, field_type = self._formats[name]
-        if not isinstance(field_type, ArrayType | StructType):
+        if type(field_type) not in (ArrayType, StructType):  # numba's metaclass makes `isinstance` slow.
             field_format.pack_into(vars(self)["_memory"], offset, value)
             return
         if getattr(value, "_numba_type_", None) != field_type:
@@ -111,14 +118,8 @@ class Struct:
         field_format.pack_into(vars(self)["_memory"], offset, *words)
         vars(self)[name] = value
 
-    def _get_scalar(self, name: str) -> Any:
-        if name not in self._formats:
-            raise AttributeError(name)
-        field_format, offset, _ = self._formats[name]
-        return field_format.unpack_from(vars(self)["_memory"], offset)[0]
-
     if not TYPE_CHECKING:  # mypy would accept any attribute name.
-        __setattr__, __getattr__ = _set_field, _get_scalar
+        __setattr__ = _set_field
 
 
 class ArrayType(types.Type):  # type: ignore[misc]

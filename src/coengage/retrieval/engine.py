@@ -110,8 +110,9 @@ class Engine:
             outbox=self._messages.outbox,
         )
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
+        self.vectors: Array[int] = Array(int, self._vectors)  # The address and size of each of the latest responses.
         self._writer = ResponseWriter(
-            output=shard.reader.output, vectors=Array(int, self._vectors), cells=allocate_array(Span, 2 * MAX_COUNT)
+            output=shard.reader.output, vectors=self.vectors, cells=allocate_array(Span, 2 * MAX_COUNT)
         )
         self._envelope: Envelope | None = None
         self._idle_batches: list[Batch] = []
@@ -124,6 +125,20 @@ class Engine:
 
     def expire_trending(self) -> None:
         self._context.trending_time_ms = -(1 << 62)
+
+    def respond_locally(self, records: Bytes, record_size: int, envelope: Envelope) -> int | None:
+        """Fill `vectors` and return the number of degraded responses, or return None if another shard is needed."""
+        count = len(records) // record_size
+        if self.needs_rounds or route_requests(self._router, records, record_size, 0) < count:
+            return None
+        messages = self._messages.copy_messages()
+        if len(messages) > 1 or self.shard.number not in messages:
+            return None
+        batch = self._take_batch()
+        open_batch(self._context, batch, Array(UInt8, messages[self.shard.number]))
+        plan_list_reads(self._context, batch)
+        rank_requests(self._context, batch)
+        return self._finish_batch(batch, count, envelope)
 
     def group_requests(self, records: NDArray[np.void]) -> list[RequestGroup]:
         """Split contiguous `records`, each of which starts with a PACKED_REQUEST, by the shard of their users."""
@@ -223,12 +238,17 @@ class Engine:
     ) -> Exchange[PackedResponses]:
         has_remote_ids = not self._has_all_item_ids and plan_id_reads(self._context, batch)
         inputs = (yield from self._run_round(batch)) if has_remote_ids else None
-        if (envelope := get_envelope()) != self._envelope:
+        degraded_count = self._finish_batch(batch, count, get_envelope())
+        del inputs
+        return PackedResponses(self._vectors[:count], degraded_count)
+
+    def _finish_batch(self, batch: Batch, count: int, envelope: Envelope) -> int:
+        """Write the responses, release `batch`, and return the number of degraded responses."""
+        if envelope != self._envelope:
             self._envelope, self._writer.fragments = envelope, Array(UInt8, encode_fragments(envelope))
         degraded_count = write_responses(self._context, batch, self._writer)
-        del inputs
         self._release_batch(batch)
-        return PackedResponses(self._vectors[:count], count if envelope.pool_degraded else degraded_count)
+        return count if envelope.pool_degraded else degraded_count
 
     def _run_round(self, batch: Batch) -> Exchange[list[Bytes]]:
         """Have the outbox's messages answered, point the batch at the replies, and return them."""

@@ -2,16 +2,17 @@
 
 import collections
 import os
+import struct
 import time
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
 
+from coengage.jit.arrays import define_cast
 from coengage.jit.intrinsics import compile_entry
-from coengage.jit.types import Array
+from coengage.jit.types import Array, Bytes, UInt8
 from coengage.roles.server.shared_memory import map_shared_file
 
 LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
@@ -40,6 +41,7 @@ _FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1
 _FIRST_ROUTE_COLUMN = _FIRST_BUCKET_COLUMN + len(LATENCY_BOUNDS) + 1
 _COLUMN_COUNT = _FIRST_ROUTE_COLUMN + MAX_ROUTE_COUNT * _STATUS_LIMIT
 METRICS_ROW_BYTES = 8 * _COLUMN_COUNT
+_as_float64 = define_cast(Array[float])
 
 
 class RequestMetrics(NamedTuple):
@@ -50,9 +52,9 @@ class RequestMetrics(NamedTuple):
 
 
 @compile_entry
-def _add_latencies(row: Array[int], arrival_times: NDArray[np.float64], now: float) -> None:
-    for index in range(len(arrival_times)):
-        latency, column = now - arrival_times[index], _FIRST_BUCKET_COLUMN
+def _add_latencies(row: Array[int], records: Bytes, record_size: int, offset: int, now: float) -> None:
+    for start in range(offset, len(records), record_size):
+        latency, column = now - _as_float64(records[start:])[0], _FIRST_BUCKET_COLUMN
         for bound in LATENCY_BOUNDS:
             column += latency > bound
         row[column] += 1
@@ -75,9 +77,13 @@ class SharedMetrics:
     def register_process(self) -> None:
         self._row[_PROCESS_ID_COLUMN] = os.getpid()
 
-    def record_latencies(self, arrival_times: ArrayLike) -> None:
-        """Record requests that are answered now. `arrival_times` are values of `time.monotonic`."""
-        _add_latencies(self._row_array, np.array(arrival_times), time.monotonic())
+    def record_latencies(self, records: Bytes, record_size: int, offset: int) -> None:
+        """Record requests that are answered now. At `offset`, each record has the `time.monotonic` of its arrival."""
+        _add_latencies(self._row_array, records, record_size, offset, time.monotonic())
+
+    def record_latency(self, arrival_time: float) -> None:
+        record = struct.pack("d", arrival_time)
+        self.record_latencies(Array(UInt8, record), len(record), 0)
 
     def read_totals(self) -> RequestMetrics:
         totals = self._table[:, :_FIRST_ROUTE_COLUMN].sum(axis=0).tolist()

@@ -90,8 +90,7 @@ class ServingSnapshot:
 
     async def respond(self, group: RequestGroup) -> PackedResponses:
         """Return the HTTP responses of `group`, which are valid until the caller awaits."""
-        exchange = self.loaded.engine.respond(group, lambda: self._create_envelope(get_json_response_head()))
-        return await self._run_exchange(exchange)
+        return await self._run_exchange(self.loaded.engine.respond(group, self.create_http_envelope))
 
     async def explain(self, request: Request) -> dict[str, Any]:
         return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope))
@@ -101,6 +100,9 @@ class ServingSnapshot:
         ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, count))
         flags = {"stale": self.check_staleness(), "pool_degraded": self._is_lagging}
         return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
+
+    def create_http_envelope(self) -> Envelope:
+        return self._create_envelope(get_json_response_head())
 
     def _create_envelope(self, http_head: bytes = b"") -> Envelope:
         return Envelope(

@@ -73,7 +73,7 @@ class Router:
         try:
             first_chunk, chunks = await self._start_read(route, request)
         finally:
-            self.metrics.record_latencies([arrival_time])
+            self.metrics.record_latency(arrival_time)
         if (seconds := time.monotonic() - arrival_time) > SLOW_SECONDS and (request_id := request.get_request_id()):
             log_response(route.path, 200, request_id, seconds)
         async with contextlib.aclosing(chunks):

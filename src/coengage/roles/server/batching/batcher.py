@@ -7,12 +7,11 @@ import time
 import numpy as np
 
 from coengage.core.errors import OVERLOAD_DETAIL, OverloadError
-from coengage.core.tasks import start_task
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.http.connection_group import ConnectionGroup
-from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, Batch, ReplyAddress
+from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress
 
 _MAX_RUNNING_BATCHES = 2
 # A burst may queue for this long. After that, requests beyond one batch are shed, until none was for _OVERLOAD_SECONDS.
@@ -22,7 +21,7 @@ _STALL_SECONDS = 0.03
 
 
 class Batcher:
-    """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
+    """A batch is what has arrived since the previous one. Only batches that need rounds wait for an interval."""
 
     def __init__(self, clients: ConnectionGroup, responder: Responder, interval: BatchInterval) -> None:
         self._connections, self._sockets = clients.connections, clients.sockets
@@ -31,7 +30,6 @@ class Batcher:
         self._loop = asyncio.get_running_loop()
         self._interval = interval
         self._queue = clients.sockets.queue
-        self._running_count = 0
         self._read_at = self._checked_at = self._interval_start = self._overloaded_until = 0.0
         self._backlog_since = math.inf
         self._is_watching = self._is_scheduled = False
@@ -98,7 +96,7 @@ class Batcher:
         self._dispatch_requests()
 
     def _dispatch_requests(self) -> None:
-        queue, now = self._queue, self._read_at
+        queue, responder, now = self._queue, self._responder, self._read_at
         if queue.length <= MAX_BATCH_SIZE:
             self._backlog_since = math.inf
         elif now < self._overloaded_until or now - self._backlog_since > _BACKLOG_SECONDS:
@@ -106,20 +104,22 @@ class Batcher:
             self._responder.shed_batch(queue.pop_batch(queue.length - MAX_BATCH_SIZE))
         else:
             self._backlog_since = min(self._backlog_since, now)
-        if queue.length and self._running_count < _MAX_RUNNING_BATCHES:
-            self._interval.observe_batch(now, queue.length, self._running_count > 0)
-            self._running_count += 1
-            start_task(self._answer_batch(queue.pop_batch(MAX_BATCH_SIZE)))
-        self._schedule_cycle()
+        try:
+            if queue.length and responder.running_count < _MAX_RUNNING_BATCHES:
+                if responder.needs_rounds:
+                    self._interval.observe_batch(now, queue.length, responder.running_count > 0)
+                responder.answer_batch(queue.pop_batch(MAX_BATCH_SIZE))
+        finally:
+            self._schedule_cycle()
 
     def _schedule_cycle(self) -> None:
         # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
         is_polling = self._queue.length > 0 or self._read_at < self._overloaded_until
-        seconds = self._interval.seconds
+        seconds = self._interval.seconds if self._responder.needs_rounds else 0.0
         self._is_scheduled = is_polling or seconds > 0
         self._watch_sockets(not self._is_scheduled)
         if is_polling:
-            can_start = self._queue.length and self._running_count < _MAX_RUNNING_BATCHES
+            can_start = self._queue.length and self._responder.running_count < _MAX_RUNNING_BATCHES
             self._loop.call_later(0 if can_start else 0.001, self._run_cycle)
         elif seconds:
             # Intervals end at multiples of the system time. All servers then exchange their messages together,
@@ -130,9 +130,3 @@ class Batcher:
                 self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
             else:
                 self._loop.call_later(delay, self._run_cycle)
-
-    async def _answer_batch(self, batch: Batch) -> None:
-        try:
-            await self._responder.answer_batch(batch)
-        finally:
-            self._running_count -= 1

@@ -6,9 +6,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-import numpy as np
-from numpy.typing import NDArray
-
 from coengage.jit.memory import allocate_array
 from coengage.jit.system_calls import EVENT_SIZE
 from coengage.jit.types import Array, UInt8
@@ -17,7 +14,7 @@ from coengage.roles.server.http.match_kernels import Client, Template
 from coengage.roles.server.http.request_queue import (
     MAX_INPUT_BYTES,
     MAX_QUEUE_LENGTH,
-    QUEUED_REQUEST,
+    Batch,
     RequestQueue,
     create_batch,
 )
@@ -39,8 +36,7 @@ _EVENT_MASK = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
 @functools.lru_cache(256)  # Connections share their templates, which then stay in the CPU's cache.
 def get_template(pattern: bytes, options: Request, min_version: int | None) -> Template:
     """`options` has no IDs."""
-    record = create_batch([options], min_version).records
-    return Template(pattern=Array(UInt8, pattern), prototype=Array(UInt8, record.tobytes()))
+    return Template(pattern=Array(UInt8, pattern), prototype=create_batch([options], min_version).data)
 
 
 class DirectSockets:
@@ -63,7 +59,8 @@ class DirectSockets:
         set_template(self._poller, 0, template)
         self.match_input(b"", template, 0, 0)
         self.read_requests(0.0)
-        self.write_responses(np.zeros(0, QUEUED_REQUEST), np.zeros((0, 2), np.int64))
+        self.write_responses(create_batch([]), allocate_array(int, 0))
+        create_batch([Request()]).list_min_versions()
 
     @property
     def socket_count(self) -> int:
@@ -118,16 +115,16 @@ class DirectSockets:
         queue.adopt_records()
         return queue.length - initial_length, data[size:]
 
-    def write_responses(self, records: NDArray[np.void], vectors: NDArray[np.int64]) -> bool:
+    def write_responses(self, batch: Batch, vectors: Array[int]) -> bool:
         """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
-        return send_responses(self._poller, Array(UInt8, records.view(np.uint8)), Array(int, vectors)) == len(vectors)
+        return send_responses(self._poller, batch.data, vectors) == batch.size
 
-    def write_in_background(self, records: NDArray[np.void], vectors: NDArray[np.int64]) -> Future[bool]:
+    def write_in_background(self, batch: Batch, vectors: Array[int]) -> Future[bool]:
         """Run `write_responses` in a thread.
 
         The event loop may write meanwhile, because only the holder of a socket's next response writes to it.
         """
-        self._background_write = self._executor.submit(self.write_responses, records, vectors)
+        self._background_write = self._executor.submit(self.write_responses, batch, vectors)
         return self._background_write
 
     def _wait_for_background_write(self) -> None:

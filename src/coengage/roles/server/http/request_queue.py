@@ -3,15 +3,16 @@
 import ctypes
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from coengage.jit.arrays import define_view
+from coengage.jit.intrinsics import compile_entry
 from coengage.jit.memory import allocate_array
-from coengage.jit.types import Array, Bytes, Struct, UInt8, get_dtype
+from coengage.jit.types import Array, Bytes, Struct, UInt8, get_dtype, get_field_offset
 from coengage.retrieval.requests import Request
 from coengage.retrieval.routing import PACKED_REQUEST, pack_request
 from coengage.roles.server.http.request_pattern import MIN_REQUEST_BYTES
@@ -37,6 +38,7 @@ class QueueMemory(Struct):
 NO_MIN_VERSION = -1
 QUEUED_REQUEST = np.dtype(PACKED_REQUEST.descr + get_dtype(Reply).descr)
 RECORD_SIZE, REPLY_OFFSET = QUEUED_REQUEST.itemsize, PACKED_REQUEST.itemsize
+ARRIVAL_TIME_OFFSET = REPLY_OFFSET + get_field_offset(Reply, "arrival_time")
 MAX_QUEUE_LENGTH = 8192
 # A kernel matches one input of up to this size without checking for space, so the queue keeps space for its worst case.
 MAX_INPUT_BYTES = 128 << 10
@@ -46,6 +48,15 @@ _ID_BLOCK_BYTES = 10 * MAX_DECODED_INPUT_BYTES
 view_reply = define_view(Reply)
 
 
+@compile_entry
+def _compare_min_versions(records: Bytes) -> tuple[bool, int]:
+    first_value = view_reply(records, REPLY_OFFSET).min_version
+    for offset in range(REPLY_OFFSET, len(records), RECORD_SIZE):
+        if view_reply(records, offset).min_version != first_value:
+            return False, first_value
+    return True, first_value
+
+
 class ReplyAddress(NamedTuple):
     connection_id: int
     descriptor: int
@@ -53,12 +64,27 @@ class ReplyAddress(NamedTuple):
     request_id: bytes = b""
 
 
-class Batch(NamedTuple):
-    records: NDArray[np.void]
-    buffers: list[Bytes]  # The memory that `records` point to.
+class Batch:
+    """The usual path passes only `data` to kernels, because a NumPy call is slow when the CPU's caches are cold."""
 
-    def select_rows(self, mask: NDArray[np.bool_]) -> "Batch":
-        return Batch(self.records[mask], self.buffers)
+    __slots__ = ("buffers", "data", "size")
+
+    def __init__(self, data: bytearray | NDArray[np.uint8], buffers: list[Bytes]) -> None:
+        self.data: Bytes = Array(UInt8, data)
+        self.size = len(data) // RECORD_SIZE
+        self.buffers = buffers  # The memory that the records point to.
+
+    @property
+    def records(self) -> NDArray[np.void]:
+        return self.data.values.view(QUEUED_REQUEST)
+
+    def select_rows(self, rows: ArrayLike) -> "Batch":
+        return Batch(self.data.values.reshape(-1, RECORD_SIZE)[np.asarray(rows)].ravel(), self.buffers)
+
+    def list_min_versions(self) -> Collection[int]:
+        """Return the distinct values of the field."""
+        is_uniform, first_value = _compare_min_versions(self.data)
+        return (first_value,) if is_uniform else set(self.records["min_version"].tolist())
 
     def list_requests(self) -> list[Request]:
         requests = []
@@ -95,7 +121,7 @@ def create_batch(requests: Iterable[Request], min_version: int | None = None) ->
     """Return the records of `requests`, without a connection."""
     buffers: list[Bytes] = []
     records = [create_record(ReplyAddress(0, 0, 0), request, min_version, buffers) for request in requests]
-    return Batch(np.array(records, QUEUED_REQUEST), buffers)
+    return Batch(np.array(records, QUEUED_REQUEST).view(np.uint8), buffers)
 
 
 class RequestQueue:
@@ -129,7 +155,7 @@ class RequestQueue:
     def pop_batch(self, max_size: int) -> Batch:
         size = min(max_size, self.length)
         start, end = RECORD_SIZE * self._start, RECORD_SIZE * (self._start + size)
-        batch = Batch(np.frombuffer(bytearray(self._bytes[start:end]), QUEUED_REQUEST), [self.memory.ids])
+        batch = Batch(bytearray(self._bytes[start:end]), [self.memory.ids])
         self._start += size
         self._removed_count += size
         self.length -= size

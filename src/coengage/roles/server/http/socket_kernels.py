@@ -113,7 +113,7 @@ def send_responses(poller: Poller, records: Bytes, vectors: Array[int]) -> int:
     Return the number of complete responses. One that is out of order, or not for one of the clients, is skipped.
     """
     row = sent_count = 0
-    while row < len(vectors) // 2:
+    while row < len(records) // RECORD_SIZE:
         descriptor = view_reply(records, RECORD_SIZE * row + REPLY_OFFSET).descriptor
         client = poller.clients[descriptor % len(poller.clients)]
         count = _count_sendable(client, records[RECORD_SIZE * row :])

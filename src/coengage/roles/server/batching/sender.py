@@ -1,0 +1,96 @@
+"""Writes the responses of queued requests to the connections that they came from, and counts them."""
+
+import ctypes
+import time
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, OverloadError
+from coengage.jit.intrinsics import get_address
+from coengage.jit.types import Array, UInt8
+from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, RECORD_SIZE, Batch
+from coengage.roles.server.http.responses import ResponseEdit, decode_status, encode_error_response
+from coengage.roles.server.metrics import Counter
+from coengage.roles.server.request_log import SLOW_SECONDS, log_response
+
+_PATH = "/v1/recommendations"
+OVERLOAD_ERROR = OverloadError(OVERLOAD_DETAIL)
+
+
+def _repeat_response(response: bytes, count: int) -> Array[int]:
+    return Array(int, np.full((count, 2), (get_address(response), len(response))))
+
+
+def _describe_responses(responses: list[bytes]) -> Array[int]:
+    return Array.convert(int, [(get_address(response), len(response)) for response in responses])
+
+
+class ResponseSender:
+    def __init__(self, clients: ConnectionGroup) -> None:
+        self._clients, self._metrics = clients, clients.metrics
+        self._metrics.record_latencies(Array(UInt8, b""), 1, 0)  # Compiles its kernel before the first request.
+
+    def start_shedding(self, batch: Batch) -> Callable[[], None]:
+        """Refuse `batch` from another thread. Return the function that sends the refusals which that thread can't."""
+        response = encode_error_response(OVERLOAD_ERROR)
+        vectors = _repeat_response(response, batch.size)
+        is_written = self._clients.sockets.write_in_background(batch, vectors)
+        self._metrics.increment(Counter.SHED_REQUESTS, batch.size)
+        batch.buffers.append(Array(UInt8, response))  # `vectors` point into it.
+
+        def finish_shedding() -> None:
+            is_written.result()
+            self.send_responses(batch, vectors, 503)
+
+        return finish_shedding
+
+    def send_copies(self, batch: Batch, responses: list[bytes]) -> None:
+        self.send_responses(batch, _describe_responses(responses), 200)
+
+    def refuse_requests(self, batch: Batch, error: CoengageError) -> None:
+        response = encode_error_response(error)
+        self.send_responses(batch, _repeat_response(response, batch.size), error.status)
+        self._metrics.increment(Counter.SHED_REQUESTS, batch.size * isinstance(error, OverloadError))
+        log_response(_PATH, error.status, b"", cause=str(error))
+
+    def send_responses(self, batch: Batch, vectors: Array[int], status: int) -> None:
+        """Send one response per record. `vectors` starts with the address and size of each."""
+        shed_count = 0
+        if not self._clients.sockets.write_responses(batch, vectors):
+            records, pairs = batch.records, vectors.values.reshape(-1, 2)[: batch.size]
+            edited_responses = self._add_request_ids(records, pairs, status)
+            if not (edited_responses and self._clients.sockets.write_responses(batch, vectors)):
+                shed_count = self._write_through_transports(records, pairs, status)
+        self._metrics.increment(status, batch.size - shed_count)
+        self._metrics.record_latencies(batch.data, RECORD_SIZE, ARRIVAL_TIME_OFFSET)
+
+    def _add_request_ids(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> list[bytes]:
+        """Point `vectors` at copies that return the requests' IDs. The caller must keep the returned copies alive."""
+        responses, spans = [], records["request_id"]
+        if len(rows := spans["length"].nonzero()[0]):
+            request_ids = [ctypes.string_at(*span) for span in spans[rows].tolist()]
+            for request_id, vector in zip(request_ids, vectors[rows].tolist(), strict=True):
+                responses.append(ResponseEdit(request_id).apply_to(ctypes.string_at(*vector)))
+            vectors[rows], spans["length"] = _describe_responses(responses).values.reshape(-1, 2), 0
+            if (seconds := time.monotonic() - records["arrival_time"].item(rows[0])) > SLOW_SECONDS or status != 200:
+                log_response(_PATH, status, request_ids[0], seconds, decode_status(responses[0])[1])
+        return responses
+
+    def _write_through_transports(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> int:
+        """Send what no kernel could. Return the number of responses that became refusals for lack of memory."""
+        clients, shed_count = self._clients, 0
+        replies = zip(records["connection_id"].tolist(), records["sequence"].tolist(), vectors.tolist(), strict=True)
+        for connection_id, sequence, (address, size) in replies:
+            if size and (connection := clients.connections.get(connection_id)):
+                # A kernel has sent no part of a response that follows a backlog.
+                if connection.has_backlog() and status == 200 and clients.read_memory.is_low():
+                    connection.send_response(sequence, encode_error_response(OVERLOAD_ERROR))
+                    shed_count += 1
+                else:
+                    connection.send_response(sequence, ctypes.string_at(address, size))
+        self._metrics.increment(503, shed_count)
+        self._metrics.increment(Counter.SHED_REQUESTS, shed_count)
+        return shed_count
