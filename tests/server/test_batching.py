@@ -40,6 +40,15 @@ def test_a_sequential_client_and_rare_requests_never_wait():
     assert observe_rate(100, batch_size=2).seconds == 0
 
 
+@pytest.mark.parametrize(("rate", "expected_seconds"), [(2000, 0), (10_000, 0.002)])
+def test_a_short_limit_gives_an_interval_only_at_a_high_rate(rate, expected_seconds):
+    interval = BatchInterval(0.025)
+    interval.set_limit(0.002)
+    for now in np.arange(0, 1, 2 / rate):
+        interval.observe_batch(now, 2, overlaps_previous=False)
+    assert interval.seconds == expected_seconds
+
+
 def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     interval = observe_rate(5000, batch_size=2)
     for _ in range(10):
@@ -84,7 +93,7 @@ def test_a_process_that_gets_only_early_arrivals_keeps_the_interval_while_anothe
 class BlockedResponder:
     """Its batches keep running until one is shed."""
 
-    needs_rounds = True
+    interval_limit = 1.0
 
     def __init__(self):
         self.running_count, self.answered, self.shed = 0, [], []

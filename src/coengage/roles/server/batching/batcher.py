@@ -21,7 +21,7 @@ _STALL_SECONDS = 0.03
 
 
 class Batcher:
-    """A batch is what has arrived since the previous one. Only batches that need rounds wait for an interval."""
+    """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
 
     def __init__(self, clients: ConnectionGroup, responder: Responder, interval: BatchInterval) -> None:
         self._connections, self._sockets = clients.connections, clients.sockets
@@ -106,8 +106,8 @@ class Batcher:
             self._backlog_since = min(self._backlog_since, now)
         try:
             if queue.length and responder.running_count < _MAX_RUNNING_BATCHES:
-                if responder.needs_rounds:
-                    self._interval.observe_batch(now, queue.length, responder.running_count > 0)
+                self._interval.set_limit(responder.interval_limit)
+                self._interval.observe_batch(now, queue.length, responder.running_count > 0)
                 responder.answer_batch(queue.pop_batch(MAX_BATCH_SIZE))
         finally:
             self._schedule_cycle()
@@ -115,7 +115,7 @@ class Batcher:
     def _schedule_cycle(self) -> None:
         # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
         is_polling = self._queue.length > 0 or self._read_at < self._overloaded_until
-        seconds = self._interval.seconds if self._responder.needs_rounds else 0.0
+        seconds = self._interval.seconds
         self._is_scheduled = is_polling or seconds > 0
         self._watch_sockets(not self._is_scheduled)
         if is_polling:

@@ -28,7 +28,7 @@ class BatchInterval:
         self._sums, self._column = arrival_sums or [0.0, 0.0], 2 * process_index
         self._decay = _DECAY if len(self._sums) > 2 else 0.0
         self._set_target(0.0)
-        self._max_interval = max_interval
+        self._max_interval = self._configured_max_interval = max_interval
         self._period_start = 0.0
         self._request_count = self._unobserved_count = 0
         self._has_concurrency = False
@@ -39,6 +39,9 @@ class BatchInterval:
         if not self._target:
             return 0.0
         return self._max_interval / 2 ** max(0, math.ceil(math.log2(self._max_interval / self._target)))
+
+    def set_limit(self, seconds: float) -> None:
+        self._max_interval = min(seconds, self._configured_max_interval)
 
     def observe_interval(self, count: int, late_count: int, late_share: float, is_full: bool) -> None:
         """Adapt to `count` arrivals, `late_count` of them in the last `late_share` of the interval.
@@ -76,7 +79,7 @@ class BatchInterval:
         self._has_concurrency |= overlaps_previous or size > 1
         if (elapsed := now - self._period_start) < _PROBE_PERIOD:
             return
-        target = max(_MIN_EXPECTED_BATCH_SIZE * elapsed / self._request_count, 2 * _MIN_INTERVAL)
-        if not self._target and self._has_concurrency and target <= self._max_interval:
-            self._set_target(target)
+        target = _MIN_EXPECTED_BATCH_SIZE * elapsed / self._request_count
+        if not self._target and self._has_concurrency and max(target, _MIN_INTERVAL) <= self._max_interval:
+            self._set_target(max(target, 2 * _MIN_INTERVAL))
         self._period_start, self._request_count, self._has_concurrency = now, 0, False

@@ -1,6 +1,7 @@
 """Answers a batch of recommendation requests: at once from local memory, and in tasks where a request must wait."""
 
 import asyncio
+import math
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 
@@ -18,6 +19,8 @@ from coengage.roles.server.http.responses import convert_error
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.retriever import Retriever, ServingSnapshot
 
+# The longest interval between batches without rounds. Only a process that is busy enough to fill one waits at all.
+_LOCAL_INTERVAL, _FORWARDING_INTERVAL = 0.002, 0.008
 _MAX_WAITING_REQUESTS = 4 * MAX_BATCH_SIZE  # For the answers of one other shard.
 
 
@@ -29,7 +32,7 @@ class Responder:
     def __init__(self, retriever: Retriever, clients: ConnectionGroup, forwarder: ReadForwarder) -> None:
         self._retriever, self._forwarder = retriever, forwarder
         self._sender, self._metrics = ResponseSender(clients), clients.metrics
-        self.needs_rounds = False  # Whether the last batch's version reads lists or IDs from other shards.
+        self.interval_limit = _LOCAL_INTERVAL  # For batches like the latest.
         self.running_count = 0  # Of the tasks for which further batches should wait.
         self._finished_count = 0
         self._shed_batches: deque[tuple[int, Callable[[], None]]] = deque()  # With the `_finished_count` to wait for.
@@ -106,7 +109,7 @@ class Responder:
 
     def _answer_from_snapshot(self, batch: Batch, snapshot: ServingSnapshot) -> None:
         engine = snapshot.loaded.engine
-        self.needs_rounds = engine.needs_rounds
+        self.interval_limit = math.inf if engine.needs_rounds else _LOCAL_INTERVAL
         self._metrics.increment(Counter.BATCHES)
         try:
             degraded_count = engine.respond_locally(batch.data, RECORD_SIZE, snapshot.create_http_envelope())
@@ -121,6 +124,8 @@ class Responder:
     def _answer_by_shard(self, batch: Batch, snapshot: ServingSnapshot) -> None:
         """Other shards' users are answered in the background, so that no request waits for another one's peer."""
         groups, own_shard = snapshot.loaded.engine.group_requests(batch.records), snapshot.loaded.shard
+        if 4 * sum(len(group.rows) for group in groups if group.shard != own_shard) > batch.size:
+            self.interval_limit = max(self.interval_limit, _FORWARDING_INTERVAL)
         for group in sorted(groups, key=lambda group: group.shard == own_shard):  # The messages are sent first.
             requests = batch if len(groups) == 1 else batch.select_rows(group.rows)
             if group.shard == own_shard:
