@@ -8,9 +8,11 @@ from coengage.core.manifest import Manifest
 
 
 class ManifestParts:
-    def __init__(self, header: Manifest, on_partial_manifest: Callable[[Manifest], object]) -> None:
+    def __init__(
+        self, header: Manifest, version_memory: int | None, on_partial_manifest: Callable[[Manifest], object]
+    ) -> None:
         """`header` is the manifest without files."""
-        self.shard_count = header.shard_count
+        self.shard_count, self.version_memory = header.shard_count, version_memory
         self.export_files: list[FileReference] = []
         self.header, self._on_partial_manifest = header, on_partial_manifest
         self._serving_files: dict[str, tuple[Sequence[FileReference], Sequence[ShardFile]]] = {}  # By stage.

@@ -43,7 +43,13 @@ from coengage.build.stages.models import (
     write_records,
     write_residuals,
 )
-from coengage.build.stages.replication import HotListInputs, Replication, plan_replication, write_hot_lists
+from coengage.build.stages.replication import (
+    HotListInputs,
+    Replication,
+    derive_budget,
+    plan_replication,
+    write_hot_lists,
+)
 from coengage.build.tuning.search import tune_ranking
 from coengage.config import Config
 from coengage.config.events import get_weight_unit
@@ -150,8 +156,12 @@ def _write_common(executor: Executor, graph: ListInputs, inputs: CommonInputs, p
     parts.add_serving_files("common", common=[common])
     executor.store.delete_files([*inputs.popular, *inputs.trends])
     budget = parts.header.replicated_memory
+    if budget is None and parts.version_memory is not None:
+        budget = derive_budget(graph, inputs.lists, parts.version_memory)
     replication = plan_replication(graph, inputs.lists, common.size, math.inf if budget is None else budget)
-    parts.header = parts.header.model_copy(update={"replicated_list_share": min(replication.list_share, 1)})
+    parts.header = parts.header.model_copy(
+        update={"replicated_memory": budget, "replicated_list_share": min(replication.list_share, 1)}
+    )
     parts.add_item_files(
         "item-lists", [file for part in inputs.lists for file in part.items], replication.list_share >= 1
     )
@@ -228,10 +238,12 @@ def build_graph(
     cut_time_ms: int,
     shard_count: int,
     budget_scale: float = 1.0,
+    version_memory: int | None = None,
     on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
     """Build the graph of all events in `source`. A `budget_scale` below 1 lowers sampling and PageRank budgets.
 
+    `version_memory` is what a server has for the graph and its live state, if `serving.replicated_memory` is unset.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
     config = config.model_copy(update={"ranking": tune_ranking(executor, source, config)})
@@ -255,6 +267,6 @@ def build_graph(
         shard_files=[[] for _ in range(shard_count)],
         export_files=[],
     )
-    parts = ManifestParts(header, on_partial_manifest)
+    parts = ManifestParts(header, version_memory, on_partial_manifest)
     _write_outputs(executor, indexed, parts)
     return parts.merge_parts()

@@ -27,6 +27,8 @@ def print_status(status: dict[str, Any]) -> None:
         click.echo(f"Graph: {size}, age {age}{', STALE' * status['stale']}")
         for event_type, event_count in status["ignored_event_counts"].items():
             click.echo(f"       without {event_count:,} events of the removed type {format_cell(event_type)}")
+        if status["replicated_list_share"] is not None:
+            click.echo(f"       {status['replicated_list_share']:.0%} of the item lists are on every server")
         click.echo(f"Pool:  {'DEGRADED' if status['pool_degraded'] else 'current'}")
     build = status["build"]
     progress = f", stage {build['stage']}, {build['progress']:.0%}" if build["state"] == "building" else ""

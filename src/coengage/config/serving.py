@@ -24,7 +24,7 @@ class ServingConfig(Section):
     live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20, le=64 << 30)
     """Limit on a server's live events and new IDs per version. Beyond it, responses report a degraded pool."""
     replicated_memory: ByteSize | None = None
-    """The most bytes of one version that every server holds, such as "4GiB". The rest of the item files is sharded."""
+    """The most bytes of one version that every server holds, such as "4GiB". Unset, it follows their memory."""
     standby_duration: Duration = 900.0
     """How long the previous version stays in memory, so that a rollback replays only the events since the switch."""
     max_batch_delay: Duration = 0.025

@@ -12,6 +12,7 @@ import structlog
 from coengage.config import Config
 from coengage.config.cluster import Role
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.resources import read_memory
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
 
@@ -33,6 +34,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
     started_at: float  # Unix seconds.
     fault: str | None = None  # Why the running node can't do its job, such as "disk is full".
     format_version: int = FORMAT_VERSION
+    memory_bytes: int = 0  # Of the machine, or the limit of the node's cgroup.
 
 
 class Members(NamedTuple):
@@ -91,7 +93,9 @@ class Registration:
     ) -> None:
         self.is_registered = asyncio.Event()  # Until then, another running node may have this node's name.
         self._etcd = etcd
-        self._node = NodeInfo(config.node.name, role, config.node.address, time.time())
+        self._node = NodeInfo(
+            config.node.name, role, config.node.address, time.time(), memory_bytes=read_memory().total_bytes
+        )
         self._storage_addresses = config.cluster.storage_nodes
         self._get_fault = get_fault
         self._ttl_seconds = ttl_seconds

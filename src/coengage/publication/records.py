@@ -20,6 +20,8 @@ class GraphSummary:
     shard_count: int
     budget_scale: float
     ignored_event_counts: dict[str, int] = field(default_factory=dict, hash=False)
+    replicated_memory: int | None = None
+    replicated_list_share: float | None = None
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,11 @@ from coengage.model.quantizer import get_level_sizes
 # The lists of about 1% of the items, which get a large share of the reads, have priority over the item IDs.
 _HOT_BYTE_SHARE = 0.04
 _MAX_HOT_BYTES = 200 << 20
+_MIN_BUDGET = 128 << 20  # Less would save nothing that matters.
+# The live state: every cluster's queues, the counters and queues of a bounded number of items, and a shard's events.
+_LIVE_BYTES_PER_CLUSTER = 4096
+_LIVE_BYTES_PER_ITEM, _MAX_LIVE_ITEM_BYTES = 64, 512 << 20
+_LIVE_BYTES_PER_USER_BYTE = 2
 
 
 class Replication(NamedTuple):
@@ -28,15 +33,32 @@ class Replication(NamedTuple):
     list_share: float  # Of the bytes of all item lists.
 
 
+def _count_clusters(inputs: ListInputs) -> int:
+    return int(np.prod(get_level_sizes(inputs.plan.get_node_count(NodeType.USER))))
+
+
+def _sum_item_sizes(lists: Sequence[ListResult]) -> tuple[int, int]:
+    """Return the bytes of all item IDs, and of all item lists."""
+    return sum(part.item_id_size for part in lists), sum(file.file.size for part in lists for file in part.items)
+
+
+def derive_budget(inputs: ListInputs, lists: Sequence[ListResult], version_memory: int) -> int:
+    """Return what is left of `version_memory` after a shard's own files and the estimated live state."""
+    user_size = sum(file.file.size for part in lists for file in part.users) // inputs.shard_count
+    live_item_size = min(_LIVE_BYTES_PER_ITEM * inputs.plan.get_node_count(NodeType.ITEM), _MAX_LIVE_ITEM_BYTES)
+    live_size = (
+        _LIVE_BYTES_PER_CLUSTER * _count_clusters(inputs) + live_item_size + _LIVE_BYTES_PER_USER_BYTE * user_size
+    )
+    budget, item_size = version_memory - user_size - live_size, sum(_sum_item_sizes(lists))
+    return max(budget if item_size <= budget else budget - item_size // inputs.shard_count, _MIN_BUDGET)
+
+
 def plan_replication(inputs: ListInputs, lists: Sequence[ListResult], common_size: int, budget: float) -> Replication:
     """Fill `budget` bytes. The common file and the cluster lists are replicated even beyond it."""
     plan, item_count = inputs.plan, inputs.plan.get_node_count(NodeType.ITEM)
-    cluster_count = int(np.prod(get_level_sizes(plan.get_node_count(NodeType.USER))))
+    cluster_count = _count_clusters(inputs)
     budget -= common_size + cluster_count * (8 + get_list_size(plan.lists.cluster_items, choose_index_bits(item_count)))
-    id_size, list_size = (
-        sum(part.item_id_size for part in lists),
-        sum(file.file.size for part in lists for file in part.items),
-    )
+    id_size, list_size = _sum_item_sizes(lists)
     if inputs.shard_count == 1 or id_size + list_size <= max(budget, 0):
         return Replication(True, 1.0)
     budget -= item_count // 4  # The ranks of the hot lists.

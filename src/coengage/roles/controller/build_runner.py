@@ -16,6 +16,7 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
+from coengage.etcd.membership import list_nodes
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
@@ -24,6 +25,7 @@ from coengage.publication.store import BUILD_REQUEST_KEY, encode_manifest, get_b
 from coengage.roles.controller.deadline import BuildBudget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
+from coengage.roles.controller.server_memory import estimate_version_memory
 from coengage.roles.controller.tuning_cache import CachedTuning
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
 
@@ -162,6 +164,7 @@ class BuildRunner:
             cut_time_ms=cut.cut_time_ms,
             shard_count=self._config.serving.shards,
             budget_scale=budget.scale,
+            version_memory=estimate_version_memory(await list_nodes(self._etcd)),
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
         clean_workers = await self._prepare_workers(attempt_id)

@@ -35,6 +35,12 @@ class Status(Struct, kw_only=True):
     ] = None
     user_count: int | None = None
     item_count: int | None = None
+    replicated_memory: Annotated[
+        int | None, Meta(description="The most bytes of the version that every server holds.")
+    ] = None
+    replicated_list_share: Annotated[
+        float | None, Meta(description="The share of the item lists' bytes that every server holds.")
+    ] = None
     shard_count: int | None = None
     budget_scale: Annotated[float | None, Meta(description="Below 1 if the build was cut to meet its deadline.")] = None
     graph_age_seconds: float | None = None

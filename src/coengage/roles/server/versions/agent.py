@@ -85,7 +85,7 @@ class VersionAgent:
         self._host = host
         self._shared = shared
         self._pacer = pacer
-        self._files = VersionFiles(directory, files)
+        self._files = VersionFiles(directory, files, config.node.address, self._list_servers)
         self._loader = ShardLoader(self._files, pacer, host.release_live_state, config.serving.standby_duration)
         self._prefetcher = Prefetcher(etcd, self._files, self._get_current_shard, self._loader.release_standby)
         self._instance = uuid.uuid4().hex
@@ -296,6 +296,9 @@ class VersionAgent:
         """Return whether `graph` is the target of a rollback, and no candidate needs its memory."""
         previous, candidate = self._snapshot.publication.previous, self._snapshot.publication.candidate
         return previous is not None and previous.graph == graph and (candidate is None or candidate.graph == graph)
+
+    def _list_servers(self) -> list[str]:
+        return [report.address for report in self._snapshot.get_servers().values()]
 
     def _find_peers(self, graph: GraphSummary, shard: int) -> list[str]:
         """Return the addresses of the other servers that may have the files of `shard`."""

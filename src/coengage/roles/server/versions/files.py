@@ -5,7 +5,7 @@ import contextlib
 import random
 import shutil
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
@@ -15,9 +15,11 @@ import structlog
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
+from coengage.core.manifest import Manifest
 from coengage.core.tasks import get_path_lock, map_concurrently
 from coengage.index.shard_files import map_files
 from coengage.publication.store import decode_record, encode_record
+from coengage.roles.server.versions.download_plan import choose_relays
 from coengage.transport.files.client import FileClient
 
 CONCURRENT_DOWNLOADS = 8
@@ -28,7 +30,10 @@ logger = structlog.get_logger(__name__)
 
 
 class VersionFiles:
-    def __init__(self, directory: Path, client: FileClient) -> None:
+    def __init__(
+        self, directory: Path, client: FileClient, own_address: str, list_servers: Callable[[], list[str]]
+    ) -> None:
+        self._own_address, self._list_servers = own_address, list_servers
         self.directory = directory
         self._client = client
         self._cut_times_path = directory / "cut-times.json"
@@ -37,8 +42,10 @@ class VersionFiles:
         for path in directory.rglob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
 
-    async def fetch_files(self, files: Sequence[FileReference], peers: Sequence[str]) -> None:
-        """Verify the local copy of each of `files`, and download the missing and corrupt ones."""
+    async def fetch_files(self, manifest: Manifest, shard: int, peers: Sequence[str]) -> None:
+        """Verify the local copy of each of the shard's files, and download the missing and corrupt ones."""
+        files = manifest.get_serving_files(shard)
+        relays = choose_relays(manifest.common_files, self._list_servers(), self._own_address)
         pending_counts: Counter[str] = Counter()  # By holder, so that a slow one does not get all downloads.
 
         async def fetch_file(file: FileReference) -> None:
@@ -47,12 +54,14 @@ class VersionFiles:
                 if await asyncio.to_thread(_is_intact, path, file):
                     return
                 holders = sorted(random.sample(file.addresses, len(file.addresses)), key=pending_counts.__getitem__)
+                holders = [relays[file.name], *holders] if file.name in relays else holders
                 pending_counts.update(holders[:1])
                 await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
                 pending_counts.subtract(holders[:1])
 
         # In a random order, so that all servers don't read from the same worker at once.
-        await map_concurrently(fetch_file, random.sample(files, len(files)), CONCURRENT_DOWNLOADS)
+        ordered_files = sorted(random.sample(files, len(files)), key=lambda file: file.name in relays)
+        await map_concurrently(fetch_file, ordered_files, CONCURRENT_DOWNLOADS)
 
     async def restore_files(self, files: Sequence[FileReference], image_path: Path) -> NoReturn:
         """Rewrite each of `files` from their image whenever it is deleted or modified, for peers and restarts."""

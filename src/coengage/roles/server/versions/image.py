@@ -27,7 +27,10 @@ async def create_image(files: Sequence[FileReference], directory: Path, pacer: P
     if size > read_memory().available_bytes:
         await pacer.finish_releases()
     if size > (available_size := read_memory().available_bytes):
-        raise UnavailableError(f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available")
+        raise UnavailableError(
+            f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
+            ": lower serving.replicated_memory or raise serving.shards"
+        )
     image = pacer.create_file(Path(files[0].name).parts[0], size)
     copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
     try:

@@ -53,4 +53,4 @@ class Prefetcher:
             self._build_ids[name] = manifest.build_id
             if shard < manifest.shard_count:
                 await self._release_standby()  # The downloads' page cache then reuses its memory.
-                await self._files.fetch_files(manifest.get_serving_files(shard), [])
+                await self._files.fetch_files(manifest, shard, [])

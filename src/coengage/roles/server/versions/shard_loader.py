@@ -47,7 +47,7 @@ class ShardLoader:
                 return standby
             await standby.resources.aclose()
         files = manifest.get_serving_files(shard)
-        await self._files.fetch_files(files, peers)
+        await self._files.fetch_files(manifest, shard, peers)
         async with AsyncExitStack() as resources:
             image_path = await resources.enter_async_context(create_image(files, self._files.directory, self._pacer))
             try:

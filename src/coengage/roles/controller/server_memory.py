@@ -1,0 +1,18 @@
+"""The memory that the servers have for a version, from which the default of `serving.replicated_memory` follows."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from coengage.etcd.membership import NodeInfo
+
+_USABLE_SHARE = 0.95
+_PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
+
+
+def estimate_version_memory(nodes: Sequence[NodeInfo]) -> int | None:
+    """Return the bytes that the smallest server has for each of two versions. Nodes on one host share its memory."""
+    node_counts = Counter(node.address.rpartition(":")[0] for node in nodes)
+    shares = [
+        node.memory_bytes / node_counts[node.address.rpartition(":")[0]] for node in nodes if node.role == "server"
+    ]
+    return max(int(_USABLE_SHARE * min(shares)) - _PROCESS_BYTES, 0) // 2 if shares else None
