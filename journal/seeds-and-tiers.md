@@ -1,0 +1,30 @@
+# Seed choice, and responses that are prefixes of each other
+
+## Seeds
+
+Release 0.4.0 took the 32 items that arrived last. A month-old event that arrived late led the response, and 32 impressions of
+weight 0.001 removed a purchase. Its 127 linear levels made all weights below 0.06, or above 195, equal.
+
+| Option | Problem |
+| --- | --- |
+| Take the 32 highest products of strength and rank weight | Scans up to 10,000 entries per request, and impressions still push the purchase down the ranks |
+| A rank per event type | Doesn't cover a later `value` field, or repeated events |
+| **Rank = strength of all newer items / own strength** | None found. It equals the old rank for equal strengths, and the scan stops early. |
+
+Levels are logarithmic, 12 per octave. Weights count in units of the lightest type, but at least a sixteenth of the heaviest.
+With the heaviest type's quarter as the unit, a purchase weight of 100 would have made clicks too light for the pool.
+
+A live event is a retry if the history has its item and type at the same or a later second. That also drops a late repetition of an
+older event until the next build, which changes only a strength. Exact identities would cost 8 more bytes per stored event.
+
+## Tiers
+
+The top 10 depended on `count` through the entry budget and through `head_limit`. Hidden and excluded items used up the budget.
+
+Growing the budget with the number of exclusions would tax every long history. Reading deeper only for a short response doesn't
+work either: trending and popular items fill it, and nothing personal is left. So the budget grows fourfold while fewer than 200
+neighbors survive, whatever the count. Further reads and the fill come after all earlier results, with the lowest score.
+
+`head_limit` could have applied to every prefix. On Last.fm that cost 9% of recall@20 (0.2547 to 0.2319), so it is a share of 200.
+
+A remote list is always read whole, so reading deeper needs no further round. Long lists are the replicated ones anyway.
