@@ -30,6 +30,7 @@ answers for a compacted revision from a cache.
 
 A checkpoint of 0.4.0 is a bbolt file and one of etcd's snapshot files. The first start writes both back, and etcd replays
 its log from there. The test's fixture comes from 0.4.0, with a snapshot and log entries after the checkpoint.
+Directories of `coengage up` from de670b9^ (0.1.0), c20fd54 (0.3.0) and 0.4.0 each kept their 12,000 events and all members.
 
 Finishing a pending salvage would have kept all of its code. The nodes instead refuse to start, before they convert
 anything, if one has a saved history or a log that continues beyond a fork that it hasn't seen.

@@ -44,9 +44,13 @@ Three of the ten mutations survived about 4,700 random schedules each: no sync o
 excluded member that still runs, and the exclusion of a node that is just starting. Each needs five or more faults in order.
 Some schedules now begin with one of those sequences, with random interleavings, and the mutations fail within 304 schedules.
 
-Two rare cases need `recover` although all nodes answer, and the simulation allows for them. A readmitted node has no log
+20,000 schedules of the final rule had 560,008 faults, 68,366 lost disks, 64,891 exclusions and 12,887 recoveries. None
+lost a write that the operator had not given up.
+
+Two cases need `recover` although all nodes answer, and the simulation allows for them. A readmitted node has no log
 for a moment, so one lost disk can leave a majority without one. And a node that helped to commit its own removal can be
-left with the newest log, if the third fails within that request and the second then loses its disk.
+left with the newest log, if the third fails within that request and the second then loses its disk. The
+schedules place faults in such windows on purpose, and needed 870 recoveries after their last fault.
 
 ## Segments
 
@@ -66,6 +70,23 @@ would serve the old number meanwhile. Offsets are etcd's revisions, which a runn
 
 A process that has seen lost revisions holds offsets, caches and leases from them. Its next request fails the comparison
 on the ID's key, and it re-executes itself, so that it needs no service manager.
+
+## Results
+
+All on one machine with 32 cores and a load average of 25 to 45, with etcd 3.4.16.
+
+| Test | Result |
+| --- | --- |
+| The stress test's 24 back-to-back disk replacements, and 3 with the controller paused | No event lost. With the controller, a node was up after 2 to 11 s. |
+| Its old disk and absent node | 503 for all 75 s. After `recover`, version 1,000,001 was served within 6.5 s. |
+| 26 faults of storage nodes under the checker's load | No violation in 134,428 operations. One node's fault paused ingest for at most 3.2 s. |
+
+Three idle storage nodes of each release ran side by side, and were all killed and restarted three times:
+
+| Release | Idle cores | First write, s | All members answer, s |
+| --- | --- | --- | --- |
+| 0.4.0 | 0.058, 0.056, 0.052 | 2.1, 2.3, 3.1 | 2.2, 2.3, 3.5 |
+| This one | 0.059, 0.059, 0.054 | 2.5, 3.3, 2.0 | 2.9, 3.9, 2.4 |
 
 ## Wrong guesses
 

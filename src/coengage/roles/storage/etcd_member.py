@@ -43,7 +43,8 @@ class EtcdMember:
         self._readmission: VoterRecord | None = None
         self.supervisor = EtcdSupervisor(config, disk, peers, admin)
         self.wait_reason: str | None = None  # Why the member is stopped, if it waits for other nodes.
-        self._outage_reason: str | None = None  # Equals `wait_reason` if named nodes keep the cluster from a quorum.
+        # Equals `wait_reason` if the nodes that it names keep the cluster from a quorum.
+        self._outage_reason: str | None = None
 
     async def run(self) -> NoReturn:
         if migration.was_learner(self._disk.directory):

@@ -30,7 +30,7 @@ _CRASH_BACKOFF = 10.0  # For this long, the peers start without a member that ha
 class _StateRequest(msgspec.Struct):
     sender_index: int
     record: VoterRecord
-    needs_position: bool  # Reading it takes up to a second of CPU.
+    needs_position: bool  # Reading the position scans etcd's last log file, of up to 64 MB.
 
 
 class PeerReport(msgspec.Struct, frozen=True):
