@@ -30,7 +30,7 @@ def measure_cpu_seconds(cluster):
         for index, process in enumerate(list_processes(node)):
             role = "request" if index and node["role"] == "server" else node["role"]
             with contextlib.suppress(psutil.NoSuchProcess):
-                seconds["etcd" if process.name() == "etcd" else role] += sum(process.cpu_times()[:4])
+                seconds["etcd" if process.name().startswith("etcd") else role] += sum(process.cpu_times()[:4])
     return seconds
 
 

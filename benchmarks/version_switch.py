@@ -42,7 +42,7 @@ def run_agents(config, directory, ports):
 async def measure_phase(name, coroutine, agent_processes, probe):
     """Print the duration and CPU time of `coroutine`, and how long `probe` had no lease and waited to confirm."""
     groups = {
-        "etcd": [child for child in psutil.Process().children(recursive=True) if child.name() == "etcd"],
+        "etcd": [child for child in psutil.Process().children(recursive=True) if child.name().startswith("etcd")],
         "agent": [psutil.Process(process.pid) for process in agent_processes],
         "controller": [psutil.Process()],
     }

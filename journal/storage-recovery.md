@@ -80,6 +80,7 @@ All on one machine with 32 cores and a load average of 25 to 45, with etcd 3.4.1
 | The stress test's 24 back-to-back disk replacements, and 3 with the controller paused | No event lost. With the controller, a node was up after 2 to 11 s. |
 | Its old disk and absent node | 503 for all 75 s. After `recover`, version 1,000,001 was served within 6.5 s. |
 | 26 faults of storage nodes under the checker's load | No violation in 134,428 operations. One node's fault paused ingest for at most 3.2 s. |
+| 16 more, with power cuts, database transfers and damaged databases | No violation in 125,426 operations. `recover` took a crash of all storage nodes to the next write in 19 s. |
 
 Three idle storage nodes of each release ran side by side, and were all killed and restarted three times:
 

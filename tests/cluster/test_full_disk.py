@@ -30,7 +30,7 @@ async def test_member_keeps_its_data_after_a_crash_on_a_full_disk(tmp_path, monk
                     (process,) = (
                         child
                         for child in psutil.Process().children()
-                        if str(tmp_path) in str(child.cmdline()) and child.name() == "etcd"
+                        if str(tmp_path) in str(child.cmdline()) and child.name().startswith("etcd")
                     )
                     process.send_signal(signal.SIGABRT)
                     await asyncio.sleep(1)
