@@ -9,6 +9,8 @@
 //   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS and the retry budget.
 //   --route       Prefer the endpoints whose /readyz lists the user's slot, unless they are much busier than others.
 // Other options:
+//   --least-busy  Choose the endpoint with the fewest outstanding requests, as a load balancer does, not a random one.
+//   --start-time T  Start the schedule at the Unix time T.
 //   --preconnect  Open a third of the connections during the ramp, as a long-running load balancer would have.
 //   --pipeline N  Allow N outstanding requests on a connection.
 //   --poll-us N   Sleep for N microseconds when no socket is ready.
@@ -29,13 +31,13 @@
 #include <unistd.h>
 
 enum { ITEM_COUNT = 200, BUFFER_SIZE = 1 << 16, BUCKET_COUNT = 512, SAMPLES_PER_SECOND = 5, MAX_ENDPOINTS = 512 };
-enum { MAX_ATTEMPTS = 4, MAX_REQUEST_SIZE = 1024 };
+enum { MAX_ATTEMPTS = 4, MAX_REQUEST_SIZE = 1024, SLOW_MILLISECONDS = 50 };
 enum { CORRECT, DEGRADED, STALE, REFUSED, INVALID, VERSION_DECREASED, TIMED_OUT, OUTCOME_COUNT };
 static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused", "invalid", "version_decreased", "timed_out"};
 static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
 static const double DEGRADED_AVOID_SECONDS = 0.5;
-static const double MAX_LOAD_RATIO = 1.25, LOAD_MARGIN = 4, PEAK_DECAY = 0.05;  // As in coengage.api.client_routing.
-// As in coengage.api.client_retry_budget.
+static const double MAX_LOAD_RATIO = 1.25, LOAD_MARGIN = 4, PEAK_DECAY = 0.05;  // As in coengage.client.routing.
+// As in coengage.client.retry_budget.
 static const double RETRIES_PER_READ = 0.1, RETRY_DECAY_SECONDS = 20, RESERVED_RETRY_COUNT = 100;
 static const double FIRST_BUCKET_SECONDS = 1e-5, BUCKET_RATIO = 1.03;
 
@@ -54,7 +56,7 @@ typedef struct Request {
     long target_index;
     int attempt_count, reference_count;  // Each outstanding attempt and the queue hold a reference.
     bool is_finished;
-    Endpoint *last_endpoint;
+    Endpoint *first_endpoint, *last_endpoint;
     struct Request *next;  // In the queue.
 } Request;
 
@@ -73,12 +75,13 @@ struct Connection {
 
 typedef struct {
     long outcomes[OUTCOME_COUNT], latencies[BUCKET_COUNT], failover_count, retry_count, version;
+    int slow_counts[MAX_ENDPOINTS];  // Requests that took over SLOW_MILLISECONDS, by their first endpoint.
     double refusal_seconds;
 } Window;
 
 static Endpoint endpoints[MAX_ENDPOINTS];
 static int endpoint_count, connections_per_endpoint, epoll_descriptor, pipeline_depth = 1, is_retrying, is_routing;
-static int poll_microseconds = 50, is_preconnecting;
+static int poll_microseconds = 50, is_preconnecting, is_least_busy;
 static char **targets;
 static const char *api_key;
 static long target_count, highest_version, unfinished_count;
@@ -99,6 +102,7 @@ static void record_outcome(Request *request, int outcome) {
     if (outcome == REFUSED) window->refusal_seconds += latency;
     else window->latencies[(int)fmin(fmax(bucket, 0), BUCKET_COUNT - 1)]++;
     median_latency *= latency > median_latency ? 1.002 : 1 / 1.002;
+    if (1e3 * latency > SLOW_MILLISECONDS && request->first_endpoint) window->slow_counts[request->first_endpoint - endpoints]++;
     window->outcomes[outcome]++;
     window->version = highest_version;
     request->is_finished = true;
@@ -232,7 +236,7 @@ static Endpoint *select_cheaper(Endpoint *best, Endpoint *endpoint, double now) 
 
 // Returns the least busy owner of the user's slot, else a random healthy endpoint, else the least busy one or NULL.
 static Endpoint *choose_endpoint(const Request *request, double now) {
-    Endpoint *owner = NULL, *fallback = NULL, *healthy[MAX_ENDPOINTS];
+    Endpoint *owner = NULL, *fallback = NULL, *least_busy = NULL, *healthy[MAX_ENDPOINTS];
     int healthy_count = 0, slot = is_routing ? compute_slot(targets[request->target_index]) : -1;
     peak_count = fmax(unfinished_count, peak_count - PEAK_DECAY);
     double limit = is_routing ? LOAD_MARGIN + MAX_LOAD_RATIO * peak_count / endpoint_count : INFINITY;
@@ -243,9 +247,11 @@ static Endpoint *choose_endpoint(const Request *request, double now) {
         if (endpoint == request->last_endpoint || endpoint->avoided_until > now) continue;
         if (!is_routing || (endpoint->degraded_until <= now && endpoint->outstanding_count <= limit))
             healthy[healthy_count++] = endpoint;
+        least_busy = select_cheaper(least_busy, endpoint, now);
         if (endpoint->first_slot <= slot && slot < endpoint->end_slot) owner = select_cheaper(owner, endpoint, now);
     }
     if (owner && owner->outstanding_count <= limit) return owner;
+    if (is_least_busy && least_busy) return least_busy;
     return healthy_count ? healthy[lrand48() % healthy_count] : fallback;
 }
 
@@ -259,7 +265,7 @@ static bool dispatch_request(double now) {
     if (!endpoint) return release_request(request), true;
     if (endpoint->outstanding_count++ == 0) endpoint->progressed_at = now;
     if (endpoint->degraded_until) endpoint->degraded_until = now + DEGRADED_AVOID_SECONDS;  // One request tests it.
-    request->attempt_count++;
+    if (request->attempt_count++ == 0) request->first_endpoint = endpoint;
     request->last_endpoint = endpoint;
     Connection **top = &endpoint->available[endpoint->available_count - 1];
     Connection **chosen = is_preconnecting && now < ramp_seconds ? top - lrand48() % (endpoint->available_count / 3 + 1) : top;
@@ -400,6 +406,9 @@ static void print_window(int second) {
     printf("\"refusal_seconds\":%g,\"outcomes\":{", window->refusal_seconds);
     for (int outcome = 0; outcome < OUTCOME_COUNT; outcome++)
         printf("%s\"%s\":%ld", outcome ? "," : "", OUTCOME_NAMES[outcome], window->outcomes[outcome]);
+    printf("},\"slow_counts\":{");
+    for (int index = 0, printed_count = 0; index < endpoint_count; index++)
+        if (window->slow_counts[index]) printf("%s\"%d\":%d", printed_count++ ? "," : "", index, window->slow_counts[index]);
     printf("},\"latencies_ms\":[");
     for (int bucket = 0, printed_count = 0; bucket < BUCKET_COUNT; bucket++)
         if (window->latencies[bucket])
@@ -411,12 +420,15 @@ static void print_window(int second) {
 int main(int argument_count, char **arguments) {
     const struct option options[] = {
         {"retry", no_argument, &is_retrying, 1}, {"route", no_argument, &is_routing, 1},
-        {"preconnect", no_argument, &is_preconnecting, 1},
+        {"preconnect", no_argument, &is_preconnecting, 1}, {"least-busy", no_argument, &is_least_busy, 1},
+        {"start-time", required_argument, NULL, 's'},
         {"pipeline", required_argument, NULL, 'p'}, {"poll-us", required_argument, NULL, 'u'}, {0},
     };
+    double unix_start_time = 0;
     for (int option; (option = getopt_long(argument_count, arguments, "", options, NULL)) != -1;)
         if (option == 'p') pipeline_depth = atoi(optarg);
         else if (option == 'u') poll_microseconds = atoi(optarg);
+        else if (option == 's') unix_start_time = atof(optarg);
         else if (option) return 2;
     arguments += optind - 1, argument_count -= optind - 1;
     if (pipeline_depth < 1 || argument_count < 9 || argument_count > 8 + MAX_ENDPOINTS) {
@@ -435,6 +447,7 @@ int main(int argument_count, char **arguments) {
     for (int index = 8; index < argument_count; index++) add_endpoint(arguments[index]);
     windows = calloc(duration, sizeof(Window));
     epoll_descriptor = epoll_create1(0);
+    clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &(struct timespec){unix_start_time, fmod(unix_start_time, 1) * 1e9}, NULL);
     start_time = get_elapsed_seconds();
 
     Request next_request = {0};

@@ -1,30 +1,49 @@
-"""Live events that keep 92% of the users in the active pool, and replace a fifteenth of the pool every minute."""
+"""Sessions that keep about 93% of the users in the active pool, and replace a fifteenth of the pool every minute.
+
+Each user has one session per cycle, which starts in the second that is the user's number modulo COHORT_COUNT. So the
+users in session depend only on the time, and all clients and consecutive runs agree on them.
+"""
 
 import numpy as np
-import pyarrow as pa
+
+from coengage.evaluation.synthetic import Population
 
 POOL_SECONDS = 900
-REGULAR_USER_SHARE = 0.015  # These users are always active. Each of the others has one session per cycle.
-SESSION_EVENT_SHARE = 0.5
-SESSION_SECONDS = 15
-CYCLE_SECONDS = 950  # Exceeds POOL_SECONDS + SESSION_SECONDS, so that a user leaves the pool between sessions.
+SESSION_SECONDS = 45
+COHORT_COUNT = 953  # A prime, so that a cohort has users of all interests.
+CYCLE_SECONDS = COHORT_COUNT - 1  # Exceeds POOL_SECONDS + SESSION_SECONDS: a user leaves the pool between sessions.
+IDLE_COHORT = CYCLE_SECONDS  # Its users have no sessions, so remote_reference_check.py knows all their events.
+FIRST_REQUEST_SHARE = 0.13
+UNIFORM_EVENT_SHARE = 0.15  # Without these events, 28% of the sessions would have none.
 SAMPLE_MODULUS = 2003
 
 
+def move_to_cohorts(users, cohorts):
+    """Return nearby users in `cohorts`. They have about the same activity as `users`."""
+    return users - users % COHORT_COUNT + cohorts
+
+
+class SessionPopulation(Population):
+    """A population whose live events and requests come from the users in session."""
+
+    def draw_active_users(self, generator, times_ms):
+        is_uniform = generator.random(len(times_ms)) < UNIFORM_EVENT_SHARE
+        return self._draw_session_users(generator, times_ms, is_uniform, is_first=False)
+
+    def draw_requesting_users(self, generator, times_ms):
+        """A session's first request precedes its events. Further ones are in proportion to the user's activity."""
+        is_first = generator.random(len(times_ms)) < FIRST_REQUEST_SHARE
+        return self._draw_session_users(generator, times_ms, is_first, is_first)
+
+    def _draw_session_users(self, generator, times_ms, is_uniform, is_first):
+        uniform_users = generator.integers(self.user_count, size=len(times_ms))
+        users = np.where(is_uniform, uniform_users, super().draw_active_users(generator, times_ms))
+        session_ages = np.where(is_first, 0, generator.integers(1, SESSION_SECONDS, size=len(times_ms)))
+        return move_to_cohorts(users, (times_ms // 1000 - session_ages) % CYCLE_SECONDS)
+
+
 def generate_events(population, event_count, time_ms, seed):
-    """The users in session depend only on `time_ms`, so all clients and consecutive runs agree on them."""
-    events = population.generate_live_events(event_count, time_ms, 1, seed)
-    generator, users = np.random.default_rng(seed), events["user_id"].to_numpy()
-    # A user's main interest is the remainder, so only the quotient may change.
-    ranks, topics = np.divmod(users, population.topic_count)
-    phases = (time_ms / 1000 - generator.uniform(0, SESSION_SECONDS, event_count)) / CYCLE_SECONDS % 1
-    session_ranks = np.interp(phases, [0, 1], [REGULAR_USER_SHARE, 1]) * population.user_count / population.topic_count
-    is_session = generator.random(event_count) < SESSION_EVENT_SHARE
-    ranks = np.where(is_session, session_ranks, ranks * REGULAR_USER_SHARE).astype(np.int64)
-    users = np.where(
-        users >= population.user_count - population.topic_count, users, ranks * population.topic_count + topics
-    )
-    return events.set_column(0, "user_id", pa.array(users))  # The bots and the new users are unchanged.
+    return SessionPopulation(**vars(population)).generate_live_events(event_count, time_ms, 1, seed)
 
 
 def sample_event_users(events):

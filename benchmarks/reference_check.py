@@ -29,15 +29,21 @@ def link_serving_files(cluster, manifest, directory):
                 link.symlink_to(next(cluster.data_directory.glob(f"server-*/files/{file.name}")))
 
 
+def send_logged_events(client, events):
+    """Send `events`, and return them as the log holds them."""
+    events = normalize_events(events, None, get_time_ms())
+    offset = client.send_events(events).offset
+    for name, value in {"offset": offset, "acknowledged_at": get_time_ms(), "backfill": False}.items():
+        events = events.append_column(name, pa.repeat(value, len(events)))
+    return events
+
+
 def check_against_reference(cluster, population, rate):
     """Return the number of compared responses. Ingest is paused, because each event changes the expected ones."""
     events = population.generate_live_events(LIVE_EVENT_COUNT, get_time_ms(), 1000, 1000)
-    events = normalize_events(events, None, get_time_ms())
     with Client(cluster.endpoints) as client:
         manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
-        offset = client.send_events(events).offset
-    for name, value in {"offset": offset, "acknowledged_at": get_time_ms(), "backfill": False}.items():
-        events = events.append_column(name, pa.repeat(value, len(events)))
+        events = send_logged_events(client, events)
     time.sleep(2 * cluster.config.serving.pool_max_lag)
     user_ids = sample_user_ids(population, rate * LOAD_SECONDS, seed=1000)
     samples = RequestLoad(cluster.endpoints, user_ids, rate, LOAD_SECONDS).wait_for_result().samples

@@ -1,6 +1,6 @@
 """Open-loop requests and ingest against a cluster that serves a generated log, from one or more client machines.
 
-The API key comes from $COENGAGE_API_KEY.
+The API key comes from $COENGAGE_API_KEY. The machines' clocks must be synchronized.
 """
 
 import asyncio
@@ -8,31 +8,39 @@ import contextlib
 import gzip
 import json
 import os
+import signal
 import time
+from collections import Counter
 from pathlib import Path
 
 import click
 import numpy as np
 import uvloop
 
-from benchmarks.pool_workload import estimate_pool, generate_events, sample_event_users
-from benchmarks.request_load import LoadResult, RequestLoad, sample_users, summarize_windows
+from benchmarks.pool_workload import SessionPopulation, estimate_pool, sample_event_users
+from benchmarks.request_load import LoadResult, RequestLoad, summarize_windows
 from coengage import AsyncClient
 from coengage.core.errors import UnavailableError
-from coengage.evaluation.synthetic import Population
 from coengage.events.timestamps import get_time_ms
 from tests.faults.dataset import compute_table_checksum
 
 EVENTS_PER_BATCH = 2000
-MAX_DISTINCT_REQUESTS = 2_000_000
 STATUS_INTERVAL = 2.0
-CLIENT_OPTIONS = ("--route", "--retry", "--pipeline=64", "--poll-us=1000")
+RAMP_SECONDS = 2
+WARMUP_SECONDS = 3  # Clients open their connections and learn the shards. These seconds are not recorded.
+# The options of load_generator.c, and the milliseconds of silence after which an endpoint's requests go to the others.
+CLIENT_STYLES = {
+    "routing": (("--route", "--retry", "--pipeline=64"), 15),
+    "least-busy": (("--least-busy", "--preconnect"), 2000),
+    "random": (("--preconnect",), 2000),
+}
 
 
-async def send_events(client, population, rate, seconds, seed, part):
+async def send_batches(client, population, rate, seconds, part):
     """Return a record of each batch. Only an acknowledged one has an offset and a latency."""
-    send_times = np.sort(np.random.default_rng(seed).uniform(0, seconds, int(rate * seconds / EVENTS_PER_BATCH)))
-    batches, time_ms, start_time = [], 0, time.monotonic()
+    generator, stop_event = np.random.default_rng(), asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+    batches, time_ms, send_time, start_time = [], 0, 0.0, time.monotonic()
 
     async def send_batch(events, send_time):
         distinct_events = events.group_by(events.column_names, use_threads=False).aggregate([])
@@ -44,86 +52,119 @@ async def send_events(client, population, rate, seconds, seed, part):
             batch["latency"] = round(time.monotonic() - start_time - send_time, 3)
 
     async with asyncio.TaskGroup() as tasks:
-        for index, send_time in enumerate(send_times.tolist()):
+        while send_time < seconds and not stop_event.is_set():
             await asyncio.sleep(start_time + send_time - time.monotonic())
             # No two batches of any clients share a timestamp, so that their distinct counts add up.
             time_ms = max(get_time_ms(), time_ms + 1)
             time_ms += (part[0] - time_ms) % part[1]
-            events = generate_events(population, EVENTS_PER_BATCH, time_ms, seed << 32 | index)
+            events = population.generate_live_events(EVENTS_PER_BATCH, time_ms, 1, seed=time_ms)
             tasks.create_task(send_batch(events, send_time))
+            send_time += generator.exponential(EVENTS_PER_BATCH / rate)
     return batches
 
 
-async def record_statuses(client, seconds):
-    statuses, start_time = [], time.monotonic()
-    while (second := time.monotonic() - start_time) < seconds:
-        with contextlib.suppress(UnavailableError):
-            status = await client.get_status()
-            status["nodes"] = {node["name"]: node["state"] for node in status["nodes"] if node["state"] != "up"}
-            status["build"].pop("stages")
-            statuses.append({"second": round(second, 1)} | status)
-        await asyncio.sleep(STATUS_INTERVAL)
-    return statuses
+def write_record(path, start_time, batches=(), windows=()):
+    record = {"start_time": start_time, "batches": batches, "windows": windows}
+    path.write_bytes(gzip.compress(json.dumps(record).encode()))
 
 
-def read_records(paths, *names):
-    records = [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
-    return [[row for record in records for row in record[name]] for name in names]
+def read_records(paths):
+    return [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
 
 
-@click.group(help=__doc__)
+def add_load_options(command):
+    for option in (
+        click.argument("endpoints", nargs=-1, required=True),
+        click.option("--output", type=click.Path(path_type=Path), required=True, help="The record, as gzipped JSON."),
+        click.option("--nodes", default=50_000_000),
+        click.option("--user-share", default=0.65),
+        click.option("--seconds", default=60),
+        click.option("--part", nargs=2, default=(1, 1), metavar="I N", help="This is client I of N."),
+        click.option("--start-time", type=float, default=time.time, help="The Unix time at which all clients start."),
+    ):
+        command = option(command)
+    return command
+
+
+@click.group(help=__doc__, context_settings={"show_default": True})
 def main():
     pass
 
 
-@main.command("run", context_settings={"show_default": True})
-@click.argument("endpoints", nargs=-1, required=True)
-@click.option("--output", type=click.Path(path_type=Path), required=True, help="The record, as gzipped JSON.")
-@click.option("--nodes", default=50_000_000)
-@click.option("--user-share", default=Population.user_share)
-@click.option("--rate", default=25_000, help="Requests/s of all clients together.")
-@click.option("--events-per-request", default=1.852)
-@click.option("--seconds", default=60)
-@click.option("--failover-ms", default=20, help="Silence after which an endpoint's requests go to the others.")
-@click.option("--part", nargs=2, default=(1, 1), metavar="I N", help="This is client I of N.")
-@click.option("--start-time", default=0.0, help="The Unix time at which all clients start.")
-@click.option("--seed", default=0, help="Different in each run.")
-def run_load(
-    endpoints, output, nodes, user_share, rate, events_per_request, seconds, failover_ms, part, start_time, seed
-):
-    """Send this client's share of the load, and write its record."""
-    population, rate, seed = Population(nodes, user_share=user_share), rate / part[1], seed * part[1] + part[0]
-    users = sample_users(population.user_count, min(int(rate * seconds), MAX_DISTINCT_REQUESTS), seed).tolist()
+@main.command()
+@add_load_options
+@click.option("--rate", default=463_000, help="Events/s of all clients together.")
+def send_events(endpoints, output, nodes, user_share, seconds, part, start_time, rate):
+    """Send this client's share of the events, and write its record. SIGTERM ends the run earlier."""
 
     async def run_client():
         async with AsyncClient(endpoints, api_key=os.getenv("COENGAGE_API_KEY")) as client:
-            return await asyncio.gather(
-                send_events(client, population, rate * events_per_request, seconds, seed, part),
-                record_statuses(client, seconds if part[0] == 1 else 0),
-            )
+            population = SessionPopulation(nodes, user_share=user_share)
+            return await send_batches(client, population, rate / part[1], seconds, part)
 
     time.sleep(max(start_time - time.time(), 0))
-    load = RequestLoad(endpoints, users, rate, seconds, failover_ms, seed, client_options=CLIENT_OPTIONS)
-    record = {"start_time": time.time()}
-    record["batches"], record["statuses"] = uvloop.run(run_client())
-    record["windows"] = load.wait_for_result().windows
-    output.write_bytes(gzip.compress(json.dumps(record).encode()))
+    write_record(output, time.time(), batches=uvloop.run(run_client()))
+
+
+@main.command()
+@add_load_options
+@click.option("--rate", default=250_000, help="Requests/s of all clients together.")
+@click.option("--style", type=click.Choice(list(CLIENT_STYLES)), default="routing")
+def send_requests(endpoints, output, nodes, user_share, seconds, part, start_time, rate, style):
+    """Send this client's share of the requests, and write its record. Preparing takes 1 s per million requests."""
+    population, rate = SessionPopulation(nodes, user_share=user_share), round(rate / part[1])
+    generator, duration = np.random.default_rng([int(start_time), part[0]]), WARMUP_SECONDS + seconds
+    users = np.empty((duration, rate), np.int64)
+    for second in range(duration):
+        time_ms = int(1000 * (start_time + RAMP_SECONDS / 2 + second))  # The ramp has half the rate on average.
+        users[second] = population.draw_requesting_users(generator, np.full(rate, time_ms))
+    options, failover_ms = CLIENT_STYLES[style]
+    options = (*options, "--poll-us=1000", f"--start-time={start_time}")
+    load = RequestLoad(endpoints, users.ravel(), rate, duration, failover_ms, part[0], RAMP_SECONDS, options)
+    start_time = max(start_time, time.time())
+    windows = [window | {"second": window["second"] - WARMUP_SECONDS} for window in load.wait_for_result().windows]
+    write_record(output, start_time + WARMUP_SECONDS, windows=[window for window in windows if window["second"] >= 0])
+
+
+@main.command()
+@click.argument("endpoints", nargs=-1, required=True)
+def watch_status(endpoints):
+    """Print a JSON line whenever the version, the build's stage or a node's state changes."""
+
+    async def print_changes():
+        previous = None
+        async with AsyncClient(endpoints, api_key=os.getenv("COENGAGE_API_KEY")) as client:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    status = await client.get_status()
+                    summary = {name: status[name] for name in ("version", "event_count", "user_count", "item_count")}
+                    summary |= {name: status["build"][name] for name in ("state", "stage")}
+                    summary["nodes"] = {row["name"]: row["state"] for row in status["nodes"] if row["state"] != "up"}
+                    if summary != previous:
+                        print(json.dumps({"time": round(time.time())} | (previous := summary)), flush=True)
+                await asyncio.sleep(STATUS_INTERVAL)
+
+    uvloop.run(print_changes())
 
 
 @main.command("report")
-@click.argument("paths", nargs=-1, type=click.Path(exists=True, path_type=Path))
+@click.argument("paths", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
 @click.option("--window-seconds", default=60)
 def print_report(paths, window_seconds):
     """Merge the clients' records of one run."""
-    windows, batches = read_records(paths, "windows", "batches")
-    for start in range(0, max(window["second"] for window in windows) + 1, window_seconds):
-        summary = summarize_windows([window for window in windows if 0 <= window["second"] - start < window_seconds])
-        print(start, summary | estimate_pool(batches, start, start + window_seconds))
-    print("total", LoadResult(windows, []).summarize(window_seconds=window_seconds))
-    latencies = [batch["latency"] for batch in batches if "latency" in batch]
-    print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
-    if latencies:
-        print("p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies, [0.5, 0.99, 1])))
+    records = read_records(paths)
+    windows, batches = ([row for record in records for row in record[name]] for name in ("windows", "batches"))
+    if windows:
+        print(LoadResult(windows, []).summarize(window_seconds=window_seconds))
+        print("p99 by client:", [summarize_windows(row["windows"])["p99_ms"] for row in records if row["windows"]])
+        slow_counts = sum((Counter(window["slow_counts"]) for window in windows), Counter())
+        print(f"{slow_counts.total()} requests took over 50 ms. By endpoint index:", slow_counts.most_common(8))
+    if batches:
+        for start in range(0, int(max(batch["second"] for batch in batches)), window_seconds):
+            print(start, estimate_pool(batches, start, start + window_seconds))
+        latencies = [batch["latency"] for batch in batches if "latency" in batch]
+        print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
+        print("p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies or [0], [0.5, 0.99, 1])))
 
 
 if __name__ == "__main__":

@@ -12,18 +12,20 @@ import numpy as np
 
 from benchmarks.uuid_population import UuidPopulation, format_uuids
 
-SOURCE_PATH = Path(__file__).with_name("load_generator.c")
-EXECUTABLE_PATH = SOURCE_PATH.parent / "bin" / "load_generator"
 MAX_RATE_PER_PROCESS = 40_000
 OUTSTANDING_SECONDS = 0.35  # Until latency reaches this, no request waits for a free connection.
 ZIPF_EXPONENT = 0.8
 LATENCY_LIMIT_MS = 50
 
 
-def compile_generator():
-    if not EXECUTABLE_PATH.exists() or EXECUTABLE_PATH.stat().st_mtime < SOURCE_PATH.stat().st_mtime:
-        EXECUTABLE_PATH.parent.mkdir(exist_ok=True)
-        subprocess.run(["cc", "-O3", "-o", EXECUTABLE_PATH, SOURCE_PATH, "-lm"], check=True)
+def compile_program(name):
+    """Return the executable of this directory's C program `name`."""
+    source_path = Path(__file__).with_name(f"{name}.c")
+    executable_path = source_path.parent / "bin" / name
+    if not executable_path.exists() or executable_path.stat().st_mtime < source_path.stat().st_mtime:
+        executable_path.parent.mkdir(exist_ok=True)
+        subprocess.run(["cc", "-O3", "-o", executable_path, source_path, "-lm"], check=True)
+    return executable_path
 
 
 def sample_users(user_count, sample_size, seed):
@@ -87,19 +89,20 @@ class RequestLoad:
 
     def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0, ramp_seconds=0, client_options=()):
         """`client_options` are the command-line options in load_generator.c."""
-        compile_generator()
+        executable_path = compile_program("load_generator")
         self._directory = tempfile.TemporaryDirectory()
         process_count = math.ceil(rate / MAX_RATE_PER_PROCESS)
         connection_count = 16 + math.ceil(rate * OUTSTANDING_SECONDS / process_count / len(endpoints))
         addresses = [endpoint.removeprefix("http://") for endpoint in endpoints]
         paths = [Path(self._directory.name) / f"{index}.targets" for index in range(process_count)]
         for index, path in enumerate(paths):
-            path.write_text("".join(f"/v1/recommendations?user_id={user}\n" for user in user_ids[index::process_count]))
+            with path.open("w") as file:
+                file.writelines(f"/v1/recommendations?user_id={user}\n" for user in user_ids[index::process_count])
         self._processes = []
         for index, path in enumerate(paths):
             options = rate / process_count, seconds, connection_count, failover_ms, seed * process_count + index
             with path.with_suffix(".jsonl").open("w") as output:
-                command = [EXECUTABLE_PATH, *client_options, path, *map(str, options), str(ramp_seconds), *addresses]
+                command = [executable_path, *client_options, path, *map(str, options), str(ramp_seconds), *addresses]
                 self._processes.append(subprocess.Popen(command, stdout=output))
 
     def wait_for_result(self):

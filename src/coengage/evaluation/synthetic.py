@@ -123,7 +123,7 @@ class Population:
         def select_rows(share: float) -> Numbers:
             return np.flatnonzero(generator.random(event_count) < share)
 
-        users = (np.exp(-generator.gamma(3, size=event_count)) * self.user_count).astype(np.int64)  # By activity.
+        users = self.draw_active_users(generator, np.full(event_count, start_time_ms))
         rows = select_rows(traffic.new_user_share)
         users[rows] = self.user_count + users[rows] * traffic.new_user_share
         items = self._draw_items(generator, users, np.full_like(users, LOG_DURATION_MS - 1))
@@ -136,6 +136,10 @@ class Population:
         return self._create_table(
             generator, users, items, start_time_ms + np.arange(event_count) * duration_ms // max(event_count, 1)
         )
+
+    def draw_active_users(self, generator: np.random.Generator, times_ms: Numbers) -> Numbers:
+        """Return a user for each of `times_ms`, in proportion to the users' activity in the log."""
+        return (np.exp(-generator.gamma(3, size=len(times_ms))) * self.user_count).astype(np.int64)
 
     def _get_items(self, topics: Numbers, ranks: Numbers) -> Numbers:
         """The multiplication permutes the items, so that popular ones don't have shorter IDs."""
