@@ -23,9 +23,13 @@ static void format_response(char *response, const char *body) {
     sprintf(response, "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %zu\r\n\r\n%.8000s", strlen(body), body);
 }
 
-static char *append_array(char *end, const char *name, const char *element) {
+// `format` may include the element's number.
+static char *append_array(char *end, const char *name, const char *format) {
     end += sprintf(end, ",\"%s\":[", name);
-    for (int index = 1; index <= ITEM_COUNT; index++) end += sprintf(end, "%s%c", element, index < ITEM_COUNT ? ',' : ']');
+    for (int index = 1; index <= ITEM_COUNT; index++) {
+        end += sprintf(end, format, index);
+        *end++ = index < ITEM_COUNT ? ',' : ']';
+    }
     return end;
 }
 
@@ -44,7 +48,7 @@ static int answer_requests(Connection *connection) {
 int main(int argument_count, char **arguments) {
     if (argument_count != 4) return fputs("arguments: PORT FIRST_SLOT END_SLOT\n", stderr), 2;
     char body[MAX_RESPONSE_SIZE], *end = stpcpy(body, "{\"version\":1,\"stale\":false,\"pool_degraded\":false");
-    end = append_array(end, "items", "\"12345678\"");
+    end = append_array(end, "items", "\"1234%03d\"");
     end = append_array(end, "scores", "0.001234");
     strcpy(append_array(end, "sources", "1"), "}");
     format_response(recommendations, body);
