@@ -4,7 +4,7 @@ import random
 import socket
 import struct
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -85,7 +85,8 @@ async def connect_client(*shards, config=None):
         await replica.start(config=config)
     addresses = [tuple(f"127.0.0.1:{replica.port - SHARD_PORT_OFFSET}" for replica in shard) for shard in shards]
     client = ShardClient(config or Config(), Mock())
-    client.set_routes({VERSION: [ShardRoute(mapped, mapped) for mapped in addresses]})
+    with patch.object(shard_client, "order_by_group", return_value=addresses):  # Prefers each shard's first replica.
+        client.set_routes({VERSION: [ShardRoute(mapped, mapped) for mapped in addresses]})
 
     def read_shards(kind=LIVE_READ, message=b"?"):
         return client.read_shards(VERSION, dict.fromkeys(range(len(shards)), kind + message))
@@ -214,8 +215,7 @@ async def test_reads_continue_when_a_replica_fails(inject_fault):
 async def test_a_paused_replica_is_avoided_until_it_resumes():
     paused = Replica(b"a", 0)
     async with connect_client([paused, Replica(b"b", 0)]) as read_shards:
-        for reply in (b"a?", b"b?"):
-            await wait_for_reply(read_shards, reply)
+        await wait_for_reply(read_shards, b"a?")
         paused.pause()
         paused.name, paused.read_count = b"resumed", 0
         for _ in range(100):
