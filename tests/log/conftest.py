@@ -1,9 +1,6 @@
-from unittest.mock import AsyncMock
-
 import pytest
 
 from coengage.etcd.client import EtcdClient
-from coengage.log.relay_channel import RelayChannel
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log
 from tests.support.s3 import get_s3_url  # noqa: F401
@@ -14,11 +11,6 @@ def shared_storage(tmp_path_factory):
     directory = tmp_path_factory.mktemp("log")
     with StorageCluster(directory, config={"log": {"merged_directory": str(directory / "merged")}}) as cluster:
         yield cluster
-
-
-@pytest.fixture
-def disable_relay(monkeypatch):
-    monkeypatch.setattr(RelayChannel, "send_request", AsyncMock(return_value=None))
 
 
 @pytest.fixture

@@ -41,9 +41,9 @@ async def stall_transaction(log, send_write):
         await asyncio.wait([task])
 
 
-@pytest.mark.parametrize(("backfill", "other_id_count"), [(False, 0), (True, 0), (False, 30_000)])
-async def test_stalled_events_do_not_restore_a_deleted_user(log, backfill, other_id_count):
-    options = {"backfill": backfill, "timestamp": get_time_ms()}
+@pytest.mark.parametrize("other_id_count", [0, 30_000])
+async def test_stalled_backfill_does_not_restore_a_deleted_user(log, other_id_count):
+    options = {"backfill": True, "timestamp": get_time_ms()}
     async with stall_transaction(log, lambda writer: log.append_events(3000, writer=writer, **options)) as write:
         offset = await log.writer.append_deletions(["user-1", *map(str, range(other_id_count))])
     assert write.result() > offset
@@ -72,7 +72,7 @@ async def test_records_of_other_ids_refuse_no_write(log):
 async def test_relayed_request_from_before_a_deletion_does_not_restore_the_user(log):
     rows = combine_batches([log.generate_events(1, "user", timestamp=get_time_ms())])
     segment, block, _ = encode_segment(rows, is_live=True, block_width=len(ALL_SLOTS))
-    request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block), False)
+    request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block))
     await log.delete_user("user")
     uploader = QuorumUploader(log.files)
     relay = AppendRelay(log.config, log.etcd, uploader, log.clock, EtcdPoller(log.config, log.etcd))

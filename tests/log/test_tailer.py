@@ -10,6 +10,7 @@ from coengage.cli.node_files import override_config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
+from coengage.log.reader import SegmentReader
 from coengage.log.tail import tailer as tailer_module
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
@@ -59,10 +60,16 @@ async def tailer(log, monkeypatch):
         yield log_tailer
 
 
-@pytest.mark.parametrize("uses_relay", [False, True])
-async def test_every_event_is_delivered_once_during_compaction(log, tailer, request, uses_relay):
-    if not uses_relay:
-        request.getfixturevalue("disable_relay")
+@pytest.fixture
+def disable_prefetch(monkeypatch):
+    """Make tailers read blocks from the file service, as they do if the relay's node lacks a segment."""
+    monkeypatch.setattr(SegmentReader, "_get_prefetched", lambda *_: None)
+
+
+@pytest.mark.parametrize("is_prefetched", [False, True])
+async def test_every_event_is_delivered_once_during_compaction(log, tailer, request, is_prefetched):
+    if not is_prefetched:
+        request.getfixturevalue("disable_prefetch")
 
     async def write_batches(delay):
         async with LogWriter(log.config, log.etcd, log.files) as writer:
@@ -104,7 +111,7 @@ async def test_large_merged_segment_is_replayed_one_stripe_at_a_time(log, tailer
         assert rows == sorted(rows, key=lambda row: row[4])
 
 
-async def test_compaction_between_a_poll_and_its_read(log, tailer, disable_relay, monkeypatch):
+async def test_compaction_between_a_poll_and_its_read(log, tailer, disable_prefetch, monkeypatch):
     read_ranges = log.files.read_ranges
 
     async def compact_before_reading(*arguments):
@@ -168,21 +175,22 @@ async def test_version_load_reads_no_past_deletion(log, tailer, monkeypatch):
     assert (len(consumer.deleted_ids), next_consumer.deleted_ids, read_ranges.call_count) == (1000, [], 0)
 
 
-@pytest.mark.parametrize(("client_name", "method_name"), [("etcd", "range"), ("files", "read_ranges")])
-async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(
-    log, tailer, disable_relay, monkeypatch, client_name, method_name
-):
+@pytest.mark.parametrize("method_name", ["send_request", "read_ranges"])
+async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, disable_prefetch, monkeypatch, method_name):
     failures = asyncio.Queue()
 
     async def fail_read(*_, **__):
         failures.put_nowait(None)
+        await asyncio.sleep(0.01)
         raise UnavailableError("timeout")
 
     async with run_consumer(tailer) as consumer:
         assert consumer.subscription.applied_at == -math.inf
         assert await consumer.wait_for_rows() == await consumer.wait_for_rows() == []
         with monkeypatch.context() as patch:
-            patch.setattr(getattr(log, client_name), method_name, fail_read)
+            patch.setattr(tailer._relay if method_name == "send_request" else log.files, method_name, fail_read)
+            if method_name == "send_request":
+                await failures.get()  # The poll that was already waiting has returned.
             await log.append_events(10)
             acknowledgement_time = read_clock()
             for _ in range(3):

@@ -1,7 +1,6 @@
 import asyncio
-import itertools
-import random
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,7 +9,7 @@ from coengage.log.catalog import read_catalog
 from coengage.log.cut import read_newest_offset
 from coengage.log.maintenance import garbage
 from coengage.log.write import commit_queue
-from coengage.log.write.commit_pacing import AlignmentPolicy, CommitPacer
+from coengage.log.write.backpressure import Backpressure
 from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 
@@ -30,9 +29,15 @@ async def test_newest_offset_counts_only_commits_that_change_a_graph(log):
     assert await log.writer.append_deletions(["user"]) == await read_newest_offset(log.etcd)
 
 
-@pytest.mark.usefixtures("disable_relay")
+@pytest.fixture
+def disable_backpressure(monkeypatch):
+    """Make the commit the only etcd transaction of a backfill batch."""
+    monkeypatch.setattr(Backpressure, "wait_for_compaction", AsyncMock())
+
+
+@pytest.mark.usefixtures("disable_backpressure")
 async def test_retried_commit_returns_its_first_offset(log, monkeypatch):
-    await log.append_events(1)
+    await log.append_events(1, backfill=True)
     send_transaction, first_revisions = log.etcd.txn, []
 
     async def lose_first_response(*arguments, **options):
@@ -42,14 +47,14 @@ async def test_retried_commit_returns_its_first_offset(log, monkeypatch):
         return await send_transaction(*arguments, **options)
 
     monkeypatch.setattr(log.etcd, "txn", lose_first_response)
-    assert [await log.append_events(10)] == first_revisions
+    assert [await log.append_events(10, backfill=True)] == first_revisions
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
 @pytest.mark.parametrize("is_epoch_ended", [False, True])
-@pytest.mark.usefixtures("disable_relay")
+@pytest.mark.usefixtures("disable_backpressure")
 async def test_writer_paused_across_garbage_collection(log, monkeypatch, is_epoch_ended):
-    await log.append_events(1)
+    await log.append_events(1, backfill=True)
     send_transaction = log.etcd.txn
     monkeypatch.setattr(garbage, "EPOCH_TIMEOUT", 0 if is_epoch_ended else 3600)
 
@@ -63,7 +68,7 @@ async def test_writer_paused_across_garbage_collection(log, monkeypatch, is_epoc
         return await send_transaction(*arguments, **options)
 
     monkeypatch.setattr(log.etcd, "txn", pause_before_commit)
-    await log.append_events(10)
+    await log.append_events(10, backfill=True)
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
@@ -82,7 +87,6 @@ async def test_delayed_commit_cannot_follow_a_later_acknowledgement(log, monkeyp
     assert not (await log.etcd.txn(*delayed_arguments)).succeeded
 
 
-@pytest.mark.usefixtures("disable_relay")
 async def test_a_minority_of_copies_is_never_committed(log, monkeypatch):
     put_file = log.files.put
 
@@ -94,9 +98,9 @@ async def test_a_minority_of_copies_is_never_committed(log, monkeypatch):
 
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match=r"no majority.*disk is full"):
         patch.setattr(log.files, "put", put_on_first_node)
-        await log.append_events(10)
+        await log.append_events(10, backfill=True)
     assert (await read_catalog(log.etcd)).segments == []
-    await log.append_events(10)
+    await log.append_events(10, backfill=True)
     await wait_until_async(log.has_only_committed_files, "removal of the uncommitted copy")
     assert await log.read_all_rows() == log.get_expected_rows()
 
@@ -135,69 +139,18 @@ async def test_ingest_needs_a_majority_and_survives_a_restart_of_all_nodes(stora
         assert await log.read_all_rows() == log.get_expected_rows()
 
 
-def test_pacer_rarely_delays_a_sequential_client():
-    pacer, now, delays = CommitPacer(0.15), 0.0, []
-    for _ in range(1000):
-        delays.append(pacer.get_delay(now))
-        pacer.record_commit(now, now, now + delays[-1])
-        now += delays[-1] + 0.005
-    assert sum(map(bool, delays)) <= 6
-
-
-def test_aligned_pacer_keeps_its_phase_across_idle_intervals():
-    pacer = CommitPacer(0.2)
-    pacer.record_commit(1.0, 1.0, 1.0)
-    pacer.align_commits(1.6)
-    assert [pacer.get_delay(now) for now in (1.05, 1.45, 9.05)] == pytest.approx([0.15, 0.15, 0])
-
-
-def test_relay_aligns_servers_that_each_get_few_batches():
-    policy, generator, aligned_count = AlignmentPolicy(0.2), random.Random(0), 0
-    arrival_times = sorted(generator.uniform(0, 60) for _ in range(1200))
-    for index, times in itertools.groupby(arrival_times, lambda arrival_time: arrival_time // 0.2 + 1):
-        waits = []
-        for arrival_time in times:
-            if policy.aligned_seconds:
-                waits.append((arrival_time, 0.2 * index))
-            else:
-                policy.record_commit([(arrival_time, arrival_time)], False, arrival_time)
-        if waits:
-            policy.record_commit(waits, False, 0.2 * index)
-        aligned_count += len(waits)
-    assert aligned_count > 0.95 * len(arrival_times)
-
-
-def test_relay_rarely_aligns_the_servers_of_a_sequential_client():
-    policy, now, delays = AlignmentPolicy(0.2), 0.0, []
-    for _ in range(3000):
-        delays.append(0.17 if policy.aligned_seconds else 0.0)
-        policy.record_commit([(now, now + delays[-1])], False, now + delays[-1])
-        now += delays[-1] + 0.03
-    assert sum(delays) < 0.05 * now
-
-
-def test_pacer_groups_independent_clients():
-    pacer, now, commit_count = CommitPacer(0.15), 0.0, 0
-    while now < 60:  # A batch arrives every 20 ms.
-        commit_time = now + pacer.get_delay(now)
-        pacer.record_commit(now, commit_time - commit_time % 0.02, commit_time)
-        now, commit_count = commit_time + 0.02, commit_count + 1
-    assert commit_count <= 60 / 0.15 + 20
-
-
-@pytest.mark.usefixtures("disable_relay")
 async def test_writer_stalled_past_the_deadline_does_not_commit(log, monkeypatch):
-    await log.append_events(1)
+    await log.append_events(1, backfill=True)
     put_file = log.files.put
 
     async def block_after_upload(*arguments, **options):
         await put_file(*arguments, **options)
         time.sleep(0.5)
 
-    monkeypatch.setattr(log.writer._live_queue, "_max_batch_age", 0.4)
+    monkeypatch.setattr(log.writer._backfill_queue, "_max_batch_age", 0.4)
     monkeypatch.setattr(log.files, "put", block_after_upload)
     with pytest.raises(UnavailableError, match=r"within 0\.4 s"):
-        await log.append_events(10)
+        await log.append_events(10, backfill=True)
     monkeypatch.undo()
-    await log.append_events(1)
+    await log.append_events(1, backfill=True)
     assert await log.read_all_rows() == log.get_expected_rows()

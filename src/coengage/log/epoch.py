@@ -3,7 +3,7 @@
 A file name contains its epoch's ID and the mod_revision of the epoch's key. The file can be committed
 only while the key has that revision, and the commit changes it. So a transaction applies at most once,
 and an uncommitted file can be deleted as soon as the key has changed or is gone.
-A relay's commit changes its senders' keys as their own commits would, so that only one of the two applies.
+A relay's commit also changes its senders' keys, so a request that was sent to several relays applies once.
 """
 
 import secrets
@@ -102,9 +102,12 @@ async def start_epoch(etcd: EtcdClient, previous: Epoch | None = None) -> Epoch:
     epoch = Epoch(secrets.token_hex(8), revision=0)
     operations = [Put(epoch.key, b""), *(previous.end_operations if previous else ())]
     timeout = _RESTART_TIMEOUT if previous else _COMMIT_TIMEOUT
-    result = await etcd.txn(
-        [epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True, timeout=timeout
-    )
+    try:
+        result = await etcd.txn(
+            [epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True, timeout=timeout
+        )
+    except UnavailableError as error:
+        raise UnavailableError(f"no majority of the storage nodes accepts writes: {error}") from error
     epoch.revision = result.revision if result.succeeded else result.ranges[0].items[0].mod_revision
     return epoch
 

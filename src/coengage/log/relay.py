@@ -1,4 +1,4 @@
-"""A storage node's relay, through which all servers share each commit and each poll.
+"""A storage node's relay, through which all servers commit live events and tail the log.
 
 It holds no state that safety depends on: it is one more writer and one more reader of the log.
 """
@@ -20,7 +20,7 @@ from coengage.log.epoch import CommitRejectedError
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
 from coengage.log.segment import WRITTEN_DIRECTORY, decode_blocks
 from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
-from coengage.log.write.commit_pacing import AlignmentPolicy
+from coengage.log.write.commit_pacing import CommitPacer
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock
@@ -44,27 +44,26 @@ class AppendRelay:
         self._requests: list[AppendRequest] = []
         self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
         self._awaited_ids: set[int] = set()  # Of the requests whose senders are still connected.
-        self._alignment = AlignmentPolicy(self._interval)
+        self._pacer = CommitPacer(self._interval)
         # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.
         asyncio.get_running_loop().run_in_executor(None, pa.array, [0])
 
     async def handle_request(self, request: AppendRequest) -> AppendResponse:
-        # Servers are steered to send at multiples of the interval on this node's clock.
         now = read_clock()
-        lateness = (now + self._interval / 4) % self._interval - self._interval / 4
         if not self._requests:
             self._next_commit = asyncio.create_task(self._commit_requests())
             # Otherwise asyncio logs a failure that occurs after all senders have disconnected.
             self._next_commit.add_done_callback(lambda task: task.cancelled() or task.exception())
         self._requests.append(request)
         self._waits.append((now - request.waited_seconds, now))
+        self._pacer.record_arrival(now - request.last_batch_age)
         self._awaited_ids.add(id(request))
         try:
             offsets = await asyncio.shield(self._next_commit)
         finally:
             self._awaited_ids.discard(id(request))
-        offset, seconds = offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY)), self._alignment.aligned_seconds
-        return AppendResponse(offset, lateness, seconds)
+        offset = offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY))
+        return AppendResponse(offset, -now % self._interval, self._pacer.paced_seconds)
 
     async def _gather_requests(self) -> None:
         deadline = self._waits[0][1] + _MAX_GATHER_TIME
@@ -73,11 +72,12 @@ class AppendRelay:
 
     async def _commit_requests(self) -> dict[str, int]:
         """Return the offset by the name that each committed request's sender would have used."""
-        await self._gather_requests()
+        if self._requests[0].waited_seconds:  # The other servers send at the same multiple of the interval.
+            await self._gather_requests()
         async with self._commit_lock:
             requests, waits, self._requests, self._waits = self._requests, self._waits, [], []
-            self._alignment.record_commit(waits, any(request.has_wait_helped for request in requests), read_clock())
-            # A server that stops waiting commits by itself, which changes its epoch. Its request is then obsolete.
+            self._pacer.record_commit(waits, read_clock())
+            # A server that stops waiting commits through another relay. Its request here is then obsolete.
             requests.sort(key=lambda request: request.epoch.revision)
             requests = list({request.epoch.epoch_id: request for request in requests}.values())
             return await self._save_current_requests(requests, read_clock() - waits[0][1] > _STALL_SECONDS)

@@ -1,4 +1,4 @@
-"""A server's connections to the storage nodes' relays, and their messages. It works without them, at more CPU."""
+"""A server's connections to the storage nodes' relays, and their messages."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,8 @@ import structlog
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.tasks import cancel_tasks
+from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.log.epoch import Epoch
 from coengage.log.segment import Segment
 from coengage.log.tail.poller import Poll
@@ -20,17 +21,19 @@ from coengage.transport.peer_session import create_peer_session
 
 APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
 # All servers use the first node's relay, which minimizes commits and polls, until it moves this many bytes per second.
-# Each then uses the node that its name selects, until that has been below half of its share for the delay.
+# Each server then uses the relay that its name selects. It returns once that relay's rate has been below
+# SPREAD_BYTE_RATE / (2 * storage node count) for _REGROUP_DELAY seconds.
 SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
-# A relay sends empty messages while it works, so that an etcd election doesn't make all servers bypass it.
+# A relay sends empty messages while it works, so that an etcd election doesn't make all servers fail over.
 HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
-# A second silent relay is more likely busy with the first one's servers. Leaving it too would overload the others.
+# The timeout after a failover is longer: the next relay is probably slow only because it has gained servers.
 _SECOND_SILENCE_TIMEOUT = 1.5
-_REQUEST_TIMEOUT = 4.0  # For all attempts. It outlasts an election with a split vote.
+_ATTEMPT_TIMEOUT = 4.5  # Per relay. It exceeds the relay's etcd timeout, so that a refusal arrives with its cause.
 _MIN_BYTES_PER_SECOND = 10e6
 _CONNECT_TIMEOUT = 1.0
-_RETRY_INTERVAL = 2.0
+_RECONNECT_INTERVAL, _URGENT_RECONNECT_INTERVAL = 2.0, 0.1  # The second applies while a request has no connection.
 _AVOIDANCE_SECONDS = 10.0  # How long a relay that failed is tried last.
+_TIMEOUT_MESSAGE = "no majority of the storage nodes answered in time"
 
 Response = TypeVar("Response")
 RangeContents: TypeAlias = dict[tuple[str, int, int], memoryview]  # By file name, start and end.
@@ -42,14 +45,14 @@ class AppendRequest(msgspec.Struct, array_like=True):
     epoch: Epoch
     segment: Segment
     block: memoryview
-    has_wait_helped: bool  # See CommitPacer.
-    waited_seconds: float = 0.0  # For the commit interval.
+    waited_seconds: float = 0.0  # For a multiple of the commit interval.
+    last_batch_age: float = 0.0
 
 
 class AppendResponse(msgspec.Struct, array_like=True):
-    offset: int | None  # None if another commit has changed the request's epoch.
-    lateness: float  # Seconds by which the next request should be earlier, to arrive with those of other servers.
-    aligned_seconds: float = 0.0  # See AlignmentPolicy.
+    offset: int | None  # None if the request's epoch has ended.
+    next_commit_delay: float  # Seconds from the request's arrival to the next multiple of the commit interval.
+    paced_seconds: float  # See CommitPacer.
 
 
 class TailRequest(msgspec.Struct, array_like=True):
@@ -70,14 +73,16 @@ class _Connection:
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         self.avoided_until = 0.0
         self.has_timed_out = False  # Whether that was the last failure.
+        self.is_needed = asyncio.Event()
         self.connect_task = asyncio.create_task(self._replace_socket(None))
 
     async def send_message(self, message: bytes, deadline: float, silence_timeout: float) -> bytes | None:
         """Return the response, or None on failure."""
         assert self.socket is not None
+        transfer_seconds = len(message) / _MIN_BYTES_PER_SECOND
         try:
-            async with asyncio.timeout(deadline - read_clock()):
-                async with asyncio.timeout(silence_timeout + len(message) / _MIN_BYTES_PER_SECOND):
+            async with asyncio.timeout(min(deadline - read_clock(), _ATTEMPT_TIMEOUT + transfer_seconds)):
+                async with asyncio.timeout(silence_timeout + transfer_seconds):
                     await self.socket.send_bytes(message)
                     response = await self.socket.receive_bytes()
                 while not response:
@@ -99,7 +104,8 @@ class _Connection:
             try:
                 self.socket = await self._session.ws_connect(self._url, max_msg_size=0)
             except (aiohttp.ClientError, OSError):
-                await asyncio.sleep(_RETRY_INTERVAL)
+                self.is_needed.clear()
+                await wait_for_event(self.is_needed, _RECONNECT_INTERVAL)
 
 
 class RelayChannel(Generic[Response]):
@@ -107,7 +113,7 @@ class RelayChannel(Generic[Response]):
 
     def __init__(self, config: Config, path: str, response_type: type[Response]) -> None:
         message_type: Any = GenericAlias(tuple, (response_type, float))  # With the relay's byte rate.
-        self._decoder = msgspec.msgpack.Decoder(message_type)
+        self._decoder = msgspec.msgpack.Decoder(message_type | str)  # A string is the cause of a refusal.
         self._session = create_peer_session(config, _CONNECT_TIMEOUT)
         self._connections = [
             _Connection(self._session, f"http://{address}{path}") for address in config.cluster.storage_nodes
@@ -115,30 +121,45 @@ class RelayChannel(Generic[Response]):
         self._spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
         self._spread_until = 0.0
 
-    @property
-    def is_spread(self) -> bool:
-        return read_clock() < self._spread_until
-
-    def is_connected(self) -> bool:
-        return any(connection.socket is not None for connection in self._connections)
-
-    async def send_request(self, request: msgspec.Struct) -> tuple[Response, float] | None:
-        """Try the relays in turn. Return the response and the monotonic start time of its attempt, or None."""
-        message, now = msgspec.msgpack.encode(request), read_clock()
-        deadline = now + _REQUEST_TIMEOUT
-        connections = self._spread_order if self.is_spread else self._connections
-        for connection in sorted(connections, key=lambda candidate: max(candidate.avoided_until, now)):
-            if connection.socket is None or (send_time := read_clock()) >= deadline - _SILENCE_TIMEOUT:
-                continue
-            has_timeout = any(other.has_timed_out and other.avoided_until > now for other in connections)
+    async def send_request(self, request: msgspec.Struct, deadline: float) -> tuple[Response, float]:
+        """Try the relays in turn. Return the response and the `read_clock` start time of its attempt."""
+        message, start_time = msgspec.msgpack.encode(request), read_clock()
+        is_spread = start_time < self._spread_until
+        connections, refusals = list(self._spread_order if is_spread else self._connections), list[str]()
+        while connection := await _choose_connection(connections, deadline, may_wait=not refusals):
+            send_time = read_clock()
+            has_timeout = any(other.has_timed_out and other.avoided_until > send_time for other in connections)
             silence_timeout = _SECOND_SILENCE_TIMEOUT if has_timeout else _SILENCE_TIMEOUT
-            if data := await connection.send_message(message, deadline, silence_timeout):
-                response, byte_rate = self._decoder.decode(data)
-                if byte_rate > SPREAD_BYTE_RATE / (2 * len(connections) if self.is_spread else 1):
-                    self._spread_until = now + _REGROUP_DELAY
-                return response, send_time
-        return None
+            if not (data := await connection.send_message(message, deadline, silence_timeout)):
+                continue
+            if isinstance(result := self._decoder.decode(data), str):
+                refusals.append(result)
+                connections.remove(connection)
+                connection.avoided_until, connection.has_timed_out = read_clock() + _AVOIDANCE_SECONDS, False
+                continue
+            response, byte_rate = result
+            if byte_rate > SPREAD_BYTE_RATE / (2 * len(self._connections) if is_spread else 1):
+                self._spread_until = start_time + _REGROUP_DELAY
+            return response, send_time
+        raise UnavailableError(refusals[-1] if refusals else _TIMEOUT_MESSAGE)
 
     async def close(self) -> None:
         await cancel_tasks(*(connection.connect_task for connection in self._connections))
         await self._session.close()
+
+
+async def _choose_connection(connections: list[_Connection], deadline: float, *, may_wait: bool) -> _Connection | None:
+    """Return the first open connection that has not failed recently, or else the one that failed earliest."""
+    deadline = min(deadline, read_clock() + _ATTEMPT_TIMEOUT)
+    while (now := read_clock()) < deadline:
+        if open_connections := [connection for connection in connections if connection.socket is not None]:
+            return min(open_connections, key=lambda connection: max(connection.avoided_until, now))
+        for connection in connections:
+            connection.is_needed.set()
+        if not may_wait:
+            break
+        tasks = [connection.connect_task for connection in connections]
+        done, _ = await asyncio.wait(tasks, timeout=_URGENT_RECONNECT_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
+        for task in done:
+            task.result()
+    return None

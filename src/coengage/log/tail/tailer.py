@@ -23,12 +23,13 @@ from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType, remove_superseded
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 from coengage.log.tail.commit_times import PollHistory
-from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
+from coengage.log.tail.poller import Poll, SharedPolls
 from coengage.log.tail.tombstone_cache import TombstoneCache
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 MAX_CHUNK_ROWS = 250_000
+_POLL_TIMEOUT = 10.0
 _PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
 
 logger = structlog.get_logger(__name__)
@@ -48,13 +49,12 @@ _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
 
 
 class LogTailer:
-    """Polls for new segments, once per interval for all its subscriptions."""
+    """Asks a relay for new segments, once per interval for all its subscriptions."""
 
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, clock: SteadyClock) -> None:
         """`clock` dates replayed events, so the live state must expire them by the same instance."""
         self._config, self._etcd, self._files = config, etcd, files
         self._relay = RelayChannel(config, TAIL_PATH, TailResponse)
-        self._poller = EtcdPoller(config, etcd)
         self._polls = SharedPolls(self._read_poll)
         self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
         self._prefetched: RangeContents = {}
@@ -88,12 +88,10 @@ class LogTailer:
     async def _read_poll(self, after_revision: int) -> Poll:
         request = TailRequest(after_revision, list(self._slot_ranges))
         self._slot_ranges.clear()
-        if result := await self._relay.send_request(request):
-            response, send_time = result
-            self._prefetched.clear()
-            self._prefetched.update(response.contents)
-            return response.poll._replace(started_at=min(send_time + response.poll.started_at, read_clock()))
-        return await self._poller.read_poll(after_revision)
+        response, send_time = await self._relay.send_request(request, read_clock() + _POLL_TIMEOUT)
+        self._prefetched.clear()
+        self._prefetched.update(response.contents)
+        return response.poll._replace(started_at=min(send_time + response.poll.started_at, read_clock()))
 
 
 class Subscription:

@@ -42,10 +42,9 @@ class Group:
 
 
 class CommitQueue(ABC):
-    def __init__(self, committer: Committer, max_batch_age: float) -> None:
-        self._committer, self._max_batch_age = committer, max_batch_age
+    def __init__(self, max_batch_age: float) -> None:
+        self._max_batch_age = max_batch_age
         self._group = Group()
-        self._commit_seconds = 0.0  # The duration of the last commit.
 
     def append(self, rows: pa.Table, received_at: float) -> asyncio.Future[int]:
         self._check_age(received_at)
@@ -69,16 +68,13 @@ class CommitQueue(ABC):
                 await self._wait_until_due(group)
                 self._group = Group()
                 self._check_age(group.received_at)
-                start_time = read_clock()
                 group.set_outcome(await self._save_group(group))
-                self._commit_seconds = read_clock() - start_time
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
                     unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))
                 raise
             except Exception as error:
                 logger.warning("log commit failed", error=repr(error))
-                self._committer.discard_epoch()
                 group.set_outcome(error)
 
     async def _wait_until_due(self, group: Group) -> None:
@@ -88,12 +84,15 @@ class CommitQueue(ABC):
     async def _save_group(self, group: Group) -> int:
         """Return the offset."""
 
-    async def _save_segment(self, group: Group, write: SegmentWrite) -> int:
+    async def _save_segment(self, committer: Committer, group: Group, write: SegmentWrite) -> int:
         try:
-            async with asyncio.timeout(group.received_at + self._max_batch_age - read_clock()):
-                return await self._committer.save_segment(write)
+            async with asyncio.timeout(self._get_deadline(group) - read_clock()):
+                return await committer.save_segment(write)
         except TimeoutError:
             raise self._create_timeout_error() from None
+
+    def _get_deadline(self, group: Group) -> float:
+        return group.received_at + self._max_batch_age
 
     def _check_age(self, received_at: float) -> None:
         if read_clock() - received_at > self._max_batch_age:

@@ -1,6 +1,5 @@
 """Encoding, upload and commit of new segments."""
 
-import math
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -84,19 +83,6 @@ class Committer:
         self._epoch: Epoch | None = None
         self._is_epoch_usable = False
         self._commit_count = 0
-        self._commit_time = -math.inf
-
-    def get_recent_epoch(self, max_age: float) -> Epoch | None:
-        """Return the epoch if the last commit succeeded within `max_age` seconds. The next commit changes it."""
-        return self._epoch if self._is_epoch_usable and read_clock() - self._commit_time < max_age else None
-
-    def record_relayed_commit(self, offset: int) -> None:
-        assert self._epoch is not None
-        self._epoch.revision, self._commit_time = offset, read_clock()
-
-    def discard_epoch(self) -> None:
-        """Start a new epoch at the next commit, so that no relay's commit of other content is mistaken for it."""
-        self._is_epoch_usable = False
 
     async def convert_time(self, monotonic_time: float) -> int:
         """Return a lower bound on the cluster's time in Unix milliseconds at `monotonic_time`."""
@@ -106,7 +92,7 @@ class Committer:
         return now_ms - int(1000 * (read_clock() - monotonic_time))
 
     async def save_segment(self, write: SegmentWrite) -> int:
-        """Return the offset, which is a relay's if that has committed the same events for this epoch."""
+        """Return the offset."""
         try:
             return await self.attempt_save(write)
         except CommitRejectedError:  # Garbage collection may have ended the epoch and deleted the file.
@@ -144,5 +130,4 @@ class Committer:
                     raise
         self._is_epoch_usable = True
         self._commit_count += 1
-        self._commit_time = read_clock()
         return offset

@@ -1,4 +1,4 @@
-"""A server's appends to the log."""
+"""A server's appends to the log. A relay commits live events, and the server commits all other records."""
 
 import asyncio
 from collections.abc import Sequence
@@ -12,12 +12,12 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient
 from coengage.log.cut import read_newest_offset
+from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
 from coengage.log.records import KEY_COLUMNS, RecordType, add_slots
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
 from coengage.log.tombstones import create_deletions
 from coengage.log.write.backpressure import Backpressure
-from coengage.log.write.commit_pacing import TRIAL_SECONDS, CommitPacer
 from coengage.log.write.commit_queue import CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import ConflictCheck
@@ -27,10 +27,6 @@ from coengage.transport.files.client import FileClient
 
 # No commit starts later than this after a batch arrived, because its client has timed out.
 MAX_BATCH_AGE, MAX_BACKFILL_AGE = 10.0, 60.0
-# Direct commits by many servers overload the storage nodes, and then keep them overloaded. So after a slow commit,
-# unpaced groups use the relay too. See journal/full-load.md.
-_SLOW_COMMIT_SECONDS = 0.03
-_RELAY_PROBE_INTERVAL = 1.0  # An unpaced group uses the relay this often, to learn whether to align commits.
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
 
 
@@ -47,8 +43,8 @@ class LogWriter:
         def create_committer() -> Committer:
             return Committer(etcd, self._uploader, config.cluster.storage_nodes, self.clock)
 
-        self._live_queue = _EventQueue(config, create_committer(), self._relay, is_live=True)
-        self._backfill_queue = _EventQueue(config, create_committer(), self._relay, is_live=False)
+        self._live_queue = _LiveQueue(config, etcd, self._relay)
+        self._backfill_queue = _BackfillQueue(config, create_committer())
         self._hide_queue = _RecordQueue(RecordType.HIDE, etcd, create_committer())
         self._deletion_queue = _RecordQueue(RecordType.DELETION, etcd, create_committer())
 
@@ -98,67 +94,75 @@ class _RecordQueue(CommitQueue):
     """Commits hides or deletions."""
 
     def __init__(self, record_type: RecordType, etcd: EtcdClient, committer: Committer) -> None:
-        super().__init__(committer, MAX_BATCH_AGE)
-        self._record_type, self._etcd = record_type, etcd
+        super().__init__(MAX_BATCH_AGE)
+        self._record_type, self._etcd, self._committer = record_type, etcd, committer
 
     async def _save_group(self, group: Group) -> int:
         arrival_ms = await self._committer.convert_time(group.received_at)
         rows = pa.concat_tables(group.tables)
         if self._record_type == RecordType.DELETION:
             rows = await asyncio.to_thread(create_deletions, rows["user_id"], await get_hash_key(self._etcd))
-        return await self._save_segment(group, await asyncio.to_thread(self._encode_rows, rows, arrival_ms))
+        write = await asyncio.to_thread(self._encode_rows, rows, arrival_ms)
+        return await self._save_segment(self._committer, group, write)
 
     def _encode_rows(self, rows: pa.Table, arrival_ms: int) -> SegmentWrite:
         conflict_check = ConflictCheck(rows[KEY_COLUMNS[self._record_type]], arrival_ms)
         return encode_segment(add_slots(rows), self._record_type)._replace(conflict_check=conflict_check)
 
 
-class _EventQueue(CommitQueue):
-    def __init__(
-        self, config: Config, committer: Committer, relay: RelayChannel[AppendResponse], *, is_live: bool
-    ) -> None:
-        super().__init__(committer, MAX_BATCH_AGE if is_live else MAX_BACKFILL_AGE)
-        self._is_live, self._relay = is_live, relay
-        self._event_types = config.events.weights
-        self._pacer = CommitPacer(config.log.commit_interval)
-        self._next_probe_time = 0.0
+class _BackfillQueue(CommitQueue):
+    def __init__(self, config: Config, committer: Committer) -> None:
+        super().__init__(MAX_BACKFILL_AGE)
+        self._config, self._committer = config, committer
+
+    async def _save_group(self, group: Group) -> int:
+        return await self._save_segment(self._committer, group, await _encode_events(self._config, group))
+
+
+class _LiveQueue(CommitQueue):
+    """Sends groups to a relay, on the relay's schedule. The epoch makes a retry at another relay idempotent."""
+
+    def __init__(self, config: Config, etcd: EtcdClient, relay: RelayChannel[AppendResponse]) -> None:
+        super().__init__(MAX_BATCH_AGE)
+        self._config, self._etcd, self._relay = config, etcd, relay
+        self._epoch: Epoch | None = None
+        self._epoch_usable_until = self._paced_until = self._next_commit_time = 0.0
         self._waited_seconds = 0.0  # For the commit interval, or 0 if the group filled.
 
     async def _wait_until_due(self, group: Group) -> None:
         await group.is_nonempty.wait()
-        wait_start = read_clock()
-        if delay := self._pacer.get_delay(wait_start):
+        now = read_clock()
+        delay = (self._next_commit_time - now) % self._config.log.commit_interval if now < self._paced_until else 0.0
+        if delay:
             await wait_for_event(group.is_full, delay)
-        self._pacer.record_commit(wait_start, group.last_arrival_time, read_clock())
         self._waited_seconds = 0.0 if group.is_full.is_set() else delay
 
     async def _save_group(self, group: Group) -> int:
-        def encode_group(block_width: int | None = None) -> SegmentWrite:
-            rows, types = combine_batches(group.tables), self._event_types
-            return encode_segment(rows, is_live=self._is_live, configured_types=types, block_width=block_width)
+        write = await _encode_events(self._config, group, SLOT_COUNT)
+        try:
+            return await self._send_to_relay(group, write)
+        except CommitRejectedError:  # Garbage collection may have ended the epoch.
+            return await self._send_to_relay(group, write)
 
-        epoch = self._committer.get_recent_epoch(_MAX_EPOCH_AGE)
-        if epoch and self._prefers_relay(group):
-            segment, block, _ = encode_group(SLOT_COUNT)
-            pacing = self._pacer.has_wait_helped, self._waited_seconds
-            if offset := await self._send_to_relay(AppendRequest(epoch, segment, memoryview(block), *pacing)):
-                return offset
-        write = await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
-        return await self._save_segment(group, write)
-
-    def _prefers_relay(self, group: Group) -> bool:
-        if not self._is_live or not self._relay.is_connected():
-            return False
-        is_probe = read_clock() >= self._next_probe_time and not group.is_full.is_set()
-        is_slow = self._commit_seconds > _SLOW_COMMIT_SECONDS
-        return self._waited_seconds > 0 or is_probe or self._relay.is_spread or is_slow
-
-    async def _send_to_relay(self, request: AppendRequest) -> int | None:
-        self._next_probe_time = read_clock() + _RELAY_PROBE_INTERVAL
-        response, _ = await self._relay.send_request(request) or (None, 0)
-        if not response or not response.offset:
-            return None
-        self._committer.record_relayed_commit(response.offset)
-        self._pacer.advance_schedule(response.lateness)
-        self._pacer.align_commits(max(response.aligned_seconds, TRIAL_SECONDS * self._relay.is_spread))
+    async def _send_to_relay(self, group: Group, write: SegmentWrite) -> int:
+        if self._epoch is None or read_clock() > self._epoch_usable_until:
+            self._epoch = await start_epoch(self._etcd, self._epoch)
+        self._epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
+        timing = self._waited_seconds, read_clock() - group.last_arrival_time
+        request = AppendRequest(self._epoch, write.segment, memoryview(write.content), *timing)
+        response, send_time = await self._relay.send_request(request, self._get_deadline(group))
+        if not response.offset:
+            raise CommitRejectedError(f"epoch {self._epoch.epoch_id} ended before its commit")
+        now = read_clock()
+        self._epoch, self._epoch_usable_until = Epoch(self._epoch.epoch_id, response.offset), now + _MAX_EPOCH_AGE
+        self._next_commit_time = send_time + response.next_commit_delay
+        self._paced_until = now + response.paced_seconds
         return response.offset
+
+
+async def _encode_events(config: Config, group: Group, block_width: int | None = None) -> SegmentWrite:
+    def encode_group() -> SegmentWrite:
+        rows = combine_batches(group.tables)
+        return encode_segment(rows, configured_types=config.events.weights, block_width=block_width)
+
+    return await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()

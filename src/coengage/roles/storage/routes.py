@@ -86,15 +86,18 @@ def _create_relay_route(
 ) -> web.RouteDef:
     decoder = msgspec.msgpack.Decoder(request_type)
 
+    async def answer_message(message: bytes) -> bytes:
+        try:
+            return msgspec.msgpack.encode((await handle_request(decoder.decode(message)), traffic.get_rate()))
+        except CoengageError as error:
+            return msgspec.msgpack.encode(str(error))
+
     async def handle_connection(http_request: web.Request) -> web.StreamResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=0)
-        # A failure closes the connection, and the server continues without the relay.
-        with contextlib.suppress(CoengageError, OSError):
+        with contextlib.suppress(OSError):  # The connection closes, and the server asks the next relay.
             await socket.prepare(http_request)
             async for message in socket:
-                work = handle_request(decoder.decode(message.data))
-                response = await _run_with_heartbeats(work, lambda: socket.send_bytes(b""))
-                data = msgspec.msgpack.encode((response, traffic.get_rate()))
+                data = await _run_with_heartbeats(answer_message(message.data), lambda: socket.send_bytes(b""))
                 traffic.record_bytes(len(message.data) + len(data))
                 await socket.send_bytes(data)
         return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
