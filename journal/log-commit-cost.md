@@ -193,3 +193,48 @@ the p99: 276 and 273 ms before, 234 and 301 after. The median fell from 161-164 
 per second, against 264, 284 and 287, for a p99 of 187-190 against 235-239 ms. That is about 3% of a response's cost, and too little for the
 serving benchmark to show. In three alternating runs at 17,000 requests/s it gave 18,020, 19,302 and 25,063 responses per CPU-second with
 150 ms, and 17,953, 19,394 and 18,811 with 200 ms. So the interval explains at most a part of the rise above.
+
+## One commit path, one tail path and one pacer
+
+**Problem.** A server chose between the relay and a direct commit by four heuristics, and polled etcd itself when no relay
+answered. Its pacer and the relay's alignment policy corrected each other over the network. The direct path had caused the
+overload in [full-load.md](full-load.md), and the groups that were saved twice.
+
+Relays now commit all live events and answer all polls. A server retries at the next relay, with its epoch as the idempotency
+key, and a relay's refusal carries its cause. Only the relay decides on pacing. Backfill, hides and deletions commit directly,
+without pacing. The unused response field is gone, because this upgrade needs a full stop.
+
+Two simpler pacers were rejected without building them:
+
+- **The relay holds requests until the interval ends.** A server has one request in flight, so its next batch would wait for
+  two intervals, past the target of 250 ms. Servers wait instead, on the relay's schedule.
+- **Pace whenever the last commit had two batches.** Two sequential clients would stay at five batches a second each.
+
+`python -m benchmarks.ingest_cost --seconds 20`, 8 servers, against 590d658. The machine was busy, so the two versions ran at the
+same time, three times:
+
+| Events/s | CPU-ms/s before | After | p99 before, ms | After |
+| --: | --- | --- | --- | --- |
+| 2,000 | 322, 233, 237 | 310, 227, 239 | 44, 53, 40 | 43, 36, 29 |
+| 20,000 | 422, 407, 445 | 420, 410, 406 | 258, 245, 243 | 263, 243, 243 |
+| 200,000 | 1,021, 906, 868 | 1,036, 900, 853 | 267, 351, 245 | 277, 352, 246 |
+
+At 2,000 events/s the median fell from 36-38 to 23-27 ms, because the relay no longer gathers after an unpaced request. One
+sequential client saved 23, 42 and 54 batches a second before, and 30, 45 and 48 after; four saved 167 to 232, and 179 to 223. With the
+relay's node paused, the slowest batch took 0.72 s before and 0.48 s after. The fault checker found no violation in 10 partitions,
+pauses and clock faults.
+
+**A mistake.** At first a server took the schedule's phase from the time at which it read the response. It is then applying the
+same commit's events, so the phases probably drifted apart: two of three runs on 4 servers had 5.9 and 6.2 commits/s instead of 5.0.
+The phase now counts from the request, which gave 5.0 to 5.5.
+
+**The peak rate is unsettled.** `benchmarks.ingest --seconds 15` sent 1.4M events/s to 4 servers, at a load average of 32 to 83
+on 32 cores. No run lost or repeated an event. The p99 in ms:
+
+| Runs | Before | After |
+| --- | --- | --- |
+| Alternating | 950, 406, 492 | 4,012, 344, 580 |
+| At the same time | 524, 528, 727, 1,278, 662, 1,519 | 410, 585, 1,275, 1,493, 932, 1,533 |
+
+The new path was slower in seven of nine pairs. Full groups used to bypass the relay, and now pass through a single one until the
+servers spread, which may explain it. This needs a rerun on an idle machine.
