@@ -56,6 +56,10 @@ across versions. `python -m benchmarks.deletions` gives the CPU seconds of log r
 | 2M, merged | 0.40, 0.29, 0.35 | 0.16, 0.17, 0.17 | 0.90, 0.95, 1.01 |
 | The same with unsorted queries | 0.43, 0.44, 0.38 | 0.20, 0.25, 0.27 | 1.03, 1.09, 0.97 |
 
+On the cluster of the problem statement, in one run on a busy machine, a build took 3.9 s with no deletions and 4.0 s with 2M, and a
+restart 5.3 and 5.2 s. An earlier run, before the sorted queries and the new engine, gave 2.8 and 4.6 s, and 4.1 and 5.5 s. The server that had
+received and applied the 2M deletions kept a resident set of 1,001 MiB instead of 625. Its tombstones explain 42 MiB; we did not trace the rest.
+
 A reader could skip old tombstones until it meets an old timestamp, as merges do. On a server, one late event would then stall
 the tail. In a build it would save 0.25 µs per deletion, and correctness would depend on the erasure's records. Neither was built.
 
