@@ -32,7 +32,7 @@ from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.http.tls import create_public_tls_context
+from coengage.roles.server.http.tls import TlsTransport, create_public_tls_context
 from coengage.roles.server.listener import Acceptor, ListenerHandles
 from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import SharedMetrics
@@ -165,12 +165,9 @@ class RequestProcess:
         return bool(result)
 
     async def _serve_client(self, connection: socket.socket) -> None:
-        await asyncio.get_running_loop().connect_accepted_socket(
-            lambda: HttpConnection(self._clients, self._router),
-            connection,
-            ssl=self._tls_context,
-            ssl_handshake_timeout=self._config.serving.client_timeout if self._tls_context else None,
-        )
+        client = HttpConnection(self._clients, self._router)
+        protocol: asyncio.Protocol = TlsTransport(self._tls_context, client) if self._tls_context else client
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: protocol, connection)
 
     async def _serve_lagging_peer(self, connection: socket.socket) -> None:
         await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)

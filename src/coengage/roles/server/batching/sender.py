@@ -13,6 +13,7 @@ from coengage.jit.types import Array, UInt8
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, RECORD_SIZE, Batch
 from coengage.roles.server.http.responses import ResponseEdit, decode_status, encode_error_response
+from coengage.roles.server.http.socket_kernels import HELD_BY_SESSION
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.request_log import SLOW_SECONDS, log_response
 
@@ -90,7 +91,9 @@ class ResponseSender:
                     connection.send_response(sequence, encode_error_response(OVERLOAD_ERROR))
                     shed_count += 1
                 else:
-                    connection.send_response(sequence, ctypes.string_at(address, size))
+                    connection.send_response(
+                        sequence, b"" if size == HELD_BY_SESSION else ctypes.string_at(address, size)
+                    )
         self._metrics.increment(503, shed_count)
         self._metrics.increment(Counter.SHED_REQUESTS, shed_count)
         return shed_count

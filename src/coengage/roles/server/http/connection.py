@@ -78,9 +78,10 @@ class HttpConnection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         group = self._group
         self._transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
-        sock = transport.get_extra_info("socket")
-        is_plain = sock is not None and transport.get_extra_info("sslcontext") is None
-        self._descriptor: int = sock.fileno() if is_plain else DESCRIPTOR_LIMIT
+        self._tls_session: int | None = transport.get_extra_info("tls_session")
+        self._descriptor: int = (
+            DESCRIPTOR_LIMIT if self._tls_session == 0 else transport.get_extra_info("socket").fileno()
+        )
         group.metrics.increment(Counter.CONNECTIONS)
         if not group.add_connection(self._id, self, self._transport):
             limit = f"the limit of {group.max_connections} connections"
@@ -267,7 +268,9 @@ class HttpConnection(asyncio.Protocol):
         is_writing = self._early_responses or self._edits or self._is_streaming or transport.get_write_buffer_size()
         if self._parser and self._parser.is_idle and not is_writing and not transport.is_closing():
             counts = self._request_count, self._response_count
-            self._group.sockets.add_socket(self._descriptor, self._id, counts, template, self._handle_mismatch)
+            self._group.sockets.add_socket(
+                self._descriptor, self._id, counts, template, self._handle_mismatch, self._tls_session or 0
+            )
             self._is_direct = True
             for sequence in list(self._body_sizes):  # A kernel will send these responses.
                 self._release_body(sequence)

@@ -11,6 +11,7 @@ from coengage.jit.system_calls import EVENT_SIZE
 from coengage.jit.types import Array, UInt8
 from coengage.retrieval.requests import Request
 from coengage.roles.server.http.match_kernels import Client, Template
+from coengage.roles.server.http.openssl import OUTPUT_CAPACITY
 from coengage.roles.server.http.request_queue import (
     MAX_INPUT_BYTES,
     MAX_QUEUE_LENGTH,
@@ -48,6 +49,7 @@ class DirectSockets:
             events=allocate_array(UInt8, _EVENT_CAPACITY * EVENT_SIZE),
             buffer=allocate_array(UInt8, MAX_INPUT_BYTES),
             buffer_client=Client(descriptor=DESCRIPTOR_LIMIT),
+            ciphertext=allocate_array(UInt8, OUTPUT_CAPACITY),
             queue=self.queue.memory,
         )
         self._clients, self._buffer = self._poller.clients.values, self._poller.buffer.values.data
@@ -73,10 +75,11 @@ class DirectSockets:
         counts: tuple[int, int],
         template: Template,
         on_mismatch: Callable[[bytes], None],
+        tls_session: int = 0,
     ) -> None:
         """`counts` is as in `get_counts`. `on_mismatch` gets the unmatched input, and must remove the socket."""
         self._wait_for_background_write()
-        self._clients[descriptor] = connection_id, descriptor, *counts, 0
+        self._clients[descriptor] = connection_id, descriptor, *counts, tls_session, 0
         set_template(self._poller, descriptor, template)
         self._registrations[descriptor] = template, on_mismatch
         self.epoll.register(descriptor, _EVENT_MASK)
@@ -90,7 +93,7 @@ class DirectSockets:
     def get_counts(self, descriptor: int) -> tuple[int, int]:
         """Return the numbers of the socket's received requests and sent responses."""
         self._wait_for_background_write()
-        _, _, request_count, response_count, _ = self._clients.item(descriptor)
+        _, _, request_count, response_count, *_ = self._clients.item(descriptor)
         return request_count, response_count
 
     def read_requests(self, arrival_time: float) -> None:
@@ -115,16 +118,16 @@ class DirectSockets:
         queue.adopt_records()
         return queue.length - initial_length, data[size:]
 
-    def write_responses(self, batch: Batch, vectors: Array[int]) -> bool:
+    def write_responses(self, batch: Batch, vectors: Array[int], may_encrypt: bool = True) -> bool:
         """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
-        return send_responses(self._poller, batch.data, vectors) == batch.size
+        return send_responses(self._poller, batch.data, vectors, may_encrypt) == batch.size
 
     def write_in_background(self, batch: Batch, vectors: Array[int]) -> Future[bool]:
-        """Run `write_responses` in a thread.
+        """Run `write_responses` in a thread, except for TLS sessions, which only one thread may use.
 
         The event loop may write meanwhile, because only the holder of a socket's next response writes to it.
         """
-        self._background_write = self._executor.submit(self.write_responses, batch, vectors)
+        self._background_write = self._executor.submit(self.write_responses, batch, vectors, may_encrypt=False)
         return self._background_write
 
     def _wait_for_background_write(self) -> None:

@@ -32,6 +32,7 @@ class Client(Struct):
     descriptor: int
     request_count: int
     response_count: int
+    tls_session: int  # Its address, or 0 for plain HTTP.
     template: Template
 
 

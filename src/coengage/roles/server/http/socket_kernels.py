@@ -7,6 +7,7 @@ from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.jit.system_calls import EVENT_SIZE, SEND_FLAGS, epoll_wait, recv, send, writev
 from coengage.jit.types import Array, Bytes, Struct
 from coengage.roles.server.http.match_kernels import Client, Template, match_requests
+from coengage.roles.server.http.openssl import MAX_RECORD_BYTES, decrypt_input, encrypt_output, return_output
 from coengage.roles.server.http.request_queue import (
     MAX_DECODED_INPUT_BYTES,
     RECORD_SIZE,
@@ -19,6 +20,7 @@ _EVENT_DATA_OFFSET = EVENT_SIZE - 8
 _MAX_VECTOR_COUNT = 1024  # IOV_MAX
 _READABLE = select.EPOLLIN
 ALL_READ, HAS_MORE_EVENTS = -1, -2
+HELD_BY_SESSION = -1  # The size in the vector of a response whose unsent end is already encrypted.
 
 
 class Poller(Struct):
@@ -29,6 +31,7 @@ class Poller(Struct):
     event_count: int
     buffer: Bytes
     buffer_client: Client  # For input that Python has read.
+    ciphertext: Bytes
     unmatched_start: int
     unmatched_end: int
     queue: QueueMemory
@@ -57,10 +60,15 @@ def receive_requests(poller: Poller, free_count: int, arrival_time: float) -> in
         client = poller.clients[descriptor]
         if client.connection_id == 0:  # It was removed after the epoll_wait call.
             continue
-        size = max(0, recv(descriptor, get_array_address(poller.buffer), len(poller.buffer), 0))
-        matched_size = match_requests(client, poller.buffer[:size], queue, arrival_time)
+        max_size = len(poller.buffer) - MAX_RECORD_BYTES
+        size = max(0, recv(descriptor, get_array_address(poller.buffer), max_size, 0))
         # Events are edge-triggered, so a socket that may have more to read, or its end, must go to the event loop.
-        if matched_size < size or size in (0, len(poller.buffer)) or flags != _READABLE:
+        is_drained = 0 < size < max_size and flags == _READABLE
+        if client.tls_session:
+            size, is_data = decrypt_input(client.tls_session, poller.buffer, size)
+            is_drained &= is_data
+        matched_size = match_requests(client, poller.buffer[:size], queue, arrival_time)
+        if matched_size < size or not is_drained:
             poller.unmatched_start, poller.unmatched_end = matched_size, size
             return descriptor
     return ALL_READ
@@ -106,8 +114,34 @@ def _advance_vectors(vectors: Array[int], size: int) -> int:
     return len(vectors) // 2
 
 
+@compile_helper
+def _send_encrypted(client: Client, vectors: Array[int], buffer: Bytes) -> int:
+    """Return the number of complete responses."""
+    for index in range(0, len(vectors), 2):
+        size = encrypt_output(client.tls_session, vectors[index], vectors[index + 1], buffer)
+        if size == 0:
+            return index // 2
+        sent_size = max(0, send(client.descriptor, get_array_address(buffer), size, SEND_FLAGS))
+        if sent_size < size:
+            return_output(client.tls_session, buffer[sent_size:size])
+            vectors[index + 1] = HELD_BY_SESSION
+            return index // 2
+        vectors[index + 1] = 0
+    return len(vectors) // 2
+
+
+@compile_helper
+def _send_plain(client: Client, vectors: Array[int]) -> int:
+    """Return the number of complete responses."""
+    if len(vectors) == 2:
+        size = send(client.descriptor, vectors[0], vectors[1], SEND_FLAGS)
+    else:
+        size = writev(client.descriptor, get_array_address(vectors), len(vectors) // 2)
+    return _advance_vectors(vectors, max(0, size))
+
+
 @compile_entry
-def send_responses(poller: Poller, records: Bytes, vectors: Array[int]) -> int:
+def send_responses(poller: Poller, records: Bytes, vectors: Array[int], may_encrypt: bool) -> int:
     """Send each record's response, and advance its `struct iovec` in `vectors` past the sent bytes.
 
     Return the number of complete responses. One that is out of order, or not for one of the clients, is skipped.
@@ -119,13 +153,12 @@ def send_responses(poller: Poller, records: Bytes, vectors: Array[int]) -> int:
         count = _count_sendable(client, records[RECORD_SIZE * row :])
         own_vectors = vectors[2 * row : 2 * (row + count)]
         row += max(1, count)
-        if count == 0:
+        if count == 0 or (client.tls_session and not may_encrypt):
             continue
-        if count == 1:
-            size = send(descriptor, own_vectors[0], own_vectors[1], SEND_FLAGS)
+        if client.tls_session:
+            complete_count = _send_encrypted(client, own_vectors, poller.ciphertext)
         else:
-            size = writev(descriptor, get_array_address(own_vectors), count)
-        complete_count = _advance_vectors(own_vectors, max(0, size))
+            complete_count = _send_plain(client, own_vectors)
         client.response_count += complete_count
         sent_count += complete_count
     return sent_count

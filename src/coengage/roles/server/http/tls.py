@@ -1,9 +1,13 @@
-"""TLS on the public port."""
+"""TLS on the public port. This layer buffers nothing outside the session, so kernels can use the session in turn."""
 
+import asyncio
+import contextlib
 import ssl
+from typing import Any, cast
 
 from coengage.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
+from coengage.roles.server.http.openssl import MAX_RECORD_BYTES, create_session
 
 
 def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None:
@@ -12,6 +16,7 @@ def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None
             raise InvalidInputError("security.tls_key is set without security.tls_certificate")
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.options |= ssl.OP_NO_RENEGOTIATION  # So that a write never has to wait for input.
     try:
         context.load_cert_chain(security.tls_certificate, security.tls_key)
     except OSError as error:
@@ -19,3 +24,96 @@ def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None
             f"cannot load security.tls_certificate={security.tls_certificate} with tls_key={security.tls_key}: {error}"
         ) from error
     return context
+
+
+class TlsTransport(asyncio.Transport, asyncio.Protocol):
+    """The protocol of a TCP transport, and the transport of `protocol`, whose timeouts also cover the handshake."""
+
+    def __init__(self, context: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._session, self._session_address = create_session(context, self._incoming, self._outgoing)
+        self._protocol = protocol
+        self._early_data: bytes | None = b""  # What was written before the end of the handshake, and then None.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._protocol.connection_made(self)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._protocol.connection_lost(error)
+        del self._protocol  # Breaks the reference cycle, which would keep OpenSSL's buffers until a collection.
+
+    def data_received(self, data: bytes) -> None:
+        self._incoming.write(data)
+        records, is_open = [], True
+        try:
+            if self._early_data is not None:
+                self._session.do_handshake()
+                early_data, self._early_data = self._early_data, None
+                self.write(early_data)
+            while self._incoming.pending and is_open:
+                records.append(self._session.read(MAX_RECORD_BYTES))
+                is_open = bool(records[-1])
+        except ssl.SSLError as error:
+            is_open = isinstance(error, ssl.SSLWantReadError)
+        self._flush_output()
+        if plaintext := b"".join(records):
+            self._protocol.data_received(plaintext)
+        if not is_open:
+            self.close()
+
+    def eof_received(self) -> None:
+        self.close()
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._early_data is not None:
+            self._early_data += data
+            return
+        self._flush_output()
+        try:
+            for start in range(0, len(data), MAX_RECORD_BYTES):  # In pieces, because a memory BIO never shrinks.
+                self._session.write(data[start : start + MAX_RECORD_BYTES])
+                self._flush_output()
+        except ssl.SSLError:
+            self.abort()
+
+    def close(self) -> None:
+        if not self._transport.is_closing():
+            with contextlib.suppress(ssl.SSLError):  # The client's own close_notify is not awaited.
+                self._session.unwrap()
+            self._flush_output()
+            self._transport.close()
+
+    def _flush_output(self) -> None:
+        if (ciphertext := self._outgoing.read()) and not self._transport.is_closing():
+            self._transport.write(ciphertext)
+
+    def get_write_buffer_size(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    def can_write_eof(self) -> bool:
+        return False
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._session_address if name == "tls_session" else self._transport.get_extra_info(name, default)
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    def is_closing(self) -> bool:
+        return self._transport.is_closing()
+
+    def pause_reading(self) -> None:
+        self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._transport.resume_reading()
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        self._transport.set_write_buffer_limits(high, low)
