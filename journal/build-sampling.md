@@ -1,5 +1,7 @@
 # Sampling before the joins
 
+[Samples that keep the answer](sampling-accuracy.md) later changed the sample sizes and the choice of windows.
+
 ## Problem
 Both joins cost the sum of the squared degrees of their key. With hash partitions every term is also a network read, so one term costs about 10 ns of CPU and 5 bytes. A cap of 256 to 512 items per user still leaves about 1,000 terms per node, which is half of the network budget.
 
