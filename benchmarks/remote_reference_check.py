@@ -29,11 +29,11 @@ from benchmarks.reference_check import send_logged_events
 from coengage import Client
 from coengage.config import load_config
 from coengage.core.manifest import Manifest
+from coengage.core.tasks import map_concurrently
 from coengage.evaluation.synthetic import LiveTraffic, Population
 from coengage.events.timestamps import get_time_ms
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import U2I2I, Request
-from coengage.roles.server.versions.files import VersionFiles
 from coengage.transport.files.client import FileClient
 from tests.support.retrieval_reference import ReferenceEngine
 
@@ -87,13 +87,14 @@ def collect_samples(client, population, run_index, max_lag, batches, samples):
 def load_reference(manifest, config, directory):
     async def fetch_files():
         async with FileClient(config) as client:
-            await VersionFiles(directory, client).fetch_files(manifest.serving_files, [])
+            files = [file for file in manifest.serving_files if not (directory / file.name).exists()]
+            await map_concurrently(lambda file: client.download(file, directory / file.name, sync=False), files, 4)
 
     for path in directory.glob("*/"):
         if path.name != manifest.build_id:
             shutil.rmtree(path)
     asyncio.run(fetch_files())
-    with patch.object(ShardFiles, "get_item_counts", return_value=[]):  # Millions of rows, which only trending reads.
+    with patch.object(ShardFiles, "get_item_counts", return_value=[]):  # A million rows, which only trending reads.
         return ReferenceEngine(manifest, directory)
 
 
