@@ -24,6 +24,7 @@ APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
 # Each server then uses the relay that its name selects. It returns once that relay's rate has been below
 # SPREAD_BYTE_RATE / (2 * storage node count) for _REGROUP_DELAY seconds.
 SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
+_SPREAD_MESSAGE_BYTES = 500_000  # A larger request gains little from a shared commit, so it is spread at any rate.
 # A relay sends empty messages while it works, so that an etcd election doesn't make all servers fail over.
 HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
 # The timeout after a failover is longer: the next relay is probably slow only because it has gained servers.
@@ -124,7 +125,7 @@ class RelayChannel(Generic[Response]):
     async def send_request(self, request: msgspec.Struct, deadline: float) -> tuple[Response, float]:
         """Try the relays in turn. Return the response and the `read_clock` start time of its attempt."""
         message, start_time = msgspec.msgpack.encode(request), read_clock()
-        is_spread = start_time < self._spread_until
+        is_spread = start_time < self._spread_until or len(message) > _SPREAD_MESSAGE_BYTES
         connections, refusals = list(self._spread_order if is_spread else self._connections), list[str]()
         while connection := await _choose_connection(connections, deadline, may_wait=not refusals):
             send_time = read_clock()
