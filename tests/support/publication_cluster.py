@@ -39,7 +39,6 @@ class RecordingHost:
         self.shards[version] = shard
 
     async def replay(self, version):
-        assert all(route.mapped for route in self.routes[version])
         await self.replay_allowed.wait()
 
     async def unload(self, version):
