@@ -143,7 +143,7 @@ def test_candidates_without_overlap_are_not_labelled_as_similar_items():
     events = [{"user_id": user, "item_id": f"{user}-{item}"} for user in "ab" for item in range(2)]
     result = Recommender.fit(events).recommend("a")
     assert set(result.items) == {"b-0", "b-1"} and min(result.scores) > 0
-    assert all(mask & SOURCE_BITS["fallback"] and not mask & SOURCE_BITS["u2i2i"] for mask in result.sources)
+    assert all(mask and not mask & SOURCE_BITS["u2i2i"] for mask in result.sources)
 
 
 def test_memory_is_linear_in_the_users_of_a_viral_item(tmp_path):

@@ -66,11 +66,11 @@ def test_background_compilation_fills_a_cold_cache_once(tmp_path):
     script = """
 from unittest import mock
 from coengage.retrieval import warmup
-warmup._SCALAR_KERNELS, warmup._LARGE_KERNELS = [warmup.plan_id_reads], []
+warmup.KERNEL_GROUPS = (), (), warmup.KERNEL_GROUPS[2]
 with warmup.compile_in_background():
     pass
 with mock.patch("subprocess.Popen", None), warmup.compile_in_background():
-    warmup._compile_scalar_kernel(warmup.plan_id_reads)
+    warmup._compile_group([warmup.plan_id_reads])
 assert warmup.plan_id_reads.stats.cache_hits
 """
     subprocess.run([sys.executable, "-c", script], env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}, check=True)
