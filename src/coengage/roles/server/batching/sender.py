@@ -11,8 +11,9 @@ from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, OverloadError
 from coengage.jit.intrinsics import get_address
 from coengage.jit.types import Array, UInt8
 from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.request_ids import RequestIdWriter
 from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, RECORD_SIZE, Batch
-from coengage.roles.server.http.responses import ResponseEdit, decode_status, encode_error_response
+from coengage.roles.server.http.responses import decode_status, encode_error_response
 from coengage.roles.server.http.socket_kernels import HELD_BY_SESSION
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.request_log import SLOW_SECONDS, log_response
@@ -32,6 +33,7 @@ def _describe_responses(responses: list[bytes]) -> Array[int]:
 class ResponseSender:
     def __init__(self, clients: ConnectionGroup) -> None:
         self._clients, self._metrics = clients, clients.metrics
+        self._request_ids = RequestIdWriter()
         self._metrics.record_latencies(Array(UInt8, b""), 1, 0)  # Compiles its kernel before the first request.
 
     def start_shedding(self, batch: Batch) -> Callable[[], None]:
@@ -61,24 +63,26 @@ class ResponseSender:
         """Send one response per record. `vectors` starts with the address and size of each."""
         shed_count = 0
         if not self._clients.sockets.write_responses(batch, vectors):
-            records, pairs = batch.records, vectors.values.reshape(-1, 2)[: batch.size]
-            edited_responses = self._add_request_ids(records, pairs, status)
-            if not (edited_responses and self._clients.sockets.write_responses(batch, vectors)):
-                shed_count = self._write_through_transports(records, pairs, status)
+            has_request_ids = self._add_request_ids(batch, vectors, status)
+            if not (has_request_ids and self._clients.sockets.write_responses(batch, vectors)):
+                pairs = vectors.values.reshape(-1, 2)[: batch.size]
+                shed_count = self._write_through_transports(batch.records, pairs, status)
         self._metrics.increment(status, batch.size - shed_count)
         self._metrics.record_latencies(batch.data, RECORD_SIZE, ARRIVAL_TIME_OFFSET)
 
-    def _add_request_ids(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> list[bytes]:
-        """Point `vectors` at copies that return the requests' IDs. The caller must keep the returned copies alive."""
-        responses, spans = [], records["request_id"]
-        if len(rows := spans["length"].nonzero()[0]):
-            request_ids = [ctypes.string_at(*span) for span in spans[rows].tolist()]
-            for request_id, vector in zip(request_ids, vectors[rows].tolist(), strict=True):
-                responses.append(ResponseEdit(request_id).apply_to(ctypes.string_at(*vector)))
-            vectors[rows], spans["length"] = _describe_responses(responses).values.reshape(-1, 2), 0
-            if (seconds := time.monotonic() - records["arrival_time"].item(rows[0])) > SLOW_SECONDS or status != 200:
-                log_response(_PATH, status, request_ids[0], seconds, decode_status(responses[0])[1])
-        return responses
+    def _add_request_ids(self, batch: Batch, vectors: Array[int], status: int) -> bool:
+        """Return whether any request has an ID. Log the first such request if it was slow or is refused."""
+        records = batch.records
+        rows = records["request_id"]["length"].nonzero()[0]
+        if not len(rows):
+            return False
+        record = records[rows[0]]
+        if (seconds := time.monotonic() - float(record["arrival_time"])) > SLOW_SECONDS or status != 200:
+            response = ctypes.string_at(*vectors.values.reshape(-1, 2)[rows[0]].tolist())
+            request_id = ctypes.string_at(*record["request_id"].tolist())
+            log_response(_PATH, status, request_id, seconds, decode_status(response)[1])
+        self._request_ids.add_request_ids(batch.data, vectors)
+        return True
 
     def _write_through_transports(self, records: NDArray[np.void], vectors: NDArray[np.int64], status: int) -> int:
         """Send what no kernel could. Return the number of responses that became refusals for lack of memory."""

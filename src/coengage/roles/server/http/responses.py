@@ -14,6 +14,7 @@ from coengage.core.errors import CoengageError, UnavailableError
 from coengage.events.decoding import JSON_MEDIA_TYPE
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
+REQUEST_ID_PREFIX = b"\r\nx-request-id: "
 CHUNK_SIZE = 1 << 20  # Copying this much delays other requests by under a millisecond.
 
 _STATUS_LINE_BYTES = len("HTTP/1.1 200")
@@ -93,7 +94,7 @@ class ResponseEdit(NamedTuple):
         """`response` must contain the whole head."""
         head, _, body = response.partition(b"\r\n\r\n")
         if self.request_id:
-            head += b"\r\nx-request-id: " + self.request_id
+            head += REQUEST_ID_PREFIX + self.request_id
         if self.closes_connection:
             head += b"\r\nconnection: close"
         return b"%b\r\n\r\n%b" % (head, b"" if self.omits_body else body)
