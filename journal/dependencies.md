@@ -14,6 +14,8 @@ imported without being declared.
 | tornado | `IOLoop.time`, replaced by `time.monotonic` in controller and worker processes | None. Its documentation says that a monotonic clock is **not supported** any more. Without it, a clock set back stalls every periodic callback, heartbeats included. |
 | numba | `global_compiler_lock`, `cgutils`, `cpu_target`, subclasses of its cache in `Dispatcher._cache`, and a wrapper around `Dispatcher.compile` | None |
 
+The public port's TLS also opens the file of the `_ssl` module, to find the OpenSSL that it uses ([request-styles.md](request-styles.md)).
+
 These four are bounded below their next minor release. To raise a bound, run the tests and `python -m benchmarks.faults`.
 The cost is that an application which needs only the client also gets the bounds.
 

@@ -58,3 +58,34 @@ The slack did not slow a sequential client's acknowledgements: medians of 12.3, 
   It adds a round trip and a failure mode, and saves CPU only in a cluster that is mostly idle.
 - **A longer interval.** 37.5 ms would save a third of the fixed cost, about 20% in all. It would add 12 ms to a p99 that is
   already 34 to 38 ms on the busy machine.
+
+## Without a wait for a batch (release 0.5.0)
+
+With all lists in local memory, a request needn't wait, so at low rates each one pays for a whole wake-up. **The aim of 10,000
+responses per CPU-second at 5,000 requests/s on 8 shards is missed.** One run on an overloaded machine gave 3,408, at a median
+latency of 1 ms: 208 µs per response in the request processes, and 74 in the main processes and storage nodes.
+
+CPU-µs of one request process per response, at under 625 requests/s. Each row's two variants ran at the same time, three times.
+
+| Change | Before | After |
+| --- | --- | --- |
+| No interval and no task for a local batch. Batches shrink from 7 requests to 1. | 95 to 106 | 329 to 517 |
+| No NumPy call in that path | 252 to 338 | 203 to 235 |
+
+So the low latency about doubles the CPU time of a mostly idle process. Before the second change, `perf` gave Python 63% of a
+wake-up, Linux 16% and the kernels 10%. One kernel from `epoll_wait` to `send` would remove most of the first. It would repeat the
+lease, lag and staleness checks in a second place, and the other processes would still use most of the budget. Not built.
+
+**A busy process still waits.** Without any interval, it stays near 100% CPU from a moderate load on, in small batches. The existing
+controller now has three limits: 2 ms for local batches, 8 ms if over a quarter of the requests go to other shards, and
+`max_batch_delay` with rounds. It starts only if six requests are expected within the limit. The machine was too loaded to show
+their effect on 8 shards at 50,000 requests/s (request processes' µs per response, and p99):
+
+| | Without the two short limits | With them |
+| --- | --- | --- |
+| Routed | 53, 276 ms | 50, 1,582 ms and 9,399 failures |
+| Unrouted | 67, 2,538 ms and 4,173 failures | 81, 136 ms; 76, 253 ms and 79 failures |
+
+**Latency after a stall.** The histogram counted from the read, so a process that was paused for 200 ms of each second showed a p99
+of 9.6 ms. Receive timestamps would cover only the kernels' sockets, and a timer that measures the loop's lag would add wake-ups.
+Instead, after 30 ms without a read, `TCP_INFO` gives the age of the oldest request.

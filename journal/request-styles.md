@@ -63,3 +63,47 @@ concurrency. With sequential calls, three alternating runs:
 | `http.client` and `json` | 2,433, 2,310, 2,666 | |
 
 uvloop was rejected because a forked child that had not used the client crashed with SIGSEGV.
+
+## Item lists, UTF-8 and TLS in the kernels (release 0.5.0)
+
+Exclusions and TLS each halved the rate, and TLS became the default of a multi-machine cluster. The aims were 85% and 70% of a
+plain GET's responses per CPU-second.
+
+Patterns now have markers for both item lists and the request ID. Kernels decode JSON escapes, because Python's `json` writes
+every non-ASCII ID that way, and validate UTF-8. They take typed structs, and the queue's capacities follow from the largest
+input and the shortest request.
+
+CPU-µs of one request process per response, on a graph of 3,000 items with 64 connections. The machine had 35 to 80 runnable
+threads on 32 cores, so compare only within a row, which has three alternating runs.
+
+| Style | Plain GET | That style |
+| --- | --- | --- |
+| TLS: uvloop's, with the kernel matcher on its plaintext | 24 to 32 | 88 to 92 |
+| TLS: our own layer on `ssl.MemoryBIO`, in the same runs | 24 to 32 | 78, 82 and 112 |
+| TLS: uvloop's, after the new engine and [the cheaper wake-up](low-rates.md) | 15 to 18 | 49 to 52 |
+| TLS: kernels call `SSL_read` and `SSL_write` (kept) | 17 to 18 | 30 to 34 |
+| A request ID, added to each response by Python | 27 to 36 | 35 to 40 |
+| A request ID, added by a kernel (kept) | 18 to 19 | 18 to 20 |
+| 20 exclusions, in kernels (kept) | 15 to 18 | 21 to 25 |
+
+**Wrong guess:** that parsing was TLS's main cost. With the kernel matcher, OpenSSL still had only 13% of the profile, and Python
+and uvloop 38%. The same Python calls took 8 µs in a tight loop. We infer that the system calls between them leave its caches cold.
+A server that only encrypts a fixed response of 4 kB pays 12 to 14 µs for TLS here, so little is left to gain.
+
+| How kernels reach a session | Result |
+| --- | --- |
+| Linux's kernel TLS | This kernel lacks it, and so does Python 3.11's `ssl`. Not built. |
+| Read the pointer out of CPython's object | A private layout. Not built. |
+| Our own OpenSSL contexts through ctypes | We would own the cipher settings and every lifetime. Not built. |
+| OpenSSL's documented callback for new objects reports the address | Chosen. `ssl` still configures, negotiates and frees. A statically linked OpenSSL reports nothing, and its connections stay on the Python path that every connection starts on. |
+
+On the default cluster of `up` with 100,000 nodes, on the same overloaded machine, in lists per CPU-second of all processes:
+
+| Round | GET | 20 exclusions | TLS | Unknown ASCII user | Unknown non-ASCII user |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 20,083, 19,301 | 16,015 | 11,457, 12,414 | 35,229 | 29,821 |
+| 2 | 14,139, 16,611 | 15,617 | 13,635, 17,368 | 31,249 | 31,591 |
+| 3 | 22,433, 26,053 | 19,251 | 14,487, 9,490 | 30,322 | 29,368 |
+
+The ratios of the means are 86% for exclusions, 66% for TLS with its handshakes, and 94% for non-ASCII IDs. The spread is larger
+than the distance of the first two from their aims.

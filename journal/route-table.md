@@ -32,8 +32,29 @@ adds unsent bytes is closed. Writes have their own budget, because a read key mu
 
 The old code leaked budget: the body of a POST whose response a kernel sent stayed counted until its connection closed.
 
+| Unread responses, one run each | Growth of RSS before | After |
+| --- | --: | --: |
+| 30 batches, IDs of 256 bytes | Over 5,400 MiB | 270 MiB |
+| 100 batches, IDs of 36 bytes | 4,594 MiB | 235 MiB |
+| 600 connections with 256 pipelined requests | 2,647 MiB | 187 MiB |
+
+In the last run, 16 of another client's 635 reads were still shed, because the bursts overload the CPU.
+
+With 64 connections of batches on one server, the median acknowledgement was 190 ms before and 28 ms after, against 22 to 25 ms
+without them. The batches made 55,000 and 51,000 lists/s (one run each, on a busy machine).
+
+## Restarts behind a proxy
+
+A stopping server closed its keep-alive connections unannounced, and a proxy doesn't repeat a POST that it has sent: 2 to 10 of
+30,000 requests failed per restart. It also stopped accepting while its listener stayed open, so Linux still completed
+connections that nobody would read. Now it accepts the backlog, shuts the listener down, and sends `Connection: close`.
+
 ## Descriptors
 
 With 1,024 descriptors and 1,500 idle connections, `accept` failed and new clients hung. A spare descriptor, freed to accept and
 refuse, can't complete a TLS handshake, and leaves the process unable to load a version. Instead the connection limit follows
 the descriptor limit, and only the newest 64 refused connections stay open.
+
+Left: if the main process exhausts its address space inside the control channel, the request process restarts, and that request's
+connection closes without a response. Both are logged. With 2 GB of address space or a 400 MB data limit, a server exits with
+`can't start new thread`.

@@ -163,7 +163,7 @@ def read_document(server, read):
 @pytest.mark.parametrize("read", READS, ids=lambda read: f"{read[1]} {read[0]}")
 def test_a_lagging_server_lets_a_current_one_answer_or_else_reports_its_lag(servers, read):
     def count_forwarded_reads():
-        return [server.metrics.read_totals().counters[Counter.FORWARDED_READS] for server in servers]
+        return [server.read_metrics().counters[Counter.FORWARDED_READS] for server in servers]
 
     expected = read_document(servers[1], read)
     assert expected["pool_degraded"] is False
@@ -211,18 +211,18 @@ def test_every_response_has_a_date_and_head_has_no_body(server):
 
 def test_metrics_count_responses_and_latencies(server):
     def count_responses():
-        metrics = server.metrics.read_totals()
+        metrics = server.read_metrics()
         return metrics.responses[400], metrics.responses[200], sum(metrics.latency_counts)
 
     invalid_count, success_count, latency_count = count_responses()
     for target in [*TARGETS, "/v1/similar-items"]:
         server.send_request(target)
-    wait_until(lambda: count_responses() == (invalid_count + 1, success_count + 4, latency_count + 5), "the metrics")
+    assert count_responses() == (invalid_count + 1, success_count + 4, latency_count + 5)
 
 
 def test_latency_includes_the_wait_for_a_paused_process(servers):
     def count_slow_responses():
-        return sum(servers[1].metrics.read_totals().latency_counts[LATENCY_BOUNDS.index(0.25) + 1 :])
+        return sum(servers[1].read_metrics().latency_counts[LATENCY_BOUNDS.index(0.25) + 1 :])
 
     process = psutil.Process(servers[1].metrics.list_process_ids()[0])
     with HttpSocket(servers[1].port) as connection:

@@ -59,6 +59,15 @@ class ControlledServer:
     def _create_handlers(self):
         return {"confirm": self._confirm_version, **MainProcessService(ECHO_ROUTES, None).handlers}
 
+    def read_metrics(self):
+        """Return totals that include every response received so far. A process counts a response after sending it."""
+
+        async def wait_for_processes():
+            await self._pool._broadcast("answer_ping")
+
+        self.run_coroutine(wait_for_processes())
+        return self.metrics.read_totals()
+
     def start_draining(self):
         return asyncio.run_coroutine_threadsafe(self._pool.drain(), self._loop)
 
