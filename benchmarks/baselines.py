@@ -11,7 +11,7 @@ from implicit.nearest_neighbours import BM25Recommender, CosineRecommender, Item
 from scipy import sparse
 
 from coengage.core.rows import NeighborLists, compute_offsets
-from coengage.evaluation.protocols import CANDIDATE_COUNT
+from coengage.evaluation.metrics import CANDIDATE_COUNT
 from coengage.graph.selection import select_top
 
 THREAD_COUNT = 4
@@ -53,17 +53,12 @@ def list_models():
 
 
 class BaselineRanker:
-    """Item-kNN takes its seeds from the training events and the live events."""
-
     def __init__(self, name, model, train):
         self._name, self._model, self._events = name, model, train
         self._user_ids, self._item_ids = pc.unique(train["user_id"]), pc.unique(train["item_id"])
         model.fit(self._create_matrix(self._user_ids), show_progress=False)
 
-    def apply_events(self, events, now_ms):
-        self._events = pa.concat_tables([self._events, events])
-
-    def rank_items(self, user_ids, now_ms):
+    def rank_items(self, user_ids):
         users, matrix = pc.index_in(user_ids, self._user_ids).fill_null(0).to_numpy(), self._create_matrix(user_ids)
         items, _ = self._model.recommend(users, matrix, CANDIDATE_COUNT)
         offsets = compute_offsets((items >= 0).sum(axis=1))

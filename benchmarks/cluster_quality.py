@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from benchmarks.datasets import load_dataset
 from coengage import Client
-from coengage.evaluation.protocols import create_fixed_split, evaluate_rankers
+from coengage.evaluation.fixed_split import Split, evaluate_rankers
 from coengage.evaluation.rankers import ID_LIST_TYPE
 from tests.support.cluster import LocalCluster
 
@@ -21,10 +21,7 @@ from tests.support.cluster import LocalCluster
 class ClusterRanker:
     client: Client
 
-    def apply_events(self, events, now_ms):
-        self.client.send_events(events)
-
-    def rank_items(self, user_ids, now_ms):
+    def rank_items(self, user_ids):
         with ThreadPoolExecutor(16) as pool:
             results = pool.map(self.client.recommend, user_ids.to_pylist())
             return {"fused": pa.array([result.items for result in results], ID_LIST_TYPE)}
@@ -33,7 +30,7 @@ class ClusterRanker:
 @click.command(help=__doc__)
 @click.argument("dataset", type=click.Path(exists=True, path_type=Path))
 def main(dataset):
-    split = create_fixed_split(*load_dataset(dataset.parent, dataset.name))
+    split = Split(*load_dataset(dataset.parent, dataset.name))
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(Path(directory), {"node": {"threads": 8}}) as cluster,

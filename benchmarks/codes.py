@@ -20,11 +20,11 @@ from coengage.build.stages.indexes import Nodes
 from coengage.build.tables import restore_columns
 from coengage.config import parse_config
 from coengage.core.array_file import map_arrays
-from coengage.core.ranking_metrics import ItemLists, find_hits
+from coengage.core.ranking_metrics import CUTOFFS, ItemLists, find_hits
 from coengage.core.rows import NeighborLists, compute_offsets
-from coengage.evaluation.protocols import CANDIDATE_COUNT, CUTOFFS
-from coengage.evaluation.rankers import EngineRanker
+from coengage.evaluation.metrics import CANDIDATE_COUNT
 from coengage.evaluation.synthetic import Population
+from coengage.events.schema import add_log_columns
 from coengage.events.tables import read_event_table
 from coengage.graph.selection import select_top
 from coengage.retrieval.local_engine import LocalEngine
@@ -136,7 +136,8 @@ def measure_codes(workload, manifest, directory):
     """`cpu_us` is a whole request without JSON. `ingest_cpu_us` applies EVENTS_PER_REQUEST events."""
     engine, live_events = LocalEngine(manifest, directory), read_event_table(workload.live_events)
     engine.engines[0].shard.touch_pages()
-    event_cpu_us = measure_cpu_us(lambda: EngineRanker(engine).apply_events(live_events, NOW_MS), len(live_events), 1)
+    live_events = add_log_columns(live_events, 1, live_events["timestamp"])
+    event_cpu_us = measure_cpu_us(lambda: engine.apply_events(live_events, NOW_MS), len(live_events), 1)
 
     def measure_sources(sources, min_score=0.0):
         requests = [Request(str(user).encode(), CANDIDATE_COUNT, sources) for user in workload.query_users]

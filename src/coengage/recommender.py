@@ -3,8 +3,9 @@
 import os
 import tempfile
 import threading
+import time
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
@@ -23,18 +24,39 @@ from coengage.events.id_text import Id, format_id, format_ids
 from coengage.events.read_options import EventInput, ReadOptions
 from coengage.events.schema import DELETION_SCHEMA, add_log_columns
 from coengage.events.tables import ReadReport, read_event_table
-from coengage.events.timestamps import get_time_ms
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import DEFAULT_COUNT, Request, parse_sources
 from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
+_MAX_TIME = 1 << 32
 _DECODER = msgspec.json.Decoder(Recommendations)
 
 
 def _encode_ids(ids: Iterable[Id] | None) -> list[bytes]:
     return [] if ids is None else [node_id.encode() for node_id in format_ids(ids)]
+
+
+def _create_request(
+    user_id: Id | None,
+    count: int,
+    sources: str | Iterable[str] | None,
+    exclude_seen: bool,
+    seed_items: Iterable[Id] | None,
+    exclude_items: Iterable[Id] | None,
+) -> Request:
+    user, seeds = b"" if user_id is None else format_id(user_id).encode(), _encode_ids(seed_items)
+    if not user and not seeds:
+        raise InvalidInputError("user_id is required without seed_items")
+    return Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))
+
+
+def _read_time_ms(clock: Callable[[], float]) -> int:
+    seconds = clock()
+    if not 0 <= seconds < _MAX_TIME:
+        raise InvalidInputError(f"clock must return Unix seconds from 0 to {_MAX_TIME - 1}, got {seconds}")
+    return round(seconds * 1_000_000) // 1000
 
 
 def _read_manifest(directory: Path) -> Manifest:
@@ -56,8 +78,9 @@ class Recommender:
     >>> recommender.recommend("user-1").items
     """
 
-    def __init__(self, manifest: Manifest, directory: Path) -> None:
+    def __init__(self, manifest: Manifest, directory: Path, clock: Callable[[], float] = time.time) -> None:
         self.manifest = manifest
+        self._clock = clock
         self._directory = directory
         self._engine = LocalEngine(manifest, directory)
         self._temporary_directory: tempfile.TemporaryDirectory[str] | None = None
@@ -73,11 +96,17 @@ class Recommender:
 
     @classmethod
     def fit(
-        cls, events: EventInput, config: Mapping[str, Any] | str | os.PathLike[str] | None = None, **read_options: Any
+        cls,
+        events: EventInput,
+        config: Mapping[str, Any] | str | os.PathLike[str] | None = None,
+        *,
+        clock: Callable[[], float] = time.time,
+        **read_options: Any,
     ) -> Self:
         """Build a graph from dicts, a pandas, Polars or Arrow table, or paths.
 
-        `config` is a configuration file or its values. `read_options` are the keywords of ReadOptions.
+        `config` is a configuration file or its values. `clock` returns the current time in Unix seconds, for the fit
+        and all later calls. `read_options` are the keywords of ReadOptions.
         """
         settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
         for warning in describe_unused_settings(settings, "Recommender"):
@@ -87,19 +116,20 @@ class Recommender:
             raise InvalidInputError("events must hold at least one event")
         directory = tempfile.TemporaryDirectory(prefix="coengage-")
         with compile_in_background():
-            recommender = cls(build_locally(table, settings, Path(directory.name)), Path(directory.name))
+            manifest = build_locally(table, settings, Path(directory.name), cut_time_ms=_read_time_ms(clock))
+            recommender = cls(manifest, Path(directory.name), clock)
         recommender._temporary_directory = directory
         return recommender
 
     @classmethod
-    def load(cls, path: str | os.PathLike[str]) -> Self:
+    def load(cls, path: str | os.PathLike[str], *, clock: Callable[[], float] = time.time) -> Self:
         """Verify and map the directory that `save` wrote."""
         directory = Path(path).absolute()
         manifest = _read_manifest(directory)
         for file in manifest.get_serving_files(0):
             if compute_file_checksum(directory / file.name) != file.checksum:
                 raise CorruptFileError(f"{directory} has no file {file.name} with checksum {file.checksum}")
-        return cls(manifest, directory)
+        return cls(manifest, directory, clock)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the fitted graph, without live events, to a directory. An earlier graph there is replaced."""
@@ -128,10 +158,7 @@ class Recommender:
         exclude_items: Iterable[Id] | None = None,
     ) -> Recommendations:
         """Return candidates for a user, for `seed_items`, or for both."""
-        user, seeds = b"" if user_id is None else format_id(user_id).encode(), _encode_ids(seed_items)
-        if not user and not seeds:
-            raise InvalidInputError("user_id is required without seed_items")
-        request = Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))
+        request = _create_request(user_id, count, sources, exclude_seen, seed_items, exclude_items)
         with self._request_lock:  # Otherwise other threads take the GIL at each kernel call, which triples the time.
             return self._answer([request])[0]
 
@@ -153,14 +180,24 @@ class Recommender:
     def get_similar_users(self, user_id: Id, count: int = DEFAULT_COUNT) -> SimilarUsers:
         return SimilarUsers(0, False, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
 
-    def explain(self, user_id: Id, count: int = DEFAULT_COUNT) -> dict[str, Any]:
-        """Return a user's candidates with the seed items and the cluster behind each."""
-        return self._engine.explain(Request(format_id(user_id).encode(), count), get_time_ms())
+    def explain(
+        self,
+        user_id: Id | None = None,
+        count: int = DEFAULT_COUNT,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+        seed_items: Iterable[Id] | None = None,
+        exclude_items: Iterable[Id] | None = None,
+    ) -> dict[str, Any]:
+        """Return the candidates of `recommend` with the seed items and the cluster behind each."""
+        request = _create_request(user_id, count, sources, exclude_seen, seed_items, exclude_items)
+        return self._engine.explain(request, _read_time_ms(self._clock))
 
     def send_events(self, events: EventInput, **read_options: Any) -> ImportResult:
         """Apply live events: they become seeds, seen items and pool entries, but don't change the graph."""
         # An event without a timestamp is new, even in the millisecond of a deletion.
-        now_ms, options = max(get_time_ms(), self._last_deletion_ms + 1), ReadOptions(**read_options)
+        now_ms, options = max(_read_time_ms(self._clock), self._last_deletion_ms + 1), ReadOptions(**read_options)
         report = ReadReport()
         table = read_event_table(
             events, options, report=report, event_types=self.manifest.event_weights, default_timestamp=now_ms
@@ -177,7 +214,7 @@ class Recommender:
         with self._write_lock:
             if ids:
                 self._offset += 1
-                self._last_deletion_ms = max(self._last_deletion_ms, get_time_ms())
+                self._last_deletion_ms = max(self._last_deletion_ms, _read_time_ms(self._clock))
                 self._tombstones = self._tombstones or Tombstones(generate_hash_key())
                 deletions = create_deletions(ids, self._tombstones.hash_key)
                 for name, value in (("offset", self._offset), ("acknowledged_at", self._last_deletion_ms)):
@@ -187,4 +224,4 @@ class Recommender:
             return Acknowledgement(len(ids), self._offset)
 
     def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:
-        return [_DECODER.decode(body) for body in self._engine.recommend(requests, get_time_ms())]
+        return [_DECODER.decode(body) for body in self._engine.recommend(requests, _read_time_ms(self._clock))]

@@ -107,3 +107,23 @@ def test_corrupt_file_is_not_loaded_and_can_be_saved_again(recommender, tmp_path
 def test_invalid_request_names_the_parameter(recommender, arguments, message):
     with pytest.raises(InvalidInputError, match=message):
         recommender.recommend(**arguments)
+
+
+def test_clock_is_the_time_of_the_fit_and_of_later_calls(tmp_path):
+    times = [1_000_000_000.0]
+    Recommender.fit(EVENTS, clock=lambda: times[-1]).save(tmp_path)
+    recommender = Recommender.load(tmp_path, clock=lambda: times[-1])
+    assert recommender.manifest.cut_time_ms == 1000 * times[0]
+    recommender.send_events([{"user_id": f"visitor-{user}", "item_id": "news"} for user in range(9)])
+    assert recommender.recommend("unknown").items[0] == "news"
+    times.append(times[0] + 60 * 86400)
+    assert "news" not in recommender.recommend("unknown").items
+    times.append(1000 * times[0])
+    with pytest.raises(InvalidInputError, match="clock must return Unix seconds"):
+        recommender.recommend("unknown")
+
+
+def test_explanation_takes_the_options_of_a_recommendation(recommender):
+    options = {"count": 3, "sources": "u2i2i", "seed_items": ["a-0"], "exclude_items": ["a-1"]}
+    explanation = recommender.explain(**options)
+    assert (explanation["items"], explanation["seeds"]) == (recommender.recommend(**options).items, ["a-0"])

@@ -34,7 +34,7 @@ def test_recommender_reports_unused_settings_and_skipped_rows(tmp_path):
 
 def test_evaluate_reports_unused_settings_and_options(tmp_path):
     (tmp_path / "a.toml").write_text('[build]\nhistory_window = "7d"')
-    command = [*COMMAND, "evaluate", "--train", "a.csv", "--test", "b.csv", "--config", "a.toml", "--steps", "5"]
+    command = [*COMMAND, "evaluate", "--train", "a.csv", "--test", "b.csv", "--config", "a.toml", "--builds", "5"]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert "Warning: evaluate ignores build.history_window" in result.stderr
     assert result.returncode == 2 and "apply only to --replay" in result.stderr

@@ -93,7 +93,8 @@ def test_seeds_are_ordered_by_the_earlier_of_timestamp_and_acknowledgement(deplo
 
 def test_retry_of_an_event_that_the_version_has_read_changes_nothing(deploy):
     deployment = deploy(
-        create_two_interest_graph({"ana": [("lamp", 1, NOW_MS - 90_000_123), ("desk", 1, NOW_MS - 7000)]})
+        create_two_interest_graph({"ana": [("lamp", 1, NOW_MS - 90_000_123), ("desk", 1, NOW_MS - 7000)]}),
+        ranking=RankingConfig(item_queue_weight=0),
     )
     deployment.send_events([("ana", "tent")], timestamp=NOW_MS - 5000)
     expected = deployment.recommend("ana", sources=U2I2I, exclude_seen=False)

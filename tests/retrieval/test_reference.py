@@ -2,12 +2,13 @@ import json
 import random
 
 import pytest
-from hypothesis import Phase, given, settings
+from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 
 from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
+from tests.support.fusion_reference import create_random_network
 from tests.support.live_events import NOW_MS, create_events, create_hides
 from tests.support.retrieval_reference import ReferenceEngine
 from tests.support.serving_files import generate_graph, write_graph
@@ -21,6 +22,11 @@ RANKINGS = st.builds(
     popular_weight=st.sampled_from([0.1, 0, 20]),
     head_limit=st.sampled_from([1, 0.01]),
     trending_weight=st.sampled_from([0.1, 0]),
+    trending_shares=st.sampled_from([(0.6, 0.25, 0.15, 0), (0, 0.1, 0, 1)]),
+    trending_min_users=st.sampled_from([2, 1]),
+    item_queue_weight=st.sampled_from([0.2, 0, 5]),
+    seed_age_exponent=st.sampled_from([0, 0.5]),
+    fusion=st.none() | st.integers(0, 9).map(create_random_network),
 )
 
 
@@ -63,9 +69,11 @@ def generate_traffic(graph, seed, event_count):
 
 @settings(max_examples=15, phases=[Phase.generate])
 @given(seed=st.integers(0, 1000), ranking=RANKINGS, event_count=st.sampled_from([3000, 100, 0]))
+@example(seed=0, ranking=RankingConfig(fusion=create_random_network(0), seed_age_exponent=0.5), event_count=3000)
+@example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), head_limit=0.01), event_count=3000)
 def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count):
     graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
-    manifest = write_graph(graph, directory, ranking=ranking)
+    manifest = write_graph(graph, directory, ranking=ranking, established_degree=[1, 2, 16][seed % 3])
     engine, reference = LocalEngine(manifest, directory), ReferenceEngine(manifest, directory)
     for events, now_ms, requests in generate_traffic(graph, seed, event_count):
         engine.apply_events(events, now_ms)
@@ -80,6 +88,7 @@ def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count)
 
 @settings(max_examples=8, phases=[Phase.generate])
 @given(seed=st.integers(0, 1000), ranking=RANKINGS)
+@example(seed=0, ranking=RankingConfig(fusion=create_random_network(0)))
 def test_response_is_a_prefix_of_the_response_for_a_larger_count(tmp_path_factory, seed, ranking):
     graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
     engine = LocalEngine(write_graph(graph, directory, ranking=ranking), directory)
@@ -110,7 +119,7 @@ def test_responses_depend_on_neither_shard_count_nor_replication(tmp_path, shard
         for ids, lists in [(False, False), (True, False), (True, True)]
     )
     for events, now_ms, requests in generate_traffic(graph, shard_count, 3000 if 16 % shard_count == 0 else 0):
-        for engine in (reference, sharded, *others):
+        for engine in (reference, single, sharded, *others):
             engine.apply_events(events, now_ms)
         bodies = sharded.recommend(requests, now_ms)
         for request, body in zip(requests, bodies, strict=True):  # Counts are rounded in the order of the shards.

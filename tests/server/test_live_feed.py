@@ -18,6 +18,7 @@ from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live import activity_log
+from coengage.retrieval.live.item_queues import QUEUE_LENGTH, ROLE_COUNT
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
 from coengage.roles.server.pacing import Pacer
@@ -25,6 +26,7 @@ from coengage.roles.server.versions import live_feed
 from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, ActivityService
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
+from tests.support.retrieval_reference import hash_id
 from tests.support.serving_files import create_catalog_graph, write_graph
 from tests.support.waiting import wait_until_async
 
@@ -117,13 +119,23 @@ def create_chunk(items, offset, users=USERS, **fields):
     return LogChunk(events=create_events(itertools.product(users, items), offset=offset, **fields))
 
 
+def list_users_with_own_queue_cells():
+    """These evict no other user's entry from an item queue. A server may skip the events before their deletion."""
+    cells = {
+        user_id: {((hash_id(user_id) >> 8) + role) % QUEUE_LENGTH for role in range(ROLE_COUNT)} for user_id in USERS
+    }
+    user_ids = [user_id for user_id in USERS if sum(bool(cells[user_id] & other) for other in cells.values()) == 1]
+    assert len(user_ids) >= 5
+    return user_ids
+
+
 async def test_overlapping_chunks_are_applied_in_order(cluster):
     servers = [await cluster.start_server(shard) for shard in range(2)]
     chunks = [
         create_chunk(GRAPH.items[index % 2 :][: 6 - index % 6], 2 * index + 1, timestamp=NOW_MS - index)
         for index in range(11)
     ]
-    chunks.insert(8, LogChunk(deletions=create_deletions(USERS[:5], 16)))
+    chunks.insert(8, LogChunk(deletions=create_deletions(list_users_with_own_queue_cells()[:5], 16)))
     for chunk in chunks:
         cluster.engine.apply_deletions(chunk.deletions, NOW_MS)
         cluster.engine.apply_events(chunk.events, NOW_MS)

@@ -18,7 +18,8 @@ from coengage.index import formats
 from coengage.index.formats import NO_INDEX
 from coengage.index.lists import decode_list
 from coengage.index.shard_files import ShardFiles
-from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
+from coengage.retrieval.requests import ALL_SOURCES, FALLBACK, U2I2I, U2U2I, Request
+from tests.support.fusion_reference import ItemStatistics, rescore_candidates
 from tests.support.pool_reference import ReferencePool
 
 
@@ -29,6 +30,19 @@ def hash_id(node_id):
 
 def quantize(strength):
     return 2 ** (min(max(round(12 * math.log2(strength)), -199), 55) / 12)
+
+
+def scale_entries(entries, factor):
+    return [(item_id, weight * factor) for item_id, weight in entries]
+
+
+def normalize_entries(entries, min_total):
+    return scale_entries(entries, 1 / max(min_total, sum(weight for _, weight in entries)))
+
+
+def order_items(item_ids, candidates, preferred_items):
+    preferred_items = set(preferred_items)
+    return sorted(item_ids, key=lambda item: -candidates[item][0] - 2e-6 * (item in preferred_items))
 
 
 class Engagement(NamedTuple):
@@ -105,6 +119,7 @@ class ReferenceGraph:
 class LiveUser:
     events: set = field(default_factory=set)  # (item, type, timestamp)
     engagements: dict = field(default_factory=dict)  # By item, in the order of their latest events' arrival.
+    arrivals: list = field(default_factory=list)  # The Engagement after each event.
     inferred_codes: list = field(default_factory=list)
     activity: int = 0
     activity_period: int = 0
@@ -115,14 +130,15 @@ class ReferenceEngine:
         self.manifest, self.ranking = manifest, manifest.ranking
         self.graph = ReferenceGraph(manifest, directory)
         self.pool = ReferencePool(self.graph.files.branch_count, pool_window)
-        self.users, self.hidden_items = {}, set()
-        self.user_counts = Counter()
+        self.users, self.hidden_items, self.live_items = {}, set(), set()
+        self.user_counts, self.first_times = Counter(), {}
+        self.queue_cells = {}  # By (queue, position): (time and owner, the queue's item, item, level).
         self.count_terms = defaultdict(list)  # By item: (Unix seconds, count per half-life).
         self._compute_trending = functools.cache(self._compute_trending)
         for counts in self.graph.files.get_item_counts():
-            for item, user_count, _, log_counts in zip(*(column.tolist() for column in counts), strict=True):
+            for item, user_count, first_time, log_counts in zip(*(column.tolist() for column in counts), strict=True):
                 item_id = self.graph.read_id(formats.ITEM_IDS, item)
-                self.user_counts[item_id] = user_count
+                self.user_counts[item_id], self.first_times[item_id] = user_count, first_time
                 self.count_terms[item_id].append((manifest.cut_time_ms // 1000, [2**value for value in log_counts]))
 
     def apply_events(self, events, now_ms):
@@ -134,6 +150,7 @@ class ReferenceEngine:
     def hide_items(self, item_ids):
         self._compute_trending.cache_clear()
         self.hidden_items.update(item_ids)
+        self.live_items.update(item_ids)
 
     def _apply_event(self, event, acknowledged_at):
         user, item_id, weights = (
@@ -146,16 +163,49 @@ class ReferenceEngine:
             max(user.activity_period, acknowledged_at // 900_000),
         )
         user.activity, user.activity_period = user.activity >> (period - user.activity_period), period
-        if event["offset"] <= self.manifest.log_offset or self._add_engagement(
-            user, event, weight, min(event["timestamp"], acknowledged_at)
-        ):
+        is_read, time_ms = event["offset"] <= self.manifest.log_offset, min(event["timestamp"], acknowledged_at)
+        self.live_items.add(item_id)
+        history = self.graph.read_history(event["user_id"])
+        is_first = item_id not in user.engagements and all(entry.item_id != item_id for entry in history)
+        if is_read or self._add_engagement(user, event, weight, time_ms):
             user.activity += 1
         user.inferred_codes = user.inferred_codes or self.graph.find_node(formats.ITEM_IDS, item_id)[1]
-        level = (
-            255 * (64 / max(64, user.activity)) * math.sqrt(min(weight, 1)) / (4 if self.graph.is_known(item_id) else 1)
+        factor = self._get_level_factor(event["user_id"], user.activity) * math.sqrt(min(weight, 1))
+        divisor = 4 if self.graph.is_known(item_id) else 1
+        level, cluster = math.ceil(255 * factor / divisor), self._get_codes(event["user_id"])[0]
+        self.pool.add_entry(cluster, hash_id(event["user_id"]), item_id, level, acknowledged_at // 1000)
+        if is_read or is_first:
+            self._add_item_pairs(event["user_id"], item_id, min(level * divisor, 255), time_ms)
+
+    def _get_level_factor(self, user_id, activity):
+        earned_factor = max(len(self.graph.read_history(user_id)), 1) / self.manifest.established_degree
+        return np.clip(earned_factor, 1 / 8, 1) * (64 / max(64, activity))
+
+    def _get_queue(self, item_id):
+        index, _ = self.graph.find_node(formats.ITEM_IDS, item_id)
+        queue_count = min(2 ** math.ceil(math.log2(self.graph.files.item_count + 2048)), 65536)
+        return (hash_id(item_id) if index is None else index) % queue_count
+
+    def _add_item_pairs(self, user_id, item_id, level, time_ms):
+        history, owner = self.graph.read_history(user_id), hash_id(user_id) % 2**32 // 4
+        start = next((row + 1 for row, entry in enumerate(history) if entry.item_id == item_id), 0)
+        earlier = self.users[user_id].arrivals[::-1][:32] + history[start:][:32]
+        previous = dict.fromkeys(
+            entry.item_id for entry in earlier if entry.time_ms <= time_ms and entry.item_id != item_id
         )
-        cluster, user_hash = self._get_codes(event["user_id"])[0], hash_id(event["user_id"])
-        self.pool.add_entry(cluster, user_hash, item_id, math.ceil(level), acknowledged_at // 1000)
+        pairs = [(source, item_id, role) for role, source in zip((0, 1), previous, strict=False)]
+        for source, target, role in [(item_id, source, 2) for source, *_ in pairs[:1]] + pairs:
+            cell, stamp = (self._get_queue(source), (owner // 64 + role) % 128), (time_ms // 1000, owner)
+            if cell not in self.queue_cells or stamp >= self.queue_cells[cell][0]:
+                self.queue_cells[cell] = stamp, source, target, math.ceil(level * (1, 13 / 16, 1 / 2)[role])
+
+    def _read_item_queues(self, seeds):
+        total_weight = sum(weight for _, weight in seeds)
+        for seed_id, seed_weight in seeds:
+            cells = filter(None, map(self.queue_cells.get, itertools.product([self._get_queue(seed_id)], range(128))))
+            entries = [(target, level**2) for _, source, target, level in cells if source == seed_id]
+            total = max(sum(weight for _, weight in entries), 8 * 255**2)
+            yield from ((item_id, seed_weight / total_weight * weight / total) for item_id, weight in entries)
 
     def _add_engagement(self, user, event, weight, time_ms):
         """Return false for a retry."""
@@ -169,9 +219,13 @@ class ReferenceEngine:
         earlier = user.engagements.pop(item_id, stored)
         strength = math.log1p(math.expm1(earlier.strength) + weight)
         user.engagements[item_id] = Engagement(item_id, quantize(strength), max(time_ms, earlier.time_ms))
-        count = quantize((strength - earlier.strength) * (64 / max(64, user.activity + 1)) ** 2)
+        count = quantize(
+            (strength - earlier.strength) * self._get_level_factor(event["user_id"], user.activity + 1) ** 2
+        )
         self.count_terms[item_id].append((time_ms // 1000, [count] * 4))
-        self.user_counts[item_id] = max(self.user_counts[item_id] + (earlier.strength == 0), 1)
+        self.user_counts[item_id] += earlier.strength == 0
+        self.first_times[item_id] = min(self.first_times.get(item_id, math.inf), time_ms // 1000)
+        user.arrivals.append(user.engagements[item_id])
         return True
 
     def _get_codes(self, user_id):
@@ -183,60 +237,75 @@ class ReferenceEngine:
             first_uncoded_cluster + hash_id(user_id) % 2**32 % min(files.cluster_count, 4096)
         ]
 
-    def _select_seeds(self, engagements, history):
-        """Return (item, weight) of each seed."""
-        live = sorted(
-            (entry for entry in reversed(engagements.values()) if self.graph.is_known(entry.item_id)),
-            key=lambda entry: -entry.time_ms,
-        )
+    def _order_engagements(self, engagements, history):
+        """Return the live and the stored engagements, newest first. A superseded one has no strength."""
+        live = sorted(engagements.values(), key=lambda entry: entry.time_ms)[::-1]
         live = [
             entry._replace(is_tied=row > 0 and entry.time_ms == live[row - 1].time_ms) for row, entry in enumerate(live)
         ]
         stored = [entry._replace(strength=0) if entry.item_id in engagements else entry for entry in history]
+        return sorted(live + stored, key=lambda entry: -entry.time_ms)
+
+    def _weigh_by_age(self, entry, now_ms):
+        octaves = min(int(math.log2(max(now_ms - entry.time_ms, 0) // 600_000 + 1)), 14)
+        return entry.strength * float(np.float32(2 ** (-self.ranking.seed_age_exponent * octaves)))
+
+    def _select_seeds(self, engagements, now_ms):
+        """Return (item, weight) of each seed."""
         seeds, newer_strength, total_strength = [], 0, 0
-        for entry in sorted(live + stored, key=lambda entry: -entry.time_ms):
+        for entry in engagements:
             newer_strength = newer_strength if entry.is_tied else total_strength
+            if not self.graph.is_known(entry.item_id):
+                continue
             total_strength += entry.strength
             if (
                 entry.strength
                 and (rank := int(newer_strength / entry.strength + 0.4871)) < self.ranking.seed_rank_limit
             ):
                 rank_weight = float(np.float32((rank + 1) ** -self.ranking.seed_recency_exponent))
-                seeds.append((entry.item_id, float(np.float32(entry.strength * rank_weight))))
+                seeds.append((entry.item_id, float(np.float32(self._weigh_by_age(entry, now_ms) * rank_weight))))
                 if len(seeds) > 256:  # The last of the weakest is replaced.
                     seeds[min(range(256, -1, -1), key=lambda row: seeds[row][1])] = seeds[-1]
                     seeds.pop()
         return seeds
 
     def _read_seed_lists(self, seeds, budget):
-        """Return the entries within `budget`, and whether a larger budget would read more."""
+        """Return each seed's entries within `budget`, and whether a larger budget would read more."""
         lists = [
             self.graph.read_list(formats.ITEM_LISTS, self.graph.find_node(formats.ITEM_IDS, item_id)[0])
             for item_id, _ in seeds
         ]
         total_weight, total_length = sum(weight for _, weight in seeds), sum(map(len, lists))
         entry_count = 1e100 if total_length <= budget == 32768 else budget
-        entries = [
-            (item_id, seed_weight * weight)
+        prefixes = [
+            scale_entries(neighbors[: max(4, int(entry_count * seed_weight / total_weight + 0.2371))], seed_weight)
             for (_, seed_weight), neighbors in zip(seeds, lists, strict=True)
-            for item_id, weight in neighbors[: max(4, int(entry_count * seed_weight / total_weight + 0.2371))]
         ]
-        return entries, len(entries) < total_length and budget < 32768
+        return prefixes, sum(map(len, prefixes)) < total_length and budget < 32768
 
     def _compute_trending(self, now):
-        """Return the trending list, whose weights sum to at most 1."""
-        for scale, half_life in enumerate((900, 4 * 3600, 72 * 3600)):
-            counts = Counter(
-                {
-                    item_id: sum(values[scale] * 2 ** ((time - now) / half_life) for time, values in terms)
-                    for item_id, terms in self.count_terms.items()
-                    if self.user_counts[item_id] >= 2 and item_id not in self.hidden_items
-                }
-            )
-            top = [(item_id, count) for item_id, count in counts.most_common(200) if count >= 1]
-            if (total := sum(count for _, count in top)) >= 180:
-                break
-        return [(item_id, count / max(total, 180)) for item_id, count in top]
+        """Return the trending list, whose weights sum to at most 1, and whether the log has traffic."""
+        weights, totals = Counter(), []
+        for scale, share in enumerate(np.divide(self.ranking.trending_shares, sum(self.ranking.trending_shares))):
+            item_ids = [item_id for item_id in self.count_terms if item_id not in self.hidden_items]
+            top = {
+                item_id: count
+                for item_id, count in Counter(
+                    {item: self._sum_counts(item, scale, now) for item in item_ids}
+                ).most_common(512)
+                if count >= 0.5 and max(self.user_counts[item_id], 1) >= self.ranking.trending_min_users
+            }
+            totals.append(sum(top.values()))
+            weights += {item_id: share * count / max(totals[-1], 180) for item_id, count in top.items()}
+        return weights.most_common(512), totals[2] >= 180
+
+    def _sum_counts(self, item_id, scale, now):
+        half_life, terms = 3600 * (0.25, 4, 72, 720)[scale], self.count_terms.get(item_id, [])
+        return sum(values[scale] * 2 ** ((time - now) / half_life) for time, values in terms)
+
+    def _describe_item(self, item_id, now):
+        counts = [self._sum_counts(item_id, scale, now) for scale in range(4)]
+        return ItemStatistics(self.user_counts[item_id], now - self.first_times.get(item_id, 0), counts)
 
     def _list_popular(self, length):
         item_ids = (
@@ -245,66 +314,93 @@ class ReferenceEngine:
         return list(itertools.islice((item_id for item_id in item_ids if item_id not in self.hidden_items), length))
 
     def _list_other_sources(self, request, now):
-        """Yield the entries, bit and fusion weight of each source after U2I2I, and its minimum total."""
-        ranking, user_id = self.ranking, request.user_id.decode()
+        """Return the entries of the pool, the cluster lists, and the trending and the popular list."""
+        user_id, pool_entries, cluster_entries, home_share = request.user_id.decode(), [], [], 1
         seed_codes = (self.graph.find_node(formats.ITEM_IDS, item.decode())[1] for item in request.seed_items)
         if codes := self._get_codes(user_id) or next(filter(None, seed_codes), []):
-            home_weight = ranking.cluster_weight
             if codes[formats.CODE_COUNT - 1 :]:
-                yield self.graph.read_list(formats.CLUSTER_LISTS, codes[-1])[:64], U2U2I, 0.3 * home_weight, None
-                home_weight *= 0.7
+                cluster_entries = scale_entries(self.graph.read_list(formats.CLUSTER_LISTS, codes[-1])[:64], 0.3)
+                home_share = 0.7
             if codes[0] < self.graph.files.cluster_count:
-                yield self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), U2U2I, home_weight, None
-            yield (
-                list(self.pool.read_queues(codes, hash_id(user_id), now, ranking.probe_weight)),
-                U2U2I,
-                ranking.pool_weight,
-                32,
-            )
-        yield self._compute_trending(now), FALLBACK, ranking.trending_weight, None
+                cluster_entries += scale_entries(self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), home_share)
+            pool_entries = list(self.pool.read_queues(codes, hash_id(user_id), now, self.ranking.probe_weight))
+        trending = self._compute_trending(now)[0][: int(200 * (1 + self.ranking.trending_weight))]
         popular = zip(self._list_popular(200), self.graph.files.common["popular_weights"].tolist(), strict=False)
-        yield list(popular), FALLBACK, ranking.popular_weight, None
+        return [normalize_entries(pool_entries, 32), cluster_entries, trending, list(popular)]
 
     def _sum_sources(self, request, sources):
-        ranking, candidates = self.ranking, {}
-        unit = 0.99 / (
-            1 + ranking.cluster_weight + ranking.pool_weight + ranking.trending_weight + ranking.popular_weight
-        )
-        for entries, bit, fusion_weight, min_total in sources:
-            total = 1 if min_total is None else max(min_total, sum(weight for _, weight in entries))
-            for item_id, weight in entries if request.sources & bit and fusion_weight else []:
+        """Return each item's score and bit mask, and its sum in each source."""
+        names = "item_queue_weight", "pool_weight", "cluster_weight", "trending_weight", "popular_weight"
+        weights = [1, *(getattr(self.ranking, name) for name in names)]
+        candidates, source_sums = {}, defaultdict(lambda: [0] * len(sources))
+        for number, bit in enumerate((U2I2I, U2I2I, U2U2I, U2U2I, FALLBACK, FALLBACK)):
+            for item_id, weight in sources[number] if request.sources & bit and weights[number] else []:
                 score, mask = candidates.get(item_id, (0, 0))
-                candidates[item_id] = score + unit * fusion_weight * weight / total, mask | bit
-        return candidates
+                candidates[item_id] = score + 0.99 * weights[number] / sum(weights) * weight, mask | bit
+                source_sums[item_id][number] += weight
+        return candidates, source_sums
 
-    def score_tiers(self, request, now_ms):
-        """Yield the score and the sources of the eligible items of each tier."""
-        user_id, seed_items = request.user_id.decode(), [item.decode() for item in request.seed_items]
+    def score_tiers(self, request, now_ms, returned_items):
+        """Yield the score and the sources of the eligible items of each tier, and whether they are rescored."""
+        user_id, seed_items, now = (
+            request.user_id.decode(),
+            [item.decode() for item in request.seed_items],
+            now_ms // 1000,
+        )
         history, engagements = self.graph.read_history(user_id), self.users.get(user_id, LiveUser()).engagements
         excluded = {item.decode() for item in request.exclude_items} | self.hidden_items
         if request.exclude_seen:
             excluded |= {*seed_items, *engagements, *(entry.item_id for entry in history)}
-        seeds = self._select_seeds(engagements, history)
-        seeds += [(item_id, math.log(2)) for item_id in set(seed_items) if self.graph.is_known(item_id)]
-        other_sources = list(self._list_other_sources(request, now_ms // 1000))
+        ordered = self._order_engagements(engagements, history)
+        seeds = self._select_seeds(ordered, now_ms)
+        seeds += [(item_id, math.log(2)) for item_id in dict.fromkeys(seed_items) if self.graph.is_known(item_id)]
+        newest = [entry for entry in ordered if entry.strength][:3]
+        listed = [
+            item for item in dict.fromkeys(seed_items[:3]) if self.graph.is_known(item) or item in self.live_items
+        ]
+        queue_seeds = [
+            (entry.item_id, self._weigh_by_age(entry, now_ms) / rank**2) for rank, entry in enumerate(newest, 1)
+        ]
+        queue_seeds += [(item_id, math.log(2)) for item_id in listed]
+        other_sources = [list(self._read_item_queues(queue_seeds)), *self._list_other_sources(request, now)]
+        trending, has_traffic = self._compute_trending(now)
         budget, is_truncated, is_first_tier = self.ranking.entry_budget, True, True
         while is_truncated:
-            entries, is_truncated = self._read_seed_lists(seeds if request.sources & U2I2I else [], budget)
+            lists, is_truncated = self._read_seed_lists(seeds if request.sources & U2I2I else [], budget)
+            entries = normalize_entries([entry for prefix in lists for entry in prefix], 1e-300)
             has_enough = len({item_id for item_id, _ in entries} - excluded) >= min(200, self.ranking.entry_budget // 4)
             if has_enough or not is_truncated or not is_first_tier:
-                candidates = self._sum_sources(request, [(entries, U2I2I, 1, 1e-300), *other_sources])
-                yield {item_id: value for item_id, value in candidates.items() if item_id not in excluded}
+                candidates, source_sums = self._sum_sources(request, [entries, *other_sources])
+                eligible = {item_id: value for item_id, value in candidates.items() if item_id not in excluded}
+                if is_first_tier and self.ranking.fusion and request.sources == ALL_SOURCES and has_traffic:
+                    best = self._select_rescored(dict(eligible), returned_items[:256])
+                    first_list = dict(entries[: len(lists[0])] if lists else [])
+                    inputs = [
+                        (source_sums[item], score, first_list.get(item, 0), self._describe_item(item, now))
+                        for item, (score, _) in best.items()
+                    ]
+                    idle_ms = 0 if listed else now_ms - (newest[0].time_ms if newest else 0)
+                    scores = rescore_candidates(self.ranking.fusion, inputs, idle_ms, len(seeds), not queue_seeds)
+                    yield {item: (score, eligible.pop(item)[1]) for item, score in zip(best, scores, strict=True)}, True
+                yield eligible, False
                 excluded, is_first_tier = excluded | candidates.keys(), False
             budget = min(4 * budget, 32768)
         if request.sources & FALLBACK:
-            fill = [*dict(self._compute_trending(now_ms // 1000)), *self._list_popular(request.count + len(excluded))]
-            yield {item_id: (0, FALLBACK) for item_id in fill if item_id not in excluded}
+            fill = [*dict(trending), *self._list_popular(request.count + len(excluded))]
+            yield {item_id: (0, FALLBACK) for item_id in fill if item_id not in excluded}, False
+
+    def _select_rescored(self, candidates, returned_items):
+        """Return the best 256 candidates. Ties are broken in favor of `returned_items`."""
+        self._demote_head_items(candidates, returned_items)
+        return {item_id: candidates[item_id] for item_id in order_items(candidates, candidates, returned_items)[:256]}
 
     def _demote_head_items(self, candidates, returned_items):
         """Give the head items past the limit a score of zero. Ties are broken in favor of `returned_items`."""
+        if self.ranking.head_limit == 1:
+            return
         indexes = self.graph.files.common["popular_items"][: min(self.manifest.item_count // 100, 8192)].tolist()
         head_items = {self.graph.read_id(formats.ITEM_IDS, index) for index in indexes} & candidates.keys()
-        ordered = sorted(head_items, key=lambda item: -candidates[item][0] - 2e-6 * (item in returned_items))
+        ordered = order_items(head_items, candidates, returned_items)
         for item_id in ordered[math.ceil(self.ranking.head_limit * 200 - 1e-9) :]:
             candidates[item_id] = 0, candidates[item_id][1]
 
@@ -316,10 +412,10 @@ class ReferenceEngine:
             0,
         )
         assert response["scores"] == sorted(response["scores"], reverse=True), request
-        for expected in self.score_tiers(request, now_ms):
+        for expected, is_rescored in self.score_tiers(request, now_ms, response["items"]):
             end = min(request.count, start + len(expected))
             items, scores, sources = (response[name][start:end] for name in ("items", "scores", "sources"))
-            if self.ranking.head_limit < 1:
+            if not is_rescored:
                 self._demote_head_items(
                     expected, set(items if start else items[: sum(score > 1e-6 for score in scores)])
                 )
@@ -329,7 +425,8 @@ class ReferenceEngine:
             best_scores = sorted((score for score, _ in expected.values()), reverse=True)[: len(items)]
             item_scores = [expected[item_id][0] for item_id in items]
             for actual, desired in ((item_scores, best_scores), (scores, [0] * len(items) if start else item_scores)):
-                np.testing.assert_allclose(actual, desired, rtol=1e-3, atol=2e-6, err_msg=str(request))
+                tolerance = 1e-2 if is_rescored else 1e-3  # The network amplifies the rounding of its inputs.
+                np.testing.assert_allclose(actual, desired, rtol=tolerance, atol=2e-6, err_msg=str(request))
             if (start := end) == request.count:
                 break
         assert len(response["items"]) == start, request

@@ -53,6 +53,7 @@ from coengage.build.stages.replication import (
 from coengage.build.tuning.search import tune_ranking
 from coengage.config import Config
 from coengage.config.events import get_weight_unit
+from coengage.config.ranking import StoredRanking
 from coengage.core.errors import InvalidInputError
 from coengage.core.manifest import Manifest
 from coengage.core.rows import compute_offsets
@@ -246,7 +247,7 @@ def build_graph(
     `version_memory` is what a server has for the graph and its live state, if `serving.replicated_memory` is unset.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
-    config = config.model_copy(update={"ranking": tune_ranking(executor, source, config)})
+    config = config.model_copy(update={"ranking": tune_ranking(executor, source, config, build_graph)})
     indexed = _assign_indexes(executor, source, config, cut_time_ms, budget_scale)
     plan = indexed.plan
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
@@ -260,7 +261,8 @@ def build_graph(
         user_count=plan.get_node_count(NodeType.USER),
         item_count=plan.get_node_count(NodeType.ITEM),
         event_weights=config.events.weights,
-        ranking=plan.ranking,
+        ranking=StoredRanking.model_validate(plan.ranking),
+        established_degree=plan.log.established_degree,
         budget_scale=budget_scale,
         replicated_memory=config.serving.replicated_memory,
         common_files=[],

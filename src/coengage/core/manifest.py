@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import BaseModel
 
-from coengage.config.ranking import RankingConfig
+from coengage.config.ranking import StoredRanking
 from coengage.core.files import FileReference
 
 
@@ -21,7 +21,8 @@ class Manifest(BaseModel, frozen=True):
     user_count: int
     item_count: int
     event_weights: dict[str, float]
-    ranking: RankingConfig  # The configured and the tuned values.
+    ranking: StoredRanking
+    established_degree: int = 1  # The history length from which a user has full influence.
     budget_scale: float = 1.0  # Below 1 if deadline control lowered the sampling and PageRank budgets.
     replicated_memory: int | None = None  # The budget for `common_files`, if the build had one.
     replicated_list_share: float | None = None  # Of the item lists' bytes. Unknown for a graph of release 0.4.0.

@@ -42,7 +42,7 @@ def emit_shuffle(builder: Any, first: Any, indexes: Iterable[int], second: Any =
     return builder.shuffle_vector(first, second or first.type(None), ir.VectorType(_INT32, len(indexes))(indexes))
 
 
-def _broadcast(builder: Any, value: Any) -> Any:
+def emit_broadcast(builder: Any, value: Any) -> Any:
     vector = builder.insert_element(ir.VectorType(value.type, LANE_COUNT)(None), value, _INT32(0))
     return emit_shuffle(builder, vector, [0] * LANE_COUNT)
 
@@ -56,7 +56,7 @@ def _define_operator(function: Any, result_type: Any, generate: Callable[[Any, A
         operands = [
             value
             if value_type == VECTOR
-            else _broadcast(builder, context.cast(builder, value, value_type, types.int32))
+            else emit_broadcast(builder, context.cast(builder, value, value_type, types.int32))
             for value, value_type in zip(arguments, signature.args, strict=True)
         ]
         return generate(builder, *operands)
@@ -140,7 +140,7 @@ def expand_mask(builder: Any, mask: Any) -> Any:
 
 
 def _emit_scale(builder: Any, vector: Any, factor: Any) -> Any:
-    return builder.fptosi(builder.fmul(builder.sitofp(vector, _FLOATS), _broadcast(builder, factor)), _LANES)
+    return builder.fptosi(builder.fmul(builder.sitofp(vector, _FLOATS), emit_broadcast(builder, factor)), _LANES)
 
 
 def _emit_maximum(builder: Any, vector: Any) -> Any:
@@ -172,13 +172,15 @@ load_packed = define_array_access(_pair, 5 * LANE_COUNT, _emit_load_packed)
 # The lanes `first`, `first + 1`, and so on.
 number_lanes = define_intrinsic(
     VECTOR(types.int32),
-    lambda builder, first: builder.add(_broadcast(builder, first), _LANES(list(range(LANE_COUNT)))),
+    lambda builder, first: builder.add(emit_broadcast(builder, first), _LANES(list(range(LANE_COUNT)))),
 )
-fill_lanes = define_intrinsic(VECTOR(types.int32), _broadcast)
+fill_lanes = define_intrinsic(VECTOR(types.int32), emit_broadcast)
 # replace_lanes(vector, mask, value) sets the lanes of a bit mask to `value`.
 replace_lanes = define_intrinsic(
     VECTOR(VECTOR, types.int64, types.int32),
-    lambda builder, vector, mask, value: builder.select(expand_mask(builder, mask), _broadcast(builder, value), vector),
+    lambda builder, vector, mask, value: builder.select(
+        expand_mask(builder, mask), emit_broadcast(builder, value), vector
+    ),
 )
 find_maximum = define_intrinsic(types.int64(VECTOR), _emit_maximum)
 scale_lanes = define_intrinsic(VECTOR(VECTOR, types.float32), _emit_scale)
@@ -187,7 +189,7 @@ reverse_lanes = define_intrinsic(
 )
 limit_lanes = define_intrinsic(
     VECTOR(VECTOR, types.int32),
-    lambda builder, vector, limit: _emit_order(builder, vector, _broadcast(builder, limit))[1],
+    lambda builder, vector, limit: _emit_order(builder, vector, emit_broadcast(builder, limit))[1],
 )
 # The maximum and the minimum of each lane.
 order_vectors = define_intrinsic(

@@ -2,7 +2,7 @@
 
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.tables import Lookup
-from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt32
+from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt16, UInt32
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.live.state import LiveState
@@ -12,7 +12,7 @@ from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_COUNT, MAX_LISTED_ITEMS
 from coengage.retrieval.routing import RequestOptions
 from coengage.retrieval.scoring.accumulator import Accumulator
-from coengage.retrieval.seeds import Seed, SeedSelector
+from coengage.retrieval.seeds import QueueSeed, Seed, SeedSelector
 
 # Seen and listed items, and a request's results so far.
 MAX_EXCLUSIONS = HISTORY_LIMIT + MAX_LIVE_EVENTS + MAX_LISTED_ITEMS + MAX_COUNT
@@ -22,10 +22,12 @@ class Ranking(Struct):
     """The fields of RankingConfig that kernels read."""
 
     entry_budget: int
+    item_queue_weight: float
     cluster_weight: float
     pool_weight: float
     probe_weight: float
     trending_weight: float
+    trending_min_users: int
     popular_weight: float
     head_limit: float
 
@@ -38,12 +40,42 @@ class SharedList(Struct):
     length: int
 
 
+class Fusion(Struct):
+    """The arrays of a FusionNetwork, which are empty without one, and the scratch memory of rescoring."""
+
+    sample_share: float
+    context_weights: Array[Float32]
+    hidden_weights: Array[Float32]
+    output_weights: Array[Float32]
+    contexts: Array[Float32]
+    request_weights: Array[Float32]  # `context_weights`, summed over the contexts.
+    features: Array[Int32]  # A column per feature. They hold integers at first, and then the bits of floats.
+    rows: Array[UInt16]  # By accumulator position: the candidate's row in `features`, or 0.
+    # By candidate.
+    keys: Array[UInt32]
+    values: Array[Int32]
+    positions: Array[Int32]
+    totals: Array[Int32]
+    candidate_count: int
+
+
+class SourceRange(Struct):
+    """A source's entries in the accumulator, whose values sum to at most `share`."""
+
+    start: int
+    end: int
+    share: float
+
+
 class Context(Struct):
     graph: Graph
     live: LiveState
     ranking: Ranking
     head_items: Bytes  # A bitmap by key.
+    fusion: Fusion
+    trending_shares: Array[float]  # By half-life. They sum to 1.
     trending: SharedList
+    has_traffic: bool  # In the last days. It is false for an old log that nothing has followed.
     popular: SharedList
     trending_time_ms: int
     blocked_change_count: int  # Of the live items, when both lists were computed.
@@ -52,6 +84,8 @@ class Context(Struct):
     user_ids: Bytes
     seed_selector: SeedSelector
     accumulator: Accumulator
+    source_ranges: Array[SourceRange]
+    leaders: SharedList  # The best items of all half-lives, before they are summed.
     outbox: Outbox
 
 
@@ -63,6 +97,9 @@ class RequestState(Struct):
     listed_keys: Array[UInt32]
     listed_seed_count: int
     seeds: Array[Seed]
+    queue_seeds: Array[QueueSeed]
+    newest_time_ms: int  # Of the seeds, or 0.
+    first_list_end: int  # The accumulator position after the entries of the first seed.
     cluster: int  # NO_INDEX without one.
     entry_budget: int
     is_truncated: bool  # The budget has cut off a seed's list.
@@ -81,6 +118,7 @@ class Batch(Struct):
     profiles: Array[Profile]
     listed_keys: Array[UInt32]
     seeds: Array[Seed]
+    queue_seeds: Array[QueueSeed]
     result_keys: Array[UInt32]
     result_values: Array[Int32]
     replies: Array[Span]  # The unread part of each shard's reply.

@@ -14,9 +14,11 @@ from coengage.index.formats import ITEM_IDS, ITEM_LISTS
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
 from coengage.jit.vectors import LANE_COUNT
+from coengage.model.fusion import FusionInputs
 from coengage.retrieval.batch_ranking import rank_requests
-from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList
+from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
 from coengage.retrieval.graph_reads import Span
+from coengage.retrieval.live.counters import SCALE_COUNT
 from coengage.retrieval.messages import (
     MAX_MESSAGE_SIZE,
     RANK_REQUESTS,
@@ -34,10 +36,19 @@ from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import Router, pack_requests, route_requests
 from coengage.retrieval.scoring.accumulator import create_accumulator
 from coengage.retrieval.scoring.filters import create_head_bitmap
+from coengage.retrieval.scoring.fusion import create_fusion, take_fusion_inputs
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
-from coengage.retrieval.seeds import MAX_USER_SEEDS, Seed, create_seed_selector
+from coengage.retrieval.seeds import (
+    AGE_OCTAVE_COUNT,
+    MAX_QUEUE_SEEDS,
+    MAX_USER_SEEDS,
+    QueueSeed,
+    Seed,
+    create_seed_selector,
+)
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.sources import popular, trending
+from coengage.retrieval.sources.table import SOURCES
 
 _MAX_IDLE_BATCHES = 8
 
@@ -66,6 +77,10 @@ class PackedResponses(NamedTuple):
     degraded_count: int
 
 
+def _create_shared_list(capacity: int) -> SharedList:
+    return SharedList(keys=allocate_array(UInt32, capacity), weights=allocate_array(Float32, capacity))
+
+
 def _create_batch(shard_count: int) -> Batch:
     result_count = MAX_BATCH_SIZE * MAX_COUNT + LANE_COUNT
     return Batch(
@@ -73,6 +88,7 @@ def _create_batch(shard_count: int) -> Batch:
         profiles=allocate_array(Profile, MAX_BATCH_SIZE),
         listed_keys=allocate_array(UInt32, MAX_MESSAGE_SIZE // ID_HEADER_SIZE),
         seeds=allocate_array(Seed, MAX_BATCH_SIZE * (MAX_USER_SEEDS + MAX_SEED_ITEMS)),
+        queue_seeds=allocate_array(QueueSeed, MAX_BATCH_SIZE * 2 * MAX_QUEUE_SEEDS),
         result_keys=allocate_array(UInt32, result_count),
         result_values=allocate_array(Int32, result_count),
         replies=allocate_array(Span, shard_count),
@@ -98,15 +114,15 @@ class Engine:
             graph=shard.graph,
             live=shard.live,
             head_items=create_head_bitmap(shard.graph, shard.live.items),
-            trending=SharedList(
-                keys=allocate_array(UInt32, trending.MAX_ENTRIES), weights=allocate_array(Float32, trending.MAX_ENTRIES)
-            ),
+            trending=_create_shared_list(trending.MAX_ENTRIES),
             popular=SharedList(keys=allocate_array(UInt32, popular.MAX_LENGTH), weights=shard.graph.popular_weights),
             blocked_change_count=-1,
             lookups=shard.reader.lookups,
             user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
             seed_selector=create_seed_selector(),
             accumulator=create_accumulator(),
+            source_ranges=allocate_array(SourceRange, len(SOURCES)),
+            leaders=_create_shared_list(SCALE_COUNT * trending.MAX_ENTRIES),
             outbox=self._messages.outbox,
         )
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
@@ -122,6 +138,15 @@ class Engine:
         self._context.ranking = Ranking(**{name: getattr(ranking, name) for name in Ranking.__annotations__})
         rank_weights = np.arange(1.0, ranking.seed_rank_limit + 1) ** -ranking.seed_recency_exponent
         self._context.seed_selector.rank_weights = Array.convert(Float32, rank_weights)
+        age_weights = 2 ** (-ranking.seed_age_exponent * np.arange(AGE_OCTAVE_COUNT))
+        self._context.seed_selector.age_weights = Array.convert(Float32, age_weights)
+        shares = np.divide(ranking.trending_shares, sum(ranking.trending_shares))
+        self._context.trending_shares, self._context.fusion = Array(float, shares), create_fusion(ranking.fusion)
+        self.expire_trending()
+
+    def take_fusion_inputs(self) -> tuple[NDArray[np.uint32], FusionInputs] | None:
+        """Return the candidates and the network's inputs if a request was rescored since the last call."""
+        return take_fusion_inputs(self._context.fusion)
 
     def expire_trending(self) -> None:
         self._context.trending_time_ms = -(1 << 62)

@@ -3,12 +3,18 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.config.ranking import RankingConfig
+from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
+from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_COUNT, Neighbors, check_range
-from coengage.retrieval.shard import Shard, read_bits
+from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
+
+_DEGREE_SHRINKAGE = 50.0  # Keeps the correction from favoring items with a few users. See journal/similar-items.md.
 
 
 def _find_index(shard: Shard, table: int, node_id: bytes, count: int) -> Exchange[NDArray[np.uint32]]:
@@ -21,14 +27,46 @@ def _round_scores(weights: NDArray[np.float64]) -> list[float]:
     return [float(f"{weight:.4g}") for weight in weights.tolist()]
 
 
+def _correct_popularity(
+    weights: NDArray[np.float64], degrees: NDArray[np.uint32], ranking: RankingConfig
+) -> NDArray[np.float64]:
+    """Replace the list's popularity correction, which is tuned to predict a user's next item. The sum is kept."""
+    factors = np.maximum(degrees, 1.0) ** ranking.popularity_exponent
+    factors /= (degrees + _DEGREE_SHRINKAGE) ** ranking.similar_popularity_exponent
+    corrected_weights = weights * factors**ranking.edge_exponent
+    return corrected_weights * (weights.sum() / (corrected_weights.sum() or 1))
+
+
+def _read_item_queue(live: LiveState, queue_id: int) -> WeightedIndexes:
+    """Return the distinct keys in an item's queue, and their shares of its weight."""
+    words = live.item_queues.words.values.reshape(-1, QUEUE_LENGTH)[queue_id % live.item_queues.queue_count].copy()
+    tags, levels = np.divmod(words.view(np.uint32)[1::2], MAX_QUEUE_LEVEL + 1)
+    is_own = (tags == queue_id // MAX_QUEUE_COUNT) & (levels != 0)
+    keys, first_rows, rows = np.unique(words[is_own].astype(np.uint32), return_index=True, return_inverse=True)
+    weights, order = np.bincount(rows, levels[is_own] ** 2.0), np.argsort(first_rows)  # New items' keys vary by server.
+    return keys[order], weights[order] / (weights.sum() or 1)
+
+
 def find_similar_items(shard: Shard, item_id: bytes, count: int) -> Exchange[Neighbors]:
-    """A hidden item's page needs alternatives. An orphaned item gets none, as they are deleted users' items."""
-    index = yield from _find_index(shard, ITEM_IDS, item_id, count)
-    if index[0] == NO_INDEX or read_bits(shard.live.items.orphaned.values, index)[0]:
-        return Neighbors([], [])
-    ((indexes, weights),) = yield from shard.read_lists(ITEM_LISTS, index)
-    rows = np.flatnonzero(~shard.find_blocked(indexes))[:count]
-    return Neighbors((yield from shard.read_ids(ITEM_IDS, indexes[rows])), _round_scores(weights[rows]))
+    """Return the item's list, and then the other items of its queue.
+
+    A hidden item's page needs alternatives. An orphaned item gets none, as they are deleted users' items.
+    """
+    index, live = (yield from _find_index(shard, ITEM_IDS, item_id, count)), shard.live
+    keys, weights = index[:0], np.zeros(0)
+    if index[0] != NO_INDEX:
+        if read_bits(live.items.orphaned.values, index)[0]:
+            return Neighbors([], [])
+        ((keys, weights),) = yield from shard.read_lists(ITEM_LISTS, index)
+        weights = _correct_popularity(weights, (yield from shard.read_degrees(keys)), shard.manifest.ranking)
+    id_hash = int(hash_rows(Rows.from_buffers([item_id]), 0)[0])
+    queue_id = NEW_ITEM_FLAG + id_hash % NEW_ITEM_FLAG if index[0] == NO_INDEX else int(index[0])
+    live_keys, shares = _read_item_queue(live, queue_id)
+    is_added = ~np.isin(live_keys, keys)
+    keys, weights = np.append(keys, live_keys[is_added]), np.append(weights, shares[is_added] * weights.min(initial=1))
+    order = np.argsort(-weights, kind="stable")
+    rows = order[~shard.find_blocked(keys[order])][:count]
+    return Neighbors((yield from shard.read_item_ids(keys[rows])), _round_scores(weights[rows]))
 
 
 def find_similar_users(shard: Shard, user_id: bytes, count: int) -> Exchange[Neighbors]:

@@ -5,12 +5,14 @@ import math
 from coengage.index.encoded_ids import copy_id, get_encoded_size, hash_id, measure_ids
 from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, ITEM_LISTS, NO_INDEX, ROW_PADDING
 from coengage.index.lists import get_entry_offset, view_list_header
+from coengage.index.strengths import STRENGTHS
 from coengage.index.tables import LOCAL, Lookup, find_nodes, find_part, get_code, get_hot_row, get_row, prefetch_offset
 from coengage.jit.arrays import as_uint32, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes, get_size
+from coengage.jit.types import Array, Bytes, UInt32, get_size
 from coengage.retrieval.context import Batch, Context, RequestState
 from coengage.retrieval.graph_reads import as_nodes
+from coengage.retrieval.live.item_queues import get_queue_id
 from coengage.retrieval.live.items import find_new_key
 from coengage.retrieval.messages import (
     FIND_NODES,
@@ -26,7 +28,7 @@ from coengage.retrieval.messages import (
 from coengage.retrieval.profiles import find_profiles, get_home_cluster
 from coengage.retrieval.requests import MAX_COUNT, MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, U2I2I
 from coengage.retrieval.routing import OPTIONS_SIZE, REQUEST_HEADER_SIZE, view_list_lengths, view_options
-from coengage.retrieval.seeds import Seed, select_seeds
+from coengage.retrieval.seeds import MAX_QUEUE_SEEDS, QueueSeed, Seed, get_age_weight, select_seeds
 
 _LISTED_SEED_WEIGHT = math.log1p(1)  # That of a user's newest click.
 _NODE_SIZE = get_size(Node)
@@ -97,6 +99,14 @@ def _resolve_item(context: Context, batch: Batch, lookup: Lookup) -> tuple[int, 
     return find_new_key(context.live.items, lookup.encoded_id) if key == NO_INDEX else key, code
 
 
+@compile_inline
+def _is_first_occurrence(keys: Array[UInt32], row: int) -> bool:
+    is_first = True
+    for earlier_row in range(row):
+        is_first &= keys[earlier_row] != keys[row]
+    return is_first
+
+
 @compile_helper
 def _resolve_listed_items(context: Context, batch: Batch, request: RequestState, seeds: Array[Seed]) -> int:
     """Fill `listed_keys`. Write the distinct seed items that the version knows to `seeds`, and return their number."""
@@ -107,13 +117,29 @@ def _resolve_listed_items(context: Context, batch: Batch, request: RequestState,
         for row in range(start, start + len(lookups)):
             keys[row], code = _resolve_item(context, batch, lookups[row - start])
             is_seed = row < request.listed_seed_count and keys[row] < context.graph.item_ids.row_count
-            for earlier_row in range(row if is_seed else 0):
-                is_seed &= keys[earlier_row] != keys[row]
-            if is_seed:
+            if is_seed and _is_first_occurrence(keys, row):
                 seed, seed_count = seeds[seed_count], seed_count + 1
-                seed.key, seed.weight, seed.time_ms = keys[row], _LISTED_SEED_WEIGHT, context.live.clock.now_ms
+                seed.key, seed.weight = keys[row], _LISTED_SEED_WEIGHT
                 request.cluster = code if request.cluster == NO_INDEX else request.cluster
     return seed_count
+
+
+@compile_helper
+def _choose_queue_seeds(context: Context, request: RequestState, seeds: Array[QueueSeed]) -> None:
+    """Use the user's newest items, which `select_seeds` has just found, and the request's first seed items."""
+    selector, items, now_ms = context.seed_selector, context.live.items, context.live.clock.now_ms
+    count = selector.newest_count
+    request.newest_time_ms = selector.newest_items[0].time_ms if count else 0
+    for rank in range(count):
+        item = selector.newest_items[rank]
+        weight = STRENGTHS[item.level] * get_age_weight(selector, now_ms - item.time_ms) / (rank + 1) ** 2
+        seeds[rank].queue_id, seeds[rank].weight = get_queue_id(items, item.key), weight
+    keys = request.listed_keys
+    for row in range(min(request.listed_seed_count, MAX_QUEUE_SEEDS)):
+        if keys[row] != NO_INDEX and _is_first_occurrence(keys, row):
+            seeds[count].queue_id, seeds[count].weight = get_queue_id(items, keys[row]), _LISTED_SEED_WEIGHT
+            count, request.newest_time_ms = count + 1, now_ms
+    request.queue_seeds = seeds[:count]
 
 
 @compile_helper
@@ -159,6 +185,8 @@ def plan_list_reads(context: Context, batch: Batch) -> int:
             request.seeds = free_seeds[: seed_count if request.options.sources & U2I2I else 0]
             free_seeds = free_seeds[len(request.seeds) :]
             _prefetch_offsets(context, request.seeds)
+            if request.options.sources & U2I2I:
+                _choose_queue_seeds(context, request, batch.queue_seeds[2 * MAX_QUEUE_SEEDS * row :])
         if row > 0:
             _locate_lists(context, batch.requests[row - 1].seeds)
     return context.outbox.query_count

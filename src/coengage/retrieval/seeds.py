@@ -1,7 +1,8 @@
 """Chooses a user's seed items from the live events and the history.
 
 Items are ordered by time. An item's rank is the summed strength of the newer items, in multiples of its own strength.
-So equal times share a rank, and weak engagements don't displace a strong one.
+So equal times share a rank, and weak engagements don't displace a strong one. Items that the version lacks have no
+rank: they are seeds of the item queues only.
 """
 
 from coengage.index.histories import (
@@ -17,7 +18,7 @@ from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt32
-from coengage.jit.vectors import LANE_COUNT
+from coengage.jit.vectors import LANE_COUNT, find_last_lane
 from coengage.retrieval.live.id_map import NO_POSITION, prefetch_position
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
@@ -31,6 +32,9 @@ from coengage.retrieval.live.user_events import (
 from coengage.retrieval.profiles import Profile
 
 MAX_USER_SEEDS = 256
+MAX_QUEUE_SEEDS = 3  # Of a user's items, and as many of a request's seed items.
+AGE_UNIT_MS = 600_000
+AGE_OCTAVE_COUNT = 15  # Ages count in whole octaves, and are all equal from 114 days.
 RANK_ROUNDING = 0.4871  # Far from simple fractions, so that a rounding error never changes a rank.
 _SORT_GAPS = (1093, 364, 121, 40, 13, 4, 1)
 _MAX_INSERTION_SORT_LENGTH = 300  # Events mostly arrive in order, so larger gaps only bound the worst case.
@@ -40,7 +44,11 @@ class Seed(Struct):
     row: Bytes  # The item's list, which is empty while it is on another shard.
     key: UInt32
     weight: Float32
-    time_ms: int
+
+
+class QueueSeed(Struct):
+    queue_id: int
+    weight: float
 
 
 class Engagement(Struct):
@@ -51,13 +59,25 @@ class Engagement(Struct):
 
 class SeedSelector(Struct):
     rank_weights: Array[Float32]  # As many as `ranking.seed_rank_limit`.
+    age_weights: Array[Float32]  # By octave.
+    newest_items: Array[Engagement]  # MAX_QUEUE_SEEDS elements, of which `select_seeds` fills `newest_count`.
+    newest_count: int
     engagements: Array[Engagement]  # Scratch: a user's live items, newest first.
     live_keys: Array[UInt32]  # Scratch: their keys, in any order.
 
 
 def create_seed_selector() -> SeedSelector:
     capacity = MAX_LIVE_EVENTS + LANE_COUNT
-    return SeedSelector(engagements=allocate_array(Engagement, capacity), live_keys=allocate_array(UInt32, capacity))
+    return SeedSelector(
+        newest_items=allocate_array(Engagement, MAX_QUEUE_SEEDS),
+        engagements=allocate_array(Engagement, capacity),
+        live_keys=allocate_array(UInt32, capacity),
+    )
+
+
+@compile_inline
+def get_age_weight(selector: SeedSelector, age_ms: int) -> float:
+    return selector.age_weights[min(find_last_lane(max(age_ms, 0) // AGE_UNIT_MS + 1), AGE_OCTAVE_COUNT - 1)]
 
 
 @compile_helper
@@ -74,18 +94,19 @@ def _sort_by_time(engagements: Array[Engagement], count: int) -> None:
 
 
 @compile_inline
-def _sum_newer_strengths(engagements: Array[Engagement], time_ms: int) -> float:
+def _sum_newer_strengths(engagements: Array[Engagement], known_count: int, time_ms: int) -> float:
     total = 0.0
     for row in range(len(engagements)):
-        total += STRENGTHS[engagements[row].level] if engagements[row].time_ms > time_ms else 0.0
+        is_counted = (engagements[row].time_ms > time_ms) & (engagements[row].key < known_count)
+        total += STRENGTHS[engagements[row].level] if is_counted else 0.0
     return total
 
 
 @compile_helper
 def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profile) -> int:
-    """Collect the live items that the version knows, without blocks that can hold no seed. Return their number."""
+    """Collect the live items, without blocks that can hold no seed. Return their number."""
     arena, engagements, history = live.users.arena, selector.engagements, view_history_header(profile.history, 0)
-    position, count, rank_limit = profile.block_position, 0, len(selector.rank_weights)
+    position, count, rank_limit = profile.block_position, 0, max(len(selector.rank_weights), MAX_QUEUE_SEEDS)
     for _ in range(MAX_BLOCK_COUNT):
         if position == NO_POSITION:
             break
@@ -99,7 +120,7 @@ def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profi
         prefetch_position(arena, position)
         if count >= rank_limit:
             newer_strength = _sum_newer_strengths(
-                engagements[:count], max(block.max_time_ms, 1000 * history.newest_time)
+                engagements[:count], live.items.known_count, max(block.max_time_ms, 1000 * history.newest_time)
             )
             if newer_strength >= rank_limit * STRENGTHS[max(block.max_level, history.max_level)]:
                 break
@@ -111,13 +132,13 @@ def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profi
                 level,
                 key,
             )
-            count += (level != 0) & (key < live.items.known_count)
+            count += level != 0
     _sort_by_time(engagements, count)
     return count
 
 
 @compile_helper
-def _replace_weakest(seeds: Array[Seed], key: int, weight: float, time_ms: int) -> float:
+def _replace_weakest(seeds: Array[Seed], key: int, weight: float) -> float:
     """Return the weakest seed's previous weight."""
     weakest = seeds[0]
     for row in range(len(seeds)):
@@ -125,7 +146,7 @@ def _replace_weakest(seeds: Array[Seed], key: int, weight: float, time_ms: int) 
             weakest = seeds[row]
     min_weight = weakest.weight
     if weight > min_weight:
-        weakest.key, weakest.weight, weakest.time_ms = key, weight, time_ms
+        weakest.key, weakest.weight = key, weight
     return min_weight
 
 
@@ -138,7 +159,7 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
         header.max_level, get_block(live.users.arena, profile.block_position).max_level if live_count else 0
     )
     live_row, history_row, seed_count, previous_time_ms = 0, 0, 0, -1
-    newer_strength, total_strength, min_weight = 0.0, 0.0, 0.0
+    newer_strength, total_strength, min_weight, selector.newest_count = 0.0, 0.0, 0.0, 0
     while live_row < live_count or history_row < header.length:
         detail, is_superseded = get_detail(history, history_row), False
         time_ms = 1000 * get_entry_time(history, detail) if history_row < header.length else -1
@@ -149,17 +170,21 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
             key, level, is_tied = get_history_items(history)[history_row], detail & LEVEL_MASK, detail & TIE_FLAG != 0
             is_superseded, history_row = find_key(selector.live_keys, 0, live_count, key) < live_count, history_row + 1
         newer_strength = newer_strength if is_tied else total_strength
-        if newer_strength >= len(rank_weights) * STRENGTHS[max_level & LEVEL_MASK]:
+        if selector.newest_count < MAX_QUEUE_SEEDS:
+            newest = selector.newest_items[selector.newest_count]
+            newest.key, newest.level, newest.time_ms = key, level, time_ms
+            selector.newest_count += not is_superseded
+        elif newer_strength >= len(rank_weights) * STRENGTHS[max_level & LEVEL_MASK]:
             break
-        if is_superseded:
+        if is_superseded or key >= live.items.known_count:
             continue
         total_strength += STRENGTHS[level]
         rank = newer_strength / STRENGTHS[level] + RANK_ROUNDING
         if rank < len(rank_weights):
-            seed = seeds[seed_count]
-            seed.key, seed.weight, seed.time_ms = key, STRENGTHS[level] * rank_weights[int(rank)], time_ms
+            seed, age_weight = seeds[seed_count], get_age_weight(selector, live.clock.now_ms - time_ms)
+            seed.key, seed.weight = key, STRENGTHS[level] * rank_weights[int(rank)] * age_weight
             if seed_count < MAX_USER_SEEDS:
                 seed_count += 1
             elif seed.weight > min_weight:
-                min_weight = _replace_weakest(seeds[:seed_count], key, seed.weight, time_ms)
+                min_weight = _replace_weakest(seeds[:seed_count], key, seed.weight)
     return seed_count

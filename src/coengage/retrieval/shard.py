@@ -13,15 +13,16 @@ from coengage.core.manifest import Manifest
 from coengage.core.rows import Buffer, Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import MAX_ID_BYTES
-from coengage.index.encoded_ids import decode_ids, encode_ids
+from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, decode_ids, encode_ids
 from coengage.index.formats import ITEM_IDS, TABLE_NAMES
 from coengage.index.lists import decode_list, get_list_size
 from coengage.index.shard_files import ShardFiles
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.memory import allocate_array, map_huge_pages, touch_resident_pages
-from coengage.jit.types import Array, UInt8, get_dtype
+from coengage.jit.types import Array, UInt8, UInt32, get_dtype
 from coengage.retrieval.graph import create_graph
 from coengage.retrieval.graph_reads import READ_BLOCK_LENGTH, GraphReader, Span, answer_read
+from coengage.retrieval.live.items import write_new_ids
 from coengage.retrieval.live.state import DEFAULT_LIVE_BYTES, map_live_state
 from coengage.retrieval.messages import (
     FIND_NODES,
@@ -99,6 +100,16 @@ class Shard:
         ids = np.empty(len(indexes), object)
         for rows, reply in (yield from self._send_indexes(READ_IDS, table, indexes)):
             ids[rows] = np.array(list(decode_ids(reply, len(rows))), object)
+        return ids.tolist()
+
+    def read_item_ids(self, keys: NDArray[np.uint32]) -> Exchange[list[str]]:
+        """Return the IDs of items of the version, and of new items."""
+        ids, is_new = np.empty(len(keys), object), keys >= self.live.items.known_count
+        new_keys = keys[is_new]
+        new_ids = bytearray(MAX_ENCODED_SIZE * len(new_keys) + COPY_SIZE)
+        write_new_ids(self.live.items, Array(UInt32, new_keys), Array(UInt8, new_ids))
+        ids[is_new] = np.array(list(decode_ids(new_ids, len(new_keys))), object)
+        ids[~is_new] = np.array((yield from self.read_ids(ITEM_IDS, keys[~is_new])), object)
         return ids.tolist()
 
     def read_degrees(self, items: NDArray[np.uint32]) -> Exchange[NDArray[np.uint32]]:

@@ -71,17 +71,23 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
     )
 
 
-def read_validation_sample(source: EventSource, config: Config) -> ValidationSample | None:
-    """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
+def read_user_sample(source: EventSource) -> tuple[pa.Table, float]:
+    """Return the events of as many users as MAX_SAMPLE_EVENTS allows, and those users' share of all."""
     slot_count = min(SLOT_COUNT * MAX_SAMPLE_EVENTS // source.row_count, SLOT_COUNT)
     events = pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *source.read_events(range(slot_count))])
+    return events, slot_count / SLOT_COUNT
+
+
+def read_validation_sample(source: EventSource, config: Config) -> ValidationSample | None:
+    """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
+    events, share = read_user_sample(source)
     aggregate = aggregate_events(events, config.events.weights)
     aggregate.histories.weights[:] /= np.float64(get_weight_unit(config.events.weights))
     sample = hold_out_items(aggregate)
     if len(sample.users) < MIN_VALIDATION_USERS:
         return None
     items = sample.histories.items
-    return None if slot_count < SLOT_COUNT and np.median(np.bincount(items)[items]) < MIN_SAMPLED_DEGREE else sample
+    return None if share < 1 and np.median(np.bincount(items)[items]) < MIN_SAMPLED_DEGREE else sample
 
 
 def compute_time_span(histories: Histories) -> float:

@@ -8,11 +8,13 @@ from operator import itemgetter
 from typing import Any
 
 from coengage.build.executor import Executor
+from coengage.build.tuning.replay import ReplayInputs, tune_on_replay
 from coengage.build.tuning.sample import MAX_SAMPLE_EVENTS
 from coengage.build.tuning.trials import TrialInputs, finalize_ranking, score_rankings, write_trial_data
 from coengage.config import Config
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
+from coengage.core.manifest import Manifest
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import EventSource
 
@@ -97,7 +99,10 @@ def _run_trials(
     return dict(zip(chain(*inputs.groups), chain(*results), strict=True))
 
 
-def tune_ranking(executor: Executor, source: EventSource, config: Config) -> RankingConfig:
+def tune_ranking(
+    executor: Executor, source: EventSource, config: Config, build_graph: Callable[..., Manifest]
+) -> RankingConfig:
+    """Tune the graph on held-out items, and then the live sources and the fusion on a replay."""
     ranking = config.ranking
     if not ranking.tune or not _MIN_EVENT_COUNT <= source.row_count <= SLOT_COUNT * MAX_SAMPLE_EVENTS:
         return ranking
@@ -112,4 +117,8 @@ def tune_ranking(executor: Executor, source: EventSource, config: Config) -> Ran
         results = executor.run_stage("tune-final", finalize_ranking, (sample.file, rankings), len(rankings))
         _, ranking = max(results, key=itemgetter(0))
     executor.store.delete_files([sample.file])
+    if sample.time_span:
+        [ranking] = executor.run_stage(
+            "tune-replay", tune_on_replay, ReplayInputs(source, config, ranking, build_graph), 1
+        )
     return ranking

@@ -26,7 +26,7 @@ from coengage.build.tuning.sample import (
     read_validation_sample,
 )
 from coengage.config import Config
-from coengage.config.ranking import RankingConfig
+from coengage.config.ranking import RankingConfig, StoredRanking
 from coengage.core.array_file import Arrays
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
@@ -49,8 +49,8 @@ from coengage.model.quantizer import NO_CODE
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import DEFAULT_COUNT
 
-_THREADS_PER_GROUP = 4  # A round has few groups, and one of them has about ten rankings.
-_CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
+THREADS_PER_TASK = 4  # A round has few groups, and one of them has about ten rankings.
+CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
 _COST_PER_BUDGET_DOUBLING = 0.003  # In units of log recall.
 _MAX_HEAD_LIMIT_COST = 0.022
 _COST_DEVIATION = 0.5  # Per validation user: a small sample cannot show that a cost is low.
@@ -130,7 +130,7 @@ def _write_serving_files(
             for exponent, lists in zip(rankings, block.compute_lists(), strict=True)
         }
 
-    with ThreadPoolExecutor(_THREADS_PER_GROUP) as pool:
+    with ThreadPoolExecutor(THREADS_PER_TASK) as pool:
         results = pool.map(write_lists, plan_item_lists(data.sample, data.join, statistics, list(rankings.values())))
         tables = _encode_other_tables(data, statistics, newest_time, group[0])
         files = [store.write_arrays("tables", arrays) for arrays in tables]
@@ -155,7 +155,7 @@ class _ServedGroup:
             user_count=len(self.user_ids),
             item_count=self.sample.item_ids.row_count,
             event_weights={},
-            ranking=ranking,
+            ranking=StoredRanking.model_validate(ranking),
             common_files=[],
             shard_files=[self.files[ranking.edge_exponent]],
             export_files=[],
@@ -165,7 +165,7 @@ class _ServedGroup:
     def score_ranking(self, ranking: RankingConfig) -> float:
         """Return the weighted log recall, less the cost of the requests."""
         hits = find_hits(self.rank_items(ranking), self.sample.held_out)
-        score = sum(weight * math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff, weight in _CUTOFF_WEIGHTS.items())
+        score = sum(weight * math.log(hits.compute_recall(cutoff) + 1e-4) for cutoff, weight in CUTOFF_WEIGHTS.items())
         return score - _COST_PER_BUDGET_DOUBLING * math.log2(ranking.entry_budget)
 
 
@@ -179,7 +179,7 @@ def _serve_group(store: Store, file: FileReference, group: Sequence[RankingConfi
 
 
 def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
-    with _serve_group(store, inputs.file, inputs.groups[task]) as group, ThreadPoolExecutor(_THREADS_PER_GROUP) as pool:
+    with _serve_group(store, inputs.file, inputs.groups[task]) as group, ThreadPoolExecutor(THREADS_PER_TASK) as pool:
         return list(pool.map(group.score_ranking, inputs.groups[task]))
 
 

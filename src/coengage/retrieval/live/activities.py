@@ -1,4 +1,4 @@
-"""Activities: what a user's shard derives from the log, and every server applies to its pool and counters."""
+"""Activities: what a user's shard derives from the log, and every server applies to its pool, queues and counters."""
 
 from coengage.index.encoded_ids import measure_ids
 from coengage.index.formats import NO_INDEX
@@ -6,6 +6,16 @@ from coengage.index.strengths import LEVELS_PER_OCTAVE
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
 from coengage.retrieval.live.counters import count_engagement, get_counter, prefetch_counter, remove_engagement
+from coengage.retrieval.live.item_queues import (
+    AFTER_NEXT,
+    MAX_QUEUE_LEVEL,
+    NEXT,
+    PREVIOUS,
+    add_to_queue,
+    get_queue_id,
+    prefetch_cell,
+    remove_from_queue,
+)
 from coengage.retrieval.live.items import intern_new_item, is_bit_set, set_blocking_bit
 from coengage.retrieval.live.pool import STRIPE_COUNT, add_to_pool, prefetch_queue, remove_from_pool
 from coengage.retrieval.live.state import LiveState
@@ -16,6 +26,9 @@ REMOVAL = 2  # Reverts an engagement of a deleted user.
 IN_VERSION = 4  # The removed engagement precedes the log cut.
 SAMPLED = 8  # Stands for SAMPLING_STEP engagements.
 UNKNOWN_USER = 16  # The sender has applied no event of the deleted user, but another replica may have.
+KEYS_PER_ACTIVITY = 3  # The item's key, then those of the user's two previous items or NO_INDEX.
+# In the pool, an item that the version knows weighs a sixteenth, because the other sources already cover it.
+KNOWN_LEVEL_DIVISOR = 4
 _SAMPLING_BITS = 4
 SAMPLING_STEP = 1 << _SAMPLING_BITS
 _PREFETCH_DISTANCE = 16
@@ -23,7 +36,7 @@ _ALL_USERS = 0xFFFFFFFF
 
 
 class Activity(Struct):
-    """Its item's key is in a parallel array."""
+    """Its keys are in a parallel array."""
 
     owner: UInt32
     cluster: UInt32  # With IN_VERSION, the item's number of users in the version instead.
@@ -41,6 +54,7 @@ def _apply_removal(live: LiveState, activity: Activity, key: int, time: int, del
         remove_from_pool(live.pool, activity.cluster, activity.stripe, activity.owner)
     if key == NO_INDEX:
         return
+    remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner)
     is_live, counter = activity.flags & IN_VERSION == 0, get_counter(live.counters, key)
     remove_engagement(live.counters, key, time, activity.count_level, activity.flags & FIRST_OF_PAIR, is_live)
     if key < len(deleted_counts):
@@ -48,6 +62,29 @@ def _apply_removal(live: LiveState, activity: Activity, key: int, time: int, del
             deleted_counts[key] = _ALL_USERS if deleted_counts[key] + 1 >= activity.cluster else deleted_counts[key] + 1
         if deleted_counts[key] == _ALL_USERS and (counter.key != key or counter.live_user_count == 0):
             set_blocking_bit(live.items, live.items.orphaned, key, True)
+
+
+@compile_inline
+def _add_item_pairs(live: LiveState, activity: Activity, keys: Array[UInt32]) -> None:
+    queues, items, owner, time = live.item_queues, live.items, activity.owner, activity.event_time
+    level = min(activity.pool_level * (KNOWN_LEVEL_DIVISOR if keys[0] < items.known_count else 1), MAX_QUEUE_LEVEL)
+    if level != 0 and keys[1] != NO_INDEX:
+        add_to_queue(queues, get_queue_id(items, keys[0]), owner, PREVIOUS, keys[1], level, time)
+        add_to_queue(queues, get_queue_id(items, keys[1]), owner, NEXT, keys[0], level, time)
+        if keys[2] != NO_INDEX:
+            add_to_queue(queues, get_queue_id(items, keys[2]), owner, AFTER_NEXT, keys[0], level, time)
+
+
+@compile_inline
+def _prefetch_activity(live: LiveState, activity: Activity, keys: Array[UInt32]) -> None:
+    if activity.pool_level != 0:
+        if STRIPE_COUNT * activity.cluster >= live.pool.queue_count or activity.stripe >= STRIPE_COUNT:
+            raise ValueError("an activity's cluster or stripe is out of range")
+        prefetch_queue(live.pool, activity.cluster, activity.stripe)
+        if keys[1] != NO_INDEX:
+            for column, role in enumerate((PREVIOUS, NEXT, AFTER_NEXT)):
+                prefetch_cell(live.item_queues, keys[column], activity.owner, role)
+    prefetch_counter(live.counters, keys[0])
 
 
 @compile_inline
@@ -89,31 +126,32 @@ def apply_activities(
 ) -> None:
     """`clock_difference` is this server's time minus the sender's. `deleted_counts` has deleted users by item index."""
     _translate_keys(live, keys, new_ids)
-    now, count = live.clock.now_ms // 1000, min(len(activities), len(keys))
+    now, count = live.clock.now_ms // 1000, min(len(activities), len(keys) // KEYS_PER_ACTIVITY)
     for row in range(-_PREFETCH_DISTANCE, count):
-        if row + _PREFETCH_DISTANCE < count:
-            activity = activities[row + _PREFETCH_DISTANCE]
-            if activity.pool_level != 0:
-                if STRIPE_COUNT * activity.cluster >= live.pool.queue_count or activity.stripe >= STRIPE_COUNT:
-                    raise ValueError("an activity's cluster or stripe is out of range")
-                prefetch_queue(live.pool, activity.cluster, activity.stripe)
-            prefetch_counter(live.counters, keys[row + _PREFETCH_DISTANCE])
+        next_row = row + _PREFETCH_DISTANCE
+        if next_row < count:
+            _prefetch_activity(live, activities[next_row], keys[KEYS_PER_ACTIVITY * next_row :])
         if row >= 0:
-            activity = activities[row]
+            activity, key = activities[row], keys[KEYS_PER_ACTIVITY * row]
             time = min(max(activity.event_time + clock_difference, 0), now)
             if activity.flags & REMOVAL:
                 live.status.has_deleted_users = True
-                _apply_removal(live, activity, keys[row], time, deleted_counts)
-            elif keys[row] != NO_INDEX:
-                _apply_engagement(
-                    live, activity, keys[row], time, min(activity.acknowledged_at + clock_difference, now)
-                )
+                _apply_removal(live, activity, key, time, deleted_counts)
+            elif key != NO_INDEX:
+                _apply_engagement(live, activity, key, time, min(activity.acknowledged_at + clock_difference, now))
+                _add_item_pairs(live, activity, keys[KEYS_PER_ACTIVITY * row :])
 
 
 @compile_entry
 def remove_unknown_users(live: LiveState, activities: Array[Activity]) -> None:
-    """Search all clusters for the deleted users whose cluster the sender does not know."""
+    """Search all clusters and item queues for deleted users' entries that only another replica has sent."""
+    previous_owner = -1
     for row in range(len(activities)):
-        if activities[row].flags & UNKNOWN_USER:
+        activity = activities[row]
+        if activity.flags & UNKNOWN_USER:
             for cluster in range(live.pool.queue_count // STRIPE_COUNT):
-                remove_from_pool(live.pool, cluster, activities[row].stripe % STRIPE_COUNT, activities[row].owner)
+                remove_from_pool(live.pool, cluster, activity.stripe % STRIPE_COUNT, activity.owner)
+        if activity.flags & REMOVAL and activity.owner != previous_owner:
+            previous_owner = activity.owner
+            for queue_id in range(live.item_queues.queue_count):
+                remove_from_queue(live.item_queues, queue_id, activity.owner)

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE
+from coengage.index.formats import NO_INDEX
 from coengage.jit.types import Array, UInt8, UInt32, get_dtype, get_size
 from coengage.retrieval.live.activities import REMOVAL, SAMPLED, SAMPLING_STEP, Activity
 from coengage.retrieval.live.items import write_new_ids
@@ -24,7 +25,7 @@ ACTIVITY_BYTES = np.dtype((np.void, get_size(Activity)))  # NumPy copies these f
 
 class ActivityBlock(NamedTuple):
     offsets: NDArray[np.int64]
-    keys: NDArray[np.uint32]
+    keys: NDArray[np.uint32]  # A row of KEYS_PER_ACTIVITY for each activity.
     activities: NDArray[np.void]
 
     def select_rows(self, rows: slice | NDArray[np.int64]) -> "ActivityBlock":
@@ -96,8 +97,9 @@ class ActivityLog:
                     end_offset = min(end_offset, int(offsets[start + max(MAX_FRAME_LENGTH - length, 0)]))
                 parts.append(self._blocks[index].select_rows(slice(start, offsets.searchsorted(end_offset, "right"))))
                 length += len(parts[-1].keys)
-        live, keys = self._live, bytearray().join(part.keys.data for part in parts)
-        new_count = np.count_nonzero(np.frombuffer(keys, np.uint32) >= live.items.known_count)
+        live, keys = self._live, bytearray().join(part.keys.ravel().data for part in parts)
+        key_values = np.frombuffer(keys, np.uint32)
+        new_count = np.count_nonzero((key_values >= live.items.known_count) & (key_values != NO_INDEX))
         new_ids = np.empty(MAX_ENCODED_SIZE * new_count + COPY_SIZE, np.uint8)
         size = write_new_ids(live.items, Array(UInt32, keys), Array(UInt8, new_ids))
         return ActivityFrame(

@@ -20,7 +20,6 @@ SCALE_COUNT = len(COUNT_HALF_LIVES)
 LOG_UNIT = 1 << 14
 LEADER_BUCKET_COUNT = 256
 LEADER_COUNT = LANE_COUNT * LEADER_BUCKET_COUNT  # Per half-life.
-MIN_LEADER_USERS = 2
 _LOG_OF_ONE = 1 << 30  # Zero, the value of an unused counter, is then negligible.
 _RATES = LOG_UNIT / np.array(COUNT_HALF_LIVES)
 _STEP_BITS = 9
@@ -109,7 +108,7 @@ def _set_leader(counters: Counters, bucket: int, key: int, log_count: int) -> No
 def _add_count(counters: Counters, key: int, scale: int, value: int, dither: int) -> None:
     log_counts, bucket = get_log_counts(counters, key), _get_bucket(scale, key)
     log_counts[scale] = log_count = _add_counts(log_counts[scale], value, dither)
-    if log_count > counters.floors[bucket] and get_counter(counters, key).user_count >= MIN_LEADER_USERS:
+    if log_count > counters.floors[bucket]:
         _set_leader(counters, bucket, key, log_count)
 
 
@@ -117,7 +116,7 @@ def _add_count(counters: Counters, key: int, scale: int, value: int, dither: int
 def _claim_counter(counters: Counters, key: int, time: int, value: int, dither: int) -> bool:
     """Return whether the item has its counter. `value` is what it would add at the second half-life."""
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
-    if counter.key != key or counter.user_count == 0:
+    if counter.key != key or log_counts[SCALE_COUNT - 1] == 0:
         if dither >= 65536 >> min(max(log_counts[1] - value, 0) // LOG_UNIT, 17):
             return False
         counter.key, counter.user_count, counter.live_user_count, counter.first_time = key, 0, 0, time
@@ -131,7 +130,8 @@ def count_engagement(counters: Counters, key: int, time: int, level: int, new_us
     """Add the strength of `level` at Unix second `time`."""
     counter, octaves = get_counter(counters, key), (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
     if _claim_counter(counters, key, time, encode_count(counters, 1, time, octaves), dither):
-        counter.user_count = max(counter.user_count + new_user_count, 1)
+        counter.first_time = min(counter.first_time, time)
+        counter.user_count += new_user_count
         counter.live_user_count += new_user_count
         for scale in range(SCALE_COUNT):
             _add_count(counters, key, scale, encode_count(counters, scale, time, octaves), dither)
@@ -147,8 +147,8 @@ def remove_engagement(counters: Counters, key: int, time: int, level: int, user_
     for scale in range(SCALE_COUNT):
         distance = log_counts[scale] - encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
         log_counts[scale] += round(LOG_UNIT * math.log2(max(1 - 2 ** (-distance / LOG_UNIT), 1e-3)))
-        log_counts[scale], bucket = max(log_counts[scale], 0), _get_bucket(scale, key)
-        _set_leader(counters, bucket, key, log_counts[scale] if counter.user_count >= MIN_LEADER_USERS else 0)
+        log_counts[scale], bucket = max(log_counts[scale], 0) if counter.user_count else 0, _get_bucket(scale, key)
+        _set_leader(counters, bucket, key, log_counts[scale])
         counters.floors[bucket] = 0
 
 

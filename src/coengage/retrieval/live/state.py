@@ -25,12 +25,14 @@ from coengage.retrieval.live.counters import (
     LiveClock,
 )
 from coengage.retrieval.live.id_map import MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap
+from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, QUEUE_LENGTH, ItemQueues
 from coengage.retrieval.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
 from coengage.retrieval.live.pool import BLOCK_LENGTH, MAX_WINDOW, STRIPE_COUNT, Pool
 
 DEFAULT_LIVE_BYTES = 8 << 30
 MAX_COUNTER_COUNT = 1 << 23
 _EXPECTED_NEW_ITEM_COUNT = 1 << 20
+_MIN_NEW_ITEM_QUEUE_COUNT = 2048
 _MAX_UNCODED_CLUSTER_COUNT = 4096
 _ARENA_BYTES_PER_BUCKET = 2048
 _MIN_BYTES_PER_NEW_ITEM = 16
@@ -46,6 +48,7 @@ class LiveState(Struct):
     status: LiveStatus
     pool: Pool
     counters: Counters
+    item_queues: ItemQueues
     items: LiveItems
     users: IdMap  # From this shard's user IDs to their newest EventBlock.
     deleted_users: Bytes  # A bitmap by index.
@@ -73,12 +76,15 @@ def map_live_state(
     word_count, bucket_count = BLOCK_LENGTH * pool.queue_count, arena_size // _ARENA_BYTES_PER_BUCKET
     new_item_count = min(arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
     counter_count = min(_round_up_to_power_of_two(item_count + _EXPECTED_NEW_ITEM_COUNT), MAX_COUNTER_COUNT)
+    queue_count = min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
+    queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count if item_count >= queue_count else 0
     user_bucket_count = _round_up_to_power_of_two(max(bucket_count, user_count // 2))
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
         "words": (int, word_count * pool.block_count, word_count),
         "owners": (UInt32, word_count * pool.block_count, word_count),
         "first_level_words": (int, BLOCK_LENGTH * STRIPE_COUNT * math.ceil(cluster_count / files.branch_count), 0),
         "counters": (ItemCounter, counter_count, min(item_count, counter_count)),
+        **dict.fromkeys(("queue_words", "queue_stamps"), queue_layout),
         "leaders": (int, SCALE_COUNT * LEADER_COUNT, 0),
         "floors": (Int32, SCALE_COUNT * LEADER_BUCKET_COUNT, 0),
         "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
@@ -100,6 +106,7 @@ def map_live_state(
         status=LiveStatus(regions["LiveStatus"]),
         pool=pool,
         counters=Counters(clock=clock, items=arrays["counters"], leaders=arrays["leaders"], floors=arrays["floors"]),
+        item_queues=ItemQueues(queue_count=queue_count, words=arrays["queue_words"], stamps=arrays["queue_stamps"]),
         items=LiveItems(
             known_count=item_count,
             totals=ItemTotals(regions["ItemTotals"]),

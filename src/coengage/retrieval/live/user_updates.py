@@ -22,7 +22,15 @@ from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.live.activities import FIRST_OF_PAIR, IN_VERSION, REMOVAL, UNKNOWN_USER, Activity
+from coengage.retrieval.live.activities import (
+    FIRST_OF_PAIR,
+    IN_VERSION,
+    KEYS_PER_ACTIVITY,
+    KNOWN_LEVEL_DIVISOR,
+    REMOVAL,
+    UNKNOWN_USER,
+    Activity,
+)
 from coengage.retrieval.live.id_map import NO_POSITION, Arena, find_position, get_node
 from coengage.retrieval.live.items import intern_new_item, set_bit
 from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK, get_uncoded_cluster
@@ -30,7 +38,6 @@ from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
     MAX_BLOCK_COUNT,
     MAX_LIVE_EVENTS,
-    EventBlock,
     find_key,
     find_newest_block,
     get_block,
@@ -46,8 +53,8 @@ from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
 ACTIVITY_PERIOD = 900
 BUSY_ACTIVITY = 64
 MAX_REMOVALS_PER_USER = HISTORY_LIMIT + MAX_LIVE_EVENTS + 2
-# In a queue, an item that the version knows weighs a sixteenth, because the other sources already cover it.
-_KNOWN_LEVEL_FACTOR = 0.25
+_MIN_EARNED_FACTOR = 1 / 8  # A new account weighs at least the square of this.
+_MAX_SEARCHED_ITEMS = 32  # Of the live events, and of the history, for an event's previous items.
 _WEIGHTS = np.expm1(STRENGTHS)  # By level.
 _RETRY = -1
 
@@ -72,18 +79,19 @@ class EventColumns(Struct):
 class UserWriter(Struct):
     graph: Graph
     live: LiveState
+    established_degree: int
     lookups: Array[Lookup]
     profiles: Array[Profile]
     # The output.
     activities: Array[Activity]
-    keys: Array[UInt32]
+    keys: Array[UInt32]  # KEYS_PER_ACTIVITY for each activity, initially NO_INDEX.
     activity_count: int
 
 
 @compile_inline
 def _add_activity(writer: UserWriter, profile: Profile, key: int, flags: int) -> Activity:
     activity = writer.activities[writer.activity_count]
-    writer.keys[writer.activity_count], activity.flags = key, flags
+    writer.keys[KEYS_PER_ACTIVITY * writer.activity_count], activity.flags = key, flags
     activity.owner, activity.stripe = profile.id_hash & OWNER_MASK, get_slot(profile.id_hash) // SLOTS_PER_STRIPE
     writer.activity_count += 1
     return activity
@@ -114,9 +122,16 @@ def _find_live_event(arena: Arena, position: int, key: int, fingerprint: int) ->
 
 @compile_helper
 def _append_event(
-    arena: Arena, profile: Profile, activity: Activity, key: int, event_type: EventType, timestamp: int, time_ms: int
+    writer: UserWriter,
+    profile: Profile,
+    activity: Activity,
+    key: int,
+    event_type: EventType,
+    timestamp: int,
+    time_ms: int,
 ) -> bool:
     """Append the event to the user's newest block, and fill the activity's counts. Return false for a retry."""
+    arena = writer.live.users.arena
     fingerprint = ((timestamp * 0x2545F4914F6CDD1D >> 48) ^ event_type.fingerprint) & 0xFFFF
     earlier_position, earlier_row = _find_live_event(arena, profile.block_position, key, fingerprint)
     if earlier_position == _RETRY:
@@ -141,7 +156,7 @@ def _append_event(
         fingerprint,
         quantize_strength(STRENGTHS[earlier_level] + gain),
     )
-    event.count_level = activity.count_level = quantize_strength(gain * _get_level_factor(block) ** 2)
+    event.count_level = activity.count_level = quantize_strength(gain * _get_level_factor(writer, profile) ** 2)
     activity.flags = FIRST_OF_PAIR if earlier_level == 0 else 0
     get_block_keys(arena, profile.block_position)[block.length] = key
     block.max_time_ms, block.max_level = max(block.max_time_ms, time_ms), max(block.max_level, event.level)
@@ -154,8 +169,39 @@ def _append_event(
 
 
 @compile_inline
-def _get_level_factor(block: EventBlock) -> float:
-    return BUSY_ACTIVITY / max(BUSY_ACTIVITY, block.activity)
+def _get_level_factor(writer: UserWriter, profile: Profile) -> float:
+    """Return the square root of the user's influence. It is earned by the history that the version has read."""
+    earned_factor = max(view_history_header(profile.history, 0).length, 1) / writer.established_degree
+    activity = get_block(writer.live.users.arena, profile.block_position).activity
+    return min(max(earned_factor, _MIN_EARNED_FACTOR), 1.0) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
+
+
+@compile_inline
+def _add_previous_item(keys: Array[UInt32], key: int) -> None:
+    if key != keys[0] and key != keys[1]:
+        keys[1 if keys[1] == NO_INDEX else 2] = key
+
+
+@compile_helper
+def _find_previous_items(arena: Arena, profile: Profile, keys: Array[UInt32], time_ms: int) -> None:
+    """Add to an activity's `keys` the user's last two other items up to `time_ms`: live ones, then the history's."""
+    position, remaining_count = profile.block_position, _MAX_SEARCHED_ITEMS
+    while position != NO_POSITION and remaining_count > 0:
+        block, events = get_block(arena, position), get_block_events(arena, position)
+        for row in range(block.length - 1, max(block.length - remaining_count, 0) - 1, -1):
+            if events[row].time_ms <= time_ms:
+                _add_previous_item(keys, get_block_keys(arena, position)[row])
+            if keys[2] != NO_INDEX:
+                return
+        position, remaining_count = block.previous_position, remaining_count - block.length
+    history, length = profile.history, view_history_header(profile.history, 0).length
+    own_row = find_key(get_history_items(history), 0, length, keys[0])  # The version may have read the event.
+    start = own_row + 1 if own_row < length else 0
+    for row in range(start, min(start + _MAX_SEARCHED_ITEMS, length)):
+        if 1000 * get_entry_time(history, get_detail(history, row)) <= time_ms:
+            _add_previous_item(keys, get_history_items(history)[row])
+        if keys[2] != NO_INDEX:
+            return
 
 
 @compile_inline
@@ -174,13 +220,16 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     period = max(block.activity_period, activity.acknowledged_at // ACTIVITY_PERIOD)
     block.activity, block.activity_period = (block.activity >> min(31, period - block.activity_period)) + 1, period
     if row >= events.first_unread_row and not _append_event(
-        live.users.arena, profile, activity, key, event_type, timestamp, time_ms
+        writer, profile, activity, key, event_type, timestamp, time_ms
     ):
         block.activity -= 1
+    if row < events.first_unread_row or activity.flags & FIRST_OF_PAIR:
+        keys = writer.keys[KEYS_PER_ACTIVITY * (writer.activity_count - 1) :]
+        _find_previous_items(live.users.arena, profile, keys, time_ms)
     if block.inferred_code == NO_INDEX:
         block.inferred_code = events.items[row].code
-    level = MAX_POOL_LEVEL * _get_level_factor(block) * math.sqrt(min(event_type.weight, 1))
-    activity.pool_level = math.ceil(level if key >= live.items.known_count else level * _KNOWN_LEVEL_FACTOR)
+    level = MAX_POOL_LEVEL * _get_level_factor(writer, profile) * math.sqrt(min(event_type.weight, 1))
+    activity.pool_level = math.ceil(level if key >= live.items.known_count else level / KNOWN_LEVEL_DIVISOR)
     activity.cluster = get_home_cluster(live, profile)
 
 
@@ -210,7 +259,7 @@ def _add_removals(writer: UserWriter, profile: Profile) -> None:
                 writer, profile, NO_INDEX, REMOVAL | UNKNOWN_USER if home_cluster == NO_INDEX else REMOVAL
             )
             activity.cluster, activity.pool_level = cluster, MAX_POOL_LEVEL
-    length, first_removal = view_history_header(history, 0).length, writer.activity_count
+    length = view_history_header(history, 0).length
     for row in range(length):
         activity = _add_activity(writer, profile, get_history_items(history)[row], REMOVAL | IN_VERSION | FIRST_OF_PAIR)
         detail = get_detail(history, row)
@@ -220,7 +269,7 @@ def _add_removals(writer: UserWriter, profile: Profile) -> None:
             break
         for row in range(get_block(arena, position).length):
             key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]
-            is_pair = event.level != 0 and find_key(writer.keys[first_removal:], 0, length, key) == length
+            is_pair = event.level != 0 and find_key(get_history_items(history), 0, length, key) == length
             activity = _add_activity(writer, profile, key, REMOVAL | FIRST_OF_PAIR if is_pair else REMOVAL)
             activity.event_time, activity.count_level = event.time_ms // 1000, event.count_level
         position = get_block(arena, position).previous_position

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import Rows
@@ -14,7 +15,13 @@ from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt32, get_dtype
-from coengage.retrieval.live.activities import IN_VERSION, Activity, apply_activities, remove_unknown_users
+from coengage.retrieval.live.activities import (
+    IN_VERSION,
+    KEYS_PER_ACTIVITY,
+    Activity,
+    apply_activities,
+    remove_unknown_users,
+)
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
 from coengage.retrieval.live.counters import load_item_counts
 from coengage.retrieval.live.items import LiveItems, find_new_key, intern_new_item, set_blocking_bit
@@ -53,6 +60,7 @@ class LiveWriter:
         self._users = UserWriter(
             graph=shard.graph,
             live=shard.live,
+            established_degree=shard.manifest.established_degree,
             lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
             profiles=allocate_array(Profile, LOOKUP_BLOCK_LENGTH),
         )
@@ -104,8 +112,7 @@ class LiveWriter:
         def write_events() -> None:
             self._reserve_activities(len(offsets))
             apply_user_events(self._users, columns)
-            activities = self._users.activities.values.view(ACTIVITY_BYTES)
-            self._append_activities([ActivityBlock(offsets, self._users.keys.values, activities)], offsets[-1])
+            self._append_activities([self._create_block(offsets)], offsets[-1])
             self.activity_log.complete_offset = int(offsets[-1]) - 1  # More events may have the last offset.
 
         return write_events
@@ -127,12 +134,8 @@ class LiveWriter:
             self._reserve_activities(8 * MAX_REMOVALS_PER_USER)
             ends = np.empty(len(offsets), np.int64)
             user_count, size = delete_users(self._users, Array(UInt8, user_ids), Array(int, ends))
-            count, repeated_offsets = (
-                self._users.activity_count,
-                np.repeat(offsets[:user_count], np.diff(ends[:user_count], prepend=0)),
-            )
-            activities = self._users.activities.values.view(ACTIVITY_BYTES)
-            self._removals.append(ActivityBlock(repeated_offsets, self._users.keys.values[:count], activities[:count]))
+            activity_counts = np.diff(ends[:user_count], prepend=0)
+            self._removals.append(self._create_block(np.repeat(offsets[:user_count], activity_counts)))
             user_ids, offsets = user_ids[size:], offsets[user_count:]
 
     def resolve_removals(self) -> Exchange[None]:
@@ -140,7 +143,7 @@ class LiveWriter:
         for block in self._removals:
             activities = block.activities.view(get_dtype(Activity))
             rows = np.flatnonzero((activities["flags"] & IN_VERSION != 0) & (activities["cluster"] == 0))
-            activities["cluster"][rows] = yield from self._shard.read_degrees(block.keys[rows])
+            activities["cluster"][rows] = yield from self._shard.read_degrees(block.keys[rows, 0])
 
     def complete_offset(self, offset: int) -> None:
         """Record that all events and deletions up to `offset` are applied."""
@@ -167,7 +170,13 @@ class LiveWriter:
 
     def _reserve_activities(self, count: int) -> None:
         self._users.activities = Array(Activity, np.zeros(count, get_dtype(Activity)))
-        self._users.keys, self._users.activity_count = Array(UInt32, np.zeros(count, np.uint32)), 0
+        self._users.keys = Array(UInt32, np.full(KEYS_PER_ACTIVITY * count, NO_INDEX, np.uint32))
+        self._users.activity_count = 0
+
+    def _create_block(self, offsets: NDArray[np.int64]) -> ActivityBlock:
+        """Return the activities of the last kernel call, which have `offsets`."""
+        keys, activities = self._users.keys.values.reshape(-1, KEYS_PER_ACTIVITY), self._users.activities.values
+        return ActivityBlock(offsets, keys[: len(offsets)], activities.view(ACTIVITY_BYTES)[: len(offsets)])
 
     def _append_activities(self, blocks: list[ActivityBlock], end_offset: int) -> None:
         """Append `blocks` and the removals up to `end_offset`, in the order of their offsets."""

@@ -34,6 +34,9 @@ _FIRST_PROBE_MASK = 0x1FF  # A typical request touches only these few collision 
 class Accumulator(Struct):
     end: int
     first_source_end: int
+    # The rows of `repeats` with the entries of all sources but the first. They have the first position of their key.
+    later_repeat_start: int
+    later_repeat_end: int
     threshold: int  # A running mean of the selections' lowest scores.
     collision_count: int
     keys: Array[UInt32]
@@ -171,11 +174,14 @@ def sum_entries(accumulator: Accumulator, candidate_end: int) -> None:
     while repeats[row] >> 16 < first_source_end:
         scores[_get_first_position(accumulator, keys, repeats[row])] += values[repeats[row] >> 16] + 1
         row += 1
+    accumulator.later_repeat_start = row
     while repeats[row] >> 16 < candidate_end:
         first, position = _get_first_position(accumulator, keys, repeats[row]), repeats[row] >> 16
         scores[first] += values[position] + 1
         sources[first] |= sources[position]
+        repeats[row] = position << 16 | first
         row += 1
+    accumulator.later_repeat_end = row
     while repeats[row] >> 16 < end:
         scores[_get_first_position(accumulator, keys, repeats[row])] = -1
         row += 1

@@ -47,7 +47,7 @@ def remove_blocked(accumulator: Accumulator, blocked: Bytes) -> None:
 @compile_helper
 def _demote_head_items(accumulator: Accumulator, head_items: Bytes, first_position: int) -> None:
     """Set the score of the head item at `first_position`, and of all that rank after it, to zero."""
-    keys, scores, words, end = accumulator.keys, accumulator.scores, accumulator.repeats, accumulator.end
+    keys, scores, words, end = accumulator.keys, accumulator.scores, accumulator.selected, accumulator.end
     tied_score = scores[first_position] >> SCORE_SHIFT
     for position in range(1, end):
         words[position] = as_uint32(head_items)[keys[position] >> 5]

@@ -1,7 +1,8 @@
 """Fuses a request's sources and selects its results.
 
-A response consists of tiers: the candidates within the entry budget, those of deeper reads, and the fallback's fill.
-No tier depends on `count`, so a response is a prefix of the response for any larger count.
+A response consists of tiers: the candidates that the fusion network rescores, the others within the entry budget, those
+of deeper reads, and the fallback's fill. No tier depends on `count`, so a response is a prefix of the response for any
+larger count.
 """
 
 from coengage.index.histories import get_history_items, view_history_header
@@ -20,7 +21,9 @@ from coengage.retrieval.scoring.accumulator import (
     stage_weighted_keys,
     sum_entries,
 )
+from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from coengage.retrieval.scoring.filters import select_filtered
+from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE
 from coengage.retrieval.sources import item_lists, popular, trending
 from coengage.retrieval.sources.table import MAX_SOURCE_ENTRIES, stage_sources, sum_source_weights
@@ -86,14 +89,20 @@ def _append_tier(context: Context, request: RequestState) -> None:
 def rank_request(context: Context, request: RequestState) -> None:
     accumulator, count, unit = context.accumulator, request.options.count, TOTAL_SCORE / sum_source_weights(context)
     request.entry_budget, request.result_count = context.ranking.entry_budget, 0
-    request.is_degraded, request.is_truncated, exclusion_count = context.live.status.has_dropped_events, True, 0
-    while request.is_truncated and request.result_count < count:
+    request.is_degraded, has_more, exclusion_count = context.live.status.has_dropped_events, True, 0
+    while has_more and request.result_count < count:
         reset_accumulator(accumulator)
-        request.is_truncated = False
+        request.is_truncated, request.first_list_end = False, 0
         stage_sources(context, request, unit)
-        exclusion_count = _sum_candidates(context, request)
+        exclusion_count, has_more = _sum_candidates(context, request), request.is_truncated
         if request.result_count or not (request.is_truncated and _lacks_neighbors(context)):
-            _append_tier(context, request)
+            if request.result_count or not is_rescored(context, request):
+                _append_tier(context, request)
+            else:
+                request.result_count = select_rescored(context, request)
+                if request.result_count == CANDIDATE_COUNT:  # The same budget may have further candidates.
+                    has_more = True
+                    continue
         request.entry_budget = min(BUDGET_GROWTH * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
     if request.result_count < count and request.options.sources & FALLBACK:
         reset_accumulator(accumulator)

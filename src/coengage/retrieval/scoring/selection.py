@@ -10,6 +10,7 @@ from coengage.jit.vectors import (
     LANE_COUNT,
     count_lanes,
     fill_lanes,
+    find_last_lane,
     limit_lanes,
     load_vector,
     number_lanes,
@@ -41,22 +42,22 @@ def _count_at_least(scores: Array[Int32], length: int, threshold: int) -> int:
 
 
 @compile_helper
-def _find_threshold(scores: Array[Int32], length: int, count: int, guess: int) -> tuple[int, int]:
-    """Return a score that `count` candidates reach (or 0), and the number of candidates known to exceed it."""
-    low, high, high_count, step_count = 0, 1 << (31 - SCORE_SHIFT), 0, 0
+def _find_threshold(scores: Array[Int32], length: int, count: int, max_count: int, guess: int) -> int:
+    """Return a score that `count` candidates reach (or 0), and at most `max_count` unless ties prevent that."""
+    low, high, step_count = 0, 1 << (31 - SCORE_SHIFT), 0
     while high - low > 1:
         if step_count >= 4 or not low < guess < high:
             guess = min(high - 1, int(math.sqrt((low + 1) * min(high, 4 * low + 4096))))
         guess_count = _count_at_least(scores, length, guess)
         if guess_count < count:
-            high, high_count = guess, guess_count
+            high = guess
         else:
             low = guess
-            if guess_count <= count + _MAX_SURPLUS:
+            if guess_count <= max_count:
                 break
         # Scores fall roughly with the inverse of their rank.
-        guess, step_count = guess * (guess_count + 1) // (count + _MAX_SURPLUS // 2), step_count + 1
-    return low, high_count
+        guess, step_count = guess * (guess_count + 1) // ((count + max_count + 1) // 2), step_count + 1
+    return low
 
 
 @compile_helper
@@ -72,7 +73,7 @@ def _select_positions(accumulator: Accumulator, count: int) -> int:
         accumulator.end,
     )
     store_vector(scores, end, fill_lanes(-1))
-    threshold, better_count = _find_threshold(scores, end, count, accumulator.threshold)
+    threshold = _find_threshold(scores, end, count, count + _MAX_SURPLUS, accumulator.threshold)
     accumulator.threshold, selected_count = (7 * accumulator.threshold + threshold) >> 3, 0
     for block in range(0, end, LANE_COUNT):
         block_scores = load_vector(scores, block)
@@ -80,14 +81,20 @@ def _select_positions(accumulator: Accumulator, count: int) -> int:
         store_lanes(selected, selected_count, number_lanes(block), lanes)
         store_lanes(best_scores, selected_count, block_scores, lanes)
         selected_count += count_lanes(lanes)
-    if selected_count <= count + _MAX_SURPLUS:
+    sorted_length = 2 << find_last_lane((count - 1) | _MAX_SURPLUS)  # A surplus must not double the length of the sort.
+    if selected_count <= min(count + _MAX_SURPLUS, sorted_length):
         return selected_count
+    store_vector(best_scores, selected_count, fill_lanes(-1))
+    guess = threshold * selected_count // count
+    threshold = _find_threshold(best_scores, selected_count, count, count, guess)
+    better_count = _count_at_least(best_scores, selected_count, threshold + 1)
     kept_count, tie_count = 0, 0
     for index in range(selected_count):
-        is_tied = best_scores[index] >> SCORE_SHIFT == threshold
+        score = best_scores[index] >> SCORE_SHIFT
+        is_tied = score == threshold
         tie_count += is_tied
         selected[kept_count], best_scores[kept_count] = selected[index], best_scores[index]
-        kept_count += (not is_tied) | (better_count + tie_count <= count)
+        kept_count += (score > threshold) | (is_tied & (better_count + tie_count <= count))
     return kept_count
 
 

@@ -54,5 +54,7 @@ def stage_entries(context: Context, request: RequestState, share: float) -> None
     for row in range(len(seeds)):
         length = _get_prefix_length(seeds[row].weight, entries_per_weight)
         stage_list(accumulator, seeds[row].row, index_bits, length, seeds[row].weight * (MAX_FACTOR / max_scale))
+        if row == 0:
+            request.first_list_end = accumulator.end
     request.is_truncated = accumulator.end - start < total_length and not is_last_read
     normalize_values(accumulator, start, share, 0.0)

@@ -14,9 +14,9 @@ from types import ModuleType
 from coengage.jit.intrinsics import compile_inline
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.scoring.accumulator import label_entries
-from coengage.retrieval.sources import cluster_lists, cluster_queues, item_lists, popular, trending
+from coengage.retrieval.sources import cluster_lists, cluster_queues, item_lists, item_queues, popular, trending
 
-SOURCES = (item_lists, cluster_queues, cluster_lists, trending, popular)  # Earlier ones win ties.
+SOURCES = (item_lists, item_queues, cluster_queues, cluster_lists, trending, popular)  # Earlier ones win ties.
 MAX_SOURCE_ENTRIES = sum(source.MAX_ENTRIES for source in SOURCES)
 _Kernels = tuple[
     Callable[[Context], float], Callable[[Context, RequestState], None], Callable[[Context, RequestState, float], None]
@@ -27,21 +27,24 @@ def _append_source(kernels: _Kernels, source: ModuleType) -> _Kernels:
     """numba treats closure variables as constants, so these are direct calls."""
     sum_previous, plan_previous, stage_previous = kernels
     bit, get_weight, plan_reads, stage_entries = source.BIT, source.get_weight, source.plan_reads, source.stage_entries
+    number = SOURCES.index(source)
 
     def sum_weights(context: Context) -> float:
         return sum_previous(context) + get_weight(context)
 
     def plan_all(context: Context, request: RequestState) -> None:
         plan_previous(context, request)
-        if request.options.sources & bit:
+        if request.options.sources & bit and get_weight(context) > 0:
             plan_reads(context, request)
 
     def stage_all(context: Context, request: RequestState, unit: float) -> None:
         stage_previous(context, request, unit)
-        if request.options.sources & bit and get_weight(context) > 0:
-            start = context.accumulator.end
-            stage_entries(context, request, unit * get_weight(context))
-            label_entries(context.accumulator, start, bit)
+        entries = context.source_ranges[number]
+        entries.start, entries.share = context.accumulator.end, unit * get_weight(context)
+        if request.options.sources & bit and entries.share > 0:
+            stage_entries(context, request, entries.share)
+            label_entries(context.accumulator, entries.start, bit)
+        entries.end = context.accumulator.end
 
     return compile_inline(sum_weights), compile_inline(plan_all), compile_inline(stage_all)
 

@@ -1,21 +1,29 @@
-"""Fallback: the items with the highest decayed counts."""
+"""Fallback: the items with the highest decayed counts, mixed over the half-lives by `ranking.trending_shares`."""
+
+import numpy as np
 
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.vectors import LANE_COUNT, load_halves, replace_lanes, store_vector
 from coengage.retrieval.context import Context, RequestState
-from coengage.retrieval.live.counters import LEADER_COUNT, LOG_UNIT, encode_count
+from coengage.retrieval.live.counters import LEADER_COUNT, LOG_UNIT, SCALE_COUNT, encode_count, get_counter
 from coengage.retrieval.requests import FALLBACK
-from coengage.retrieval.scoring.accumulator import (
-    stage_weighted_keys,
-)
+from coengage.retrieval.scoring.accumulator import reset_accumulator, stage_weighted_keys, sum_entries
 from coengage.retrieval.scoring.filters import remove_blocked
-from coengage.retrieval.scoring.selection import SCORE_SHIFT, SOURCE_BIT_COUNT, select_results
+from coengage.retrieval.scoring.selection import (
+    SCORE_SHIFT,
+    SOURCE_BIT_COUNT,
+    TOTAL_SCORE,
+    get_result_position,
+    select_results,
+)
 
 BIT = FALLBACK
-MAX_ENTRIES = 200
+MAX_ENTRIES = 512
+_ENTRIES_PER_WEIGHT = 200  # A request reads this many, and as many again for each unit of `trending_weight`.
 # Lower counts are normalized as if they had this sum, that of about 256 clicks, so that a few users weigh little.
 MIN_TOTAL_COUNT = 180.0
-SCALE_LIMIT = 3  # Longer half-lives don't describe a trend.
+MIN_COUNT_OCTAVES = -1.0  # One recent click of an established user passes, and those of 20 new accounts don't.
+_TRAFFIC_SCALE = 2  # A log has traffic while its counts at this half-life reach MIN_TOTAL_COUNT.
 
 
 @compile_inline
@@ -31,37 +39,48 @@ def plan_reads(context: Context, request: RequestState) -> None:
 @compile_inline
 def stage_entries(context: Context, request: RequestState, share: float) -> None:
     trending = context.trending
-    stage_weighted_keys(context.accumulator, trending.keys[: trending.length], trending.weights, share)
+    length = int(min(trending.length, _ENTRIES_PER_WEIGHT * (1 + get_weight(context))))
+    stage_weighted_keys(context.accumulator, trending.keys[:length], trending.weights, share)
 
 
 @compile_helper
-def _select_leaders(context: Context, scale: int) -> float:
-    """Write the best items with a count of at least 1, with their counts as weights. Return the sum of those."""
-    accumulator, trending, counters = context.accumulator, context.trending, context.live.counters
-    value_of_one = encode_count(counters, scale, counters.clock.now_ms // 1000, 0.0)
+def _append_leaders(context: Context, scale: int) -> float:
+    """Append the best items of a half-life to `context.leaders`, with their counts as weights. Return their sum."""
+    accumulator, leaders, counters = context.accumulator, context.leaders, context.live.counters
+    min_value = encode_count(counters, scale, counters.clock.now_ms // 1000, MIN_COUNT_OCTAVES)
     for row in range(0, LEADER_COUNT, LANE_COUNT):
         keys, values = load_halves(counters.leaders, LEADER_COUNT * scale + row)
-        scores = replace_lanes((values - value_of_one) * (1 << SCORE_SHIFT), values <= value_of_one - 1, -1)
+        scores = replace_lanes((values - min_value) * (1 << SCORE_SHIFT), values <= min_value - 1, -1)
         store_vector(accumulator.keys, 1 + row, keys)
         store_vector(accumulator.scores, 1 + row, scores)
-    accumulator.scores[0], accumulator.end, threshold = -1, 1 + LEADER_COUNT, accumulator.threshold
+    accumulator.scores[0], accumulator.end = -1, 1 + LEADER_COUNT
     if context.live.items.totals.blocked_count != 0:
         remove_blocked(accumulator, context.live.items.blocked)
-    trending.length = select_results(accumulator, MAX_ENTRIES, trending.keys, accumulator.values)
-    accumulator.threshold, total = threshold, 0.0
-    for row in range(trending.length):
-        trending.weights[row] = 2 ** (((accumulator.values[row] >> SOURCE_BIT_COUNT) - 1) / LOG_UNIT)
-        total += trending.weights[row]
+    best_keys, min_users, total = context.trending.keys, context.ranking.trending_min_users, 0.0
+    for row in range(select_results(accumulator, MAX_ENTRIES, best_keys, accumulator.values)):
+        if min_users == 1 or get_counter(counters, best_keys[row]).user_count >= min_users:
+            count = np.exp2(((accumulator.values[row] >> SOURCE_BIT_COUNT) - 1) / LOG_UNIT + MIN_COUNT_OCTAVES)
+            leaders.keys[leaders.length], leaders.weights[leaders.length] = best_keys[row], count
+            leaders.length, total = leaders.length + 1, total + count
     return total
 
 
 @compile_helper
 def refresh_trending(context: Context) -> None:
-    """Use the shortest half-life whose best items reach MIN_TOTAL_COUNT."""
-    total = 0.0
-    for scale in range(SCALE_LIMIT):
-        total = _select_leaders(context, scale)
-        if total >= MIN_TOTAL_COUNT:
-            break
-    for row in range(context.trending.length):
-        context.trending.weights[row] /= max(total, MIN_TOTAL_COUNT)
+    accumulator, leaders, trending = context.accumulator, context.leaders, context.trending
+    leaders.length, threshold = 0, accumulator.threshold
+    for scale in range(SCALE_COUNT):
+        share, start = context.trending_shares[scale], leaders.length
+        total = _append_leaders(context, scale) if share > 0 or scale == _TRAFFIC_SCALE else 0.0
+        if scale == _TRAFFIC_SCALE:
+            context.has_traffic = total >= MIN_TOTAL_COUNT
+        leaders.length = leaders.length if share > 0 else start
+        for row in range(start, leaders.length):
+            leaders.weights[row] *= share / max(total, MIN_TOTAL_COUNT)
+    reset_accumulator(accumulator)
+    stage_weighted_keys(accumulator, leaders.keys[: leaders.length], leaders.weights, TOTAL_SCORE)
+    sum_entries(accumulator, accumulator.end)
+    trending.length = select_results(accumulator, MAX_ENTRIES, trending.keys, accumulator.values)
+    for rank in range(trending.length):
+        trending.weights[rank] = accumulator.scores[get_result_position(accumulator, rank)] / TOTAL_SCORE
+    accumulator.threshold = threshold

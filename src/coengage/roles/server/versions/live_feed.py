@@ -15,6 +15,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
+from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
 from coengage.retrieval.live.activity_log import ActivityFrame
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange
@@ -179,7 +180,9 @@ class LiveFeed:
     async def _apply_frame(self, frame: ActivityFrame, follows_failover: bool) -> None:
         if frame.keys or frame.has_dropped_events:
             apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), follows_failover)
-            await self._write(apply, is_inline=len(frame.keys) <= 4 * _MAX_INLINE_EVENTS and not follows_failover)
+            await self._write(
+                apply, is_inline=len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS and not follows_failover
+            )
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
         """Call `write` after all earlier ones, even if this is cancelled."""

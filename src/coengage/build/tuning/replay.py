@@ -1,0 +1,110 @@
+"""Tunes what only live traffic can show, on a replay of the log's last events. See journal/replay-tuning.md."""
+
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow.compute as pc
+
+from coengage.build.executor import Store
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.memory_source import MemoryEventSource
+from coengage.build.tuning.sample import MIN_VALIDATION_USERS, read_user_sample
+from coengage.build.tuning.source_weights import TARGET_COUNT, choose_live_parameters, label_items, score_labels
+from coengage.build.tuning.trials import THREADS_PER_TASK
+from coengage.config import Config
+from coengage.config.build import BuildConfig
+from coengage.config.fusion import FusionNetwork
+from coengage.config.ranking import RankingConfig
+from coengage.core.manifest import Manifest
+from coengage.events.replay_log import Indexes, ReplayLog, create_replay_log
+from coengage.events.schema import EventSource
+from coengage.model.fusion import FusionInputs, compute_logits, fit_network
+from coengage.retrieval.replay import Replay, Variant
+from coengage.retrieval.scoring.features import CANDIDATE_COUNT
+
+_REPLAYED_SHARE = 0.2
+_MAX_REPLAYED_EVENTS = 80_000
+_EVENTS_PER_QUERY = 10  # Keeps the replay of a small log short.
+_MAX_WEIGHT_QUERIES = 3000
+_MAX_NETWORK_QUERIES = 12_000
+_NEW_USER_SHARE = 0.1  # Of the network's queries, at most.
+_MIN_QUERY_COUNT = 500
+_TRAINING_SHARE = 0.75
+# In log recall. The network must earn the CPU time that it adds to every response.
+_MIN_NETWORK_GAIN = 0.005
+_FUSION_WEIGHTS = {"item_queue_weight", "cluster_weight", "pool_weight", "trending_weight", "popular_weight"}
+
+
+class ReplayInputs(NamedTuple):
+    source: EventSource
+    config: Config  # As the user wrote it.
+    ranking: RankingConfig  # With the build parameters that will be served.
+    build_graph: Callable[..., Manifest]  # Of build/pipeline.py, which imports this module.
+
+
+def _read_log(source: EventSource, config: Config) -> tuple[ReplayLog, float]:
+    events, share = read_user_sample(source)
+    events = events.filter(pc.field("event_type").isin(list(config.events.weights)))
+    times = pc.min_element_wise(events["timestamp"], events["acknowledged_at"])
+    return create_replay_log(events.drop_columns("timestamp").append_column("timestamp", times)), share
+
+
+def _build_version(inputs: ReplayInputs, log: ReplayLog, cut: int, directory: Path) -> Replay:
+    """Build the graph of the first `cut` events with the default encoder, so that a custom one runs only once."""
+    config, cut_time_ms = inputs.config, int(log.times[cut])
+    manifest = inputs.build_graph(
+        LocalExecutor(LocalStore(directory, "replay"), THREADS_PER_TASK),
+        MemoryEventSource(log.events[:cut], cut_time_ms),
+        Config(
+            build=BuildConfig(seed=config.build.seed, task_memory=config.build.task_memory),
+            events=config.events,
+            ranking=inputs.ranking.model_copy(update={"tune": False}),
+        ),
+        build_id="replay",
+        log_offset=0,
+        cut_time_ms=cut_time_ms,
+        shard_count=1,
+    )
+    return Replay(log, cut, manifest, directory, config.serving.pool_window)
+
+
+def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> FusionNetwork | None:
+    """Return a network for all queries, if one for the earlier queries beats the weighted sum on the later ones."""
+    variant = Variant(ranking.model_copy(update={"fusion": FusionNetwork()}))
+    [result] = replay.rank_queries(rows, [variant], CANDIDATE_COUNT, keep_fusion_inputs=True)
+    queries = list(result.fusion_inputs)
+    labels = label_items(result.items, replay.log.find_next_items(rows, TARGET_COUNT))[queries]
+    training_count = int(_TRAINING_SHARE * len(queries))
+    if np.count_nonzero(labels[:training_count].any(axis=1)) < _MIN_QUERY_COUNT:
+        return None
+    inputs = FusionInputs._make(map(np.stack, zip(*result.fusion_inputs.values(), strict=True)))
+    del result
+    network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
+    later_inputs, later_labels = inputs.select_queries(slice(training_count, None)), labels[training_count:]
+    order = np.argsort(-compute_logits(network, later_inputs), axis=1, kind="stable")
+    gain = score_labels(np.take_along_axis(later_labels, order, axis=1)) - score_labels(later_labels)
+    return fit_network(inputs, labels) if gain > _MIN_NETWORK_GAIN else None
+
+
+def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:
+    """Return `inputs.ranking` with the live parameters, or unchanged if the log's times allow no replay."""
+    ranking, configured_names = inputs.ranking, inputs.config.ranking.model_fields_set
+    log, sample_share = _read_log(inputs.source, inputs.config)
+    end = len(log.times)
+    cut = int(np.searchsorted(log.times, log.times[-min(int(_REPLAYED_SHARE * end), _MAX_REPLAYED_EVENTS)]))
+    rows = log.sample_queries(cut, end, min(end // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)
+    if len(rows) < _MIN_QUERY_COUNT or len(np.unique(log.users[rows])) < MIN_VALIDATION_USERS // 2:
+        return ranking
+    with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
+        replay = _build_version(inputs, log, cut, Path(directory))
+        values = choose_live_parameters(replay, rows, ranking)
+        ranking = ranking.model_copy(update={name: values[name] for name in values.keys() - configured_names})
+        if not ranking.learn_fusion or configured_names & {"fusion", *_FUSION_WEIGHTS}:
+            return ranking
+        query_count = min(end // _EVENTS_PER_QUERY, _MAX_NETWORK_QUERIES)
+        rows = log.sample_queries(cut, end, query_count, int(_NEW_USER_SHARE * query_count))
+        network = _fit_fusion(replay, rows, ranking)
+    return ranking.model_copy(update={"fusion": network and network.model_copy(update={"sample_share": sample_share})})

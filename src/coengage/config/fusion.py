@@ -1,0 +1,33 @@
+"""The stored form of the network that rescores a request's best candidates."""
+
+from typing import Annotated, Literal
+
+from pydantic import Field
+
+from coengage.config.base import Section
+
+FEATURE_COUNT = 14  # Per candidate. retrieval/scoring/features.py defines the features and the contexts.
+CONTEXT_COUNT = 4  # Per request.
+HIDDEN_COUNT = 16
+MAX_WEIGHT = 100.0
+
+_Weights = tuple[Annotated[float, Field(ge=-MAX_WEIGHT, le=MAX_WEIGHT)], ...]
+_CONTEXT_WEIGHT_COUNT = CONTEXT_COUNT * (FEATURE_COUNT + HIDDEN_COUNT)
+_HIDDEN_WEIGHT_COUNT = FEATURE_COUNT * HIDDEN_COUNT
+
+
+class FusionNetwork(Section):
+    """A linear model plus one hidden ReLU layer. Its output is added to the binary logarithm of the weighted sum."""
+
+    format_version: Literal[1] = 1
+    # Of the users in the replay that it was fitted on. Item counts are multiplied by it.
+    sample_share: float = Field(default=1.0, gt=0, le=1)
+    # By context: the linear weight of each feature, then the bias of each hidden unit.
+    context_weights: _Weights = Field(
+        default=(0.0,) * _CONTEXT_WEIGHT_COUNT, min_length=_CONTEXT_WEIGHT_COUNT, max_length=_CONTEXT_WEIGHT_COUNT
+    )
+    # By feature and hidden unit.
+    hidden_weights: _Weights = Field(
+        default=(0.0,) * _HIDDEN_WEIGHT_COUNT, min_length=_HIDDEN_WEIGHT_COUNT, max_length=_HIDDEN_WEIGHT_COUNT
+    )
+    output_weights: _Weights = Field(default=(0.0,) * HIDDEN_COUNT, min_length=HIDDEN_COUNT, max_length=HIDDEN_COUNT)

@@ -1,0 +1,43 @@
+"""Operations on vectors whose lanes hold the bits of float32 values."""
+
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+
+from coengage.jit.intrinsics import compile_inline, define_intrinsic
+from coengage.jit.vectors import LANE_COUNT, VECTOR, emit_broadcast, fill_lanes, order_vectors
+
+# The bits of a positive float32, less these, are its binary logarithm in units of 1 / OCTAVE. That logarithm is exact
+# for powers of two, and linear between them.
+ONE_BITS = 127 << 23
+OCTAVE = 1 << 23
+
+_INTEGERS, _FLOATS = (ir.VectorType(lane, LANE_COUNT) for lane in (ir.IntType(32), ir.FloatType()))
+
+
+def _emit_multiply_add(builder: Any, vector: Any, factor: Any, addends: Any) -> Any:
+    name, function_type = f"llvm.fmuladd.v{LANE_COUNT}f32", ir.FunctionType(_FLOATS, [_FLOATS] * 3)
+    operands = [builder.bitcast(vector, _FLOATS), emit_broadcast(builder, factor), builder.bitcast(addends, _FLOATS)]
+    result = builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), operands)
+    return builder.bitcast(result, _INTEGERS)
+
+
+# multiply_add(floats, factor, addends) takes a scalar `factor`.
+multiply_add = define_intrinsic(VECTOR(VECTOR, types.float32, VECTOR), _emit_multiply_add)
+fill_floats = define_intrinsic(
+    VECTOR(types.float32), lambda builder, value: builder.bitcast(emit_broadcast(builder, value), _INTEGERS)
+)
+convert_to_floats = define_intrinsic(
+    VECTOR(VECTOR), lambda builder, vector: builder.bitcast(builder.sitofp(vector, _FLOATS), _INTEGERS)
+)
+convert_to_integers = define_intrinsic(
+    VECTOR(VECTOR), lambda builder, vector: builder.fptosi(builder.bitcast(vector, _FLOATS), _INTEGERS)
+)
+
+
+@compile_inline
+def zero_negative_lanes(vector: Any) -> Any:
+    """The lanes may hold integers or floats."""
+    return order_vectors(vector, fill_lanes(0))[0]

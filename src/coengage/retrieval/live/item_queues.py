@@ -1,0 +1,75 @@
+"""Item queues: a sample of what users engaged with next to each item. See journal/item-queues.md.
+
+A user's hash selects the cell of an entry, and a cell keeps the entry with the highest time and owner. So a queue
+doesn't depend on the order in which the shards' activities arrive, and one user holds at most ROLE_COUNT of its cells.
+Items share the queues, and an entry's tag tells them apart.
+"""
+
+from coengage.index.encoded_ids import hash_id
+from coengage.jit.arrays import prefetch_element
+from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.types import Array, Struct
+from coengage.retrieval.live.items import LiveItems, get_new_id
+
+QUEUE_LENGTH = 128
+MAX_QUEUE_COUNT = 1 << 16
+# An entry's item followed the queue's item directly, followed it after one other, or preceded it directly.
+NEXT, AFTER_NEXT, PREVIOUS = range(3)
+ROLE_COUNT = 3
+MAX_QUEUE_LEVEL = 255  # An entry weighs the square of its level.
+_ROLE_FACTORS = 256, 208, 128  # Of the level, in 256ths.
+NEW_ITEM_FLAG = 1 << 39
+
+
+class ItemQueues(Struct):
+    queue_count: int  # A power of two.
+    words: Array[int]  # `tag << 40 | level << 32 | key`. An empty cell has level 0.
+    stamps: Array[int]  # Per word, for the writer: `Unix seconds << 31 | owner >> 1`.
+
+
+@compile_inline
+def get_queue_id(items: LiveItems, key: int) -> int:
+    """Return 40 bits that identify the item on every server, which the key of a new item does not."""
+    return key if key < items.known_count else _hash_new_item(items, key)
+
+
+@compile_helper
+def _hash_new_item(items: LiveItems, key: int) -> int:
+    return hash_id(get_new_id(items, key)) & (NEW_ITEM_FLAG - 1) | NEW_ITEM_FLAG
+
+
+@compile_inline
+def get_queue_tag(queue_id: int) -> int:
+    return queue_id // MAX_QUEUE_COUNT
+
+
+@compile_inline
+def get_queue_start(queues: ItemQueues, queue_id: int) -> int:
+    return QUEUE_LENGTH * (queue_id & (queues.queue_count - 1))
+
+
+@compile_inline
+def _get_cell(queues: ItemQueues, queue_id: int, owner: int, role: int) -> int:
+    return get_queue_start(queues, queue_id) + ((owner >> 8) + role) % QUEUE_LENGTH
+
+
+@compile_inline
+def prefetch_cell(queues: ItemQueues, queue_id: int, owner: int, role: int) -> None:
+    prefetch_element(queues.words, _get_cell(queues, queue_id, owner, role))
+    prefetch_element(queues.stamps, _get_cell(queues, queue_id, owner, role))
+
+
+@compile_inline
+def add_to_queue(queues: ItemQueues, queue_id: int, owner: int, role: int, key: int, level: int, time: int) -> None:
+    cell, stamp = _get_cell(queues, queue_id, owner, role), time << 31 | owner >> 1
+    if stamp >= queues.stamps[cell]:
+        level = (level * _ROLE_FACTORS[role] + 255) >> 8
+        queues.words[cell], queues.stamps[cell] = get_queue_tag(queue_id) << 40 | level << 32 | key, stamp
+
+
+@compile_inline
+def remove_from_queue(queues: ItemQueues, queue_id: int, owner: int) -> None:
+    for role in range(ROLE_COUNT):
+        cell = _get_cell(queues, queue_id, owner, role)
+        if queues.stamps[cell] & 0x7FFFFFFF == owner >> 1:
+            queues.words[cell], queues.stamps[cell] = 0, 0
