@@ -13,6 +13,7 @@ from benchmarks.request_load import sample_users
 from benchmarks.serving import EVENTS_PER_REQUEST
 from coengage.build.local_build import build_locally
 from coengage.config import Config, parse_config
+from coengage.config.ranking import RankingConfig
 from coengage.core.array_file import map_arrays
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
@@ -106,12 +107,14 @@ def measure_engine(local_engine, population, batch_sizes, seconds, route):
 @click.option("--string-ids", is_flag=True)
 @click.option("--route/--no-route", default=True, help="Whether a request arrives at its user's shard.")
 @click.option("--replicated-memory", help="The build's serving.replicated_memory.")
-def main(directory, nodes, shard_counts, batch_sizes, seconds, string_ids, route, replicated_memory):
+@click.option("--ranking", default="{}", help='JSON that replaces served [ranking] values, such as {"fusion": {}}.')
+def main(directory, nodes, shard_counts, batch_sizes, seconds, string_ids, route, replicated_memory, ranking):
     population = Population(nodes, string_ids=string_ids)
     manifest = load_graph(population, directory, parse_config({"serving": {"replicated_memory": replicated_memory}}))
     compile_kernels()
     for shard_count in shard_counts:
         local_engine = LocalEngine(regroup_files(manifest, directory, shard_count), directory)
+        local_engine.set_ranking(RankingConfig(**manifest.ranking.model_dump() | json.loads(ranking)))
         for engine in local_engine.engines:
             engine.shard.touch_pages()
         result = measure_engine(local_engine, population, batch_sizes, seconds, route)

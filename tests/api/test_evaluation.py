@@ -53,7 +53,7 @@ def test_metrics_match_reference(queries, cutoff):
 def test_replay_feeds_events_only_after_predicting_them(build_count):
     old_events = [(user, "old", time) for time, user in enumerate("abcd")]
     new_events = [("a", "new", 5000), ("b", "new", 5000), ("c", "new", 6000), ("visitor", "new", 7000)]
-    split = create_replay_split(create_log(old_events + new_events), 0.5, build_count, 100)
+    split = create_replay_split(create_log(3 * old_events + new_events), 0.5, build_count, 100)
     report = summarize_replay(split, replay_engine(split, Config(), METHOD_SOURCES)[0] | replay_baselines(split))
     assert (report.query_count, report.new_user_query_count, report.new_item_share) == (3, 1, 1)
     for name in "fused", "u2i2i", "fallback", "popularity", "decayed_popularity", "covisitation":

@@ -59,11 +59,12 @@ class ReplayReport(NamedTuple):
 def create_replay_split(events: pa.Table, train_share: float, build_count: int, max_query_count: int) -> ReplaySplit:
     """Cut the log after `train_share` of its events, and spread the builds over the rest. Equal times stay together."""
     log = create_replay_log(events)
-    cut_rows = np.linspace(len(events) * train_share, len(events), build_count, endpoint=False).astype(np.int64)
-    cuts = np.unique(log.count_earlier_events(cut_rows[cut_rows < len(events)])).tolist()
+    end = len(log.times)
+    cut_rows = np.linspace(end * train_share, end, build_count, endpoint=False).astype(np.int64)
+    cuts = np.unique(log.count_earlier_events(cut_rows[cut_rows < end])).tolist()
     if not cuts or cuts[0] == 0:
         raise InvalidInputError("a replay needs timestamps that separate the first events from the last")
-    rows = log.sample_queries(cuts[0], len(events), max_query_count, max_query_count // _KNOWN_USERS_PER_NEW_USER)
+    rows = log.sample_queries(cuts[0], end, max_query_count, max_query_count // _KNOWN_USERS_PER_NEW_USER)
     if log.is_new_user[rows].all():
         raise InvalidInputError("a replay needs a user who returns after the first events, and engages with a new item")
     return ReplaySplit(log, cuts, rows)
