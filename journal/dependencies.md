@@ -16,7 +16,7 @@ imported without being declared.
 
 The public port's TLS also opens the file of the `_ssl` module, to find the OpenSSL that it uses ([request-styles.md](request-styles.md)).
 
-These four are bounded below their next minor release. To raise a bound, run the tests and `python -m benchmarks.faults`.
+These four are bounded below their next minor release. To raise a bound, run the tests and `python -m tests.faults.campaign`.
 The cost is that an application which needs only the client also gets the bounds.
 
 With every direct dependency at its lowest allowed version (`uv pip compile --resolution lowest-direct`, Python 3.11), the 139

@@ -55,7 +55,7 @@ shard reads use callbacks because they are on the request path, and the client a
 
 ## Soak test
 
-`python -m benchmarks.soak --versions 150` at e34d926, with a version every 6 s: one run of 16 minutes on a shared
+`python -m tests.faults.soak --versions 150` at e34d926, with a version every 6 s: one run of 16 minutes on a shared
 machine. All 67,099 plain requests got 200. The figures are means over 30 versions, summed over a role's nodes.
 
 | | 1-30 | 31-60 | 61-90 | 91-120 | 121-150 |

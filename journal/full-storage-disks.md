@@ -5,7 +5,7 @@
 In the [full load run](full-load.md), an import without a controller filled the storage disks. After a controller started,
 merges failed for over 3 minutes. Our guess was that abandoned merge outputs held the space, because they were kept for 180 s.
 
-`python -m benchmarks.full_disk` reproduces it on three file systems of 3 GiB, with the default reserves. The guess was
+`python -m tests.faults.full_disk` reproduces it on three file systems of 3 GiB, with the default reserves. The guess was
 not the main cause: the failure appeared without any abandoned output, and ended with the first build.
 
 ## Causes and changes

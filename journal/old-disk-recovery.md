@@ -145,6 +145,6 @@ of 16. Against a silent member, 200 calls in 2 s opened 286 connections before, 
 
 ## etcd 3.5
 
-Debian's builds needed no change. tests/cluster, tests/log and 64 faults (`benchmarks.faults --seed 20`: 191,365 operations,
+Debian's builds needed no change. tests/cluster, tests/log and 64 faults (`tests.faults.campaign --seed 20`: 191,365 operations,
 no violation) passed on 3.5.30. The client, recovery, security, full disk, writer and fence tests passed on 3.5.16. We had
 no build of 3.6.

@@ -42,7 +42,7 @@ the size of the retry budget, because no cluster was overloaded. A pool probe re
 
 ## The checker fails when it should
 
-`tests/faults/test_faults.py` alters a recorded history, mostly in one response. `python -m benchmarks.fault_mutations`
+`tests/faults/test_faults.py` alters a recorded history, mostly in one response. `python -m tests.faults.mutations`
 breaks the product itself and runs one to four faults. On 1ed4acf and a1b0667:
 
 | Mutation | Violations of the expected check |
@@ -69,7 +69,7 @@ the window limited no cut whose time the client could bound. It now has four fau
 
 ## Runs
 
-`python -m benchmarks.faults` gives each of 3 storage nodes, 4 servers, 2 controllers and 3 workers (2 before run 7) its own network
+`python -m tests.faults.campaign` gives each of 3 storage nodes, 4 servers, 2 controllers and 3 workers (2 before run 7) its own network
 namespace, tmpfs and libfaketime clock (etcd itself keeps the real one). Every role gets SIGKILL, SIGSTOP, full and
 one-way partitions, empty, old, corrupt and full disks, and clock jumps of up to 10 h, for 1 to 18 s. There are also pairs
 of faults, losses of the etcd majority, a kill of all nodes, and the loss of every disk but the storage nodes'. 40% of the
@@ -124,7 +124,7 @@ took 6 s to reach all 14 machines, so a partition first isolated each storage no
 
 ## The full-load runs
 
-`python -m benchmarks.load_history record` sent about 90 requests a second beside the [full load](full-load.md), with default
+`python -m tests.faults.load_history record` sent about 90 requests a second beside the [full load](full-load.md), with default
 settings. `check` joins that history with the count, checksum and offset of each of the load's 444,369 recorded batches.
 
 | Promise | Result |
@@ -212,7 +212,7 @@ for one cluster alone.
 | New promise | Check |
 | --- | --- |
 | Damage to a running member's files changes no answer | The file faults of bug 12, under all checks |
-| A member restarts from its checkpoint and log after any crash | `benchmarks.storage_faults`. After each fault, all members must also have equal keys, values and revisions, with every acknowledged etcd write. |
+| A member restarts from its checkpoint and log after any crash | `tests.faults.storage_campaign`. After each fault, all members must also have equal keys, values and revisions, with every acknowledged etcd write. |
 | A damaged checkpoint is rewritten within 35 s | `damage_all_checkpoints`, then a power cut of all storage nodes |
 | A 0.3.0 cluster upgrades one node at a time, or with a full stop | `--upgrade`, after 150 s of load on 4f492df |
 | A rollback resumes the previous version's live state | `--rollbacks`: three after each build, under all checks |

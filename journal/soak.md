@@ -1,6 +1,6 @@
 # What grew across versions
 
-**Problem.** `python -m benchmarks.soak --versions 150` exited with 1 ([design-review.md](design-review.md)), and the causes
+**Problem.** `python -m tests.faults.soak --versions 150` exited with 1 ([design-review.md](design-review.md)), and the causes
 were guesses. We sampled one node of each role every minute: Python objects, growing containers, `mallinfo2` and threads.
 
 | Growth | Cause | Change |

@@ -77,7 +77,7 @@ agreed time needs no reads, but the 10% margin for clock rates leaves a gap of 7
 
 ## Resources across versions
 
-`python -m benchmarks.soak`: 50 versions in 10 minutes, about 800 events/s with new users and items, 33,479 plain HTTP
+`python -m tests.faults.soak`: 50 versions in 10 minutes, about 800 events/s with new users and items, 33,479 plain HTTP
 responses and no refusal. Means over each 10 versions, summed over a role's processes:
 
 | | 1-10 | 11-20 | 21-30 | 31-40 | 41-50 |

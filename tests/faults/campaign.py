@@ -1,4 +1,4 @@
-"""Checks the guarantees under faults: `python -m benchmarks.faults --help`."""
+"""Checks the guarantees under faults: `python -m tests.faults.campaign --help`."""
 
 import asyncio
 import itertools
@@ -14,7 +14,14 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.host_faults import (
+from coengage.config import parse_config
+from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
+from tests.faults.checker import READ_KINDS, check_history, get_statuses
+from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, start_server_alone
+from tests.faults.dataset import CONFIGS
+from tests.faults.deployment import Deployment
+from tests.faults.history import read_history, select_successes
+from tests.faults.host_faults import (
     HOST_FAULTS,
     fill_disk,
     get_host,
@@ -23,13 +30,6 @@ from benchmarks.host_faults import (
     start_with_clock_ahead,
     start_with_clock_behind,
 )
-from coengage.config import parse_config
-from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
-from tests.faults.checker import READ_KINDS, check_history, get_statuses
-from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, start_server_alone
-from tests.faults.dataset import CONFIGS
-from tests.faults.deployment import Deployment
-from tests.faults.history import read_history, select_successes
 from tests.faults.process_faults import (
     PROCESS_FAULTS,
     delete_open_files,

@@ -17,9 +17,9 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.faults import report_verdicts
 from coengage.config import parse_config
 from tests.faults import checker
+from tests.faults.campaign import report_verdicts
 from tests.faults.history import Operation, read_history
 from tests.faults.recorder import read_time
 from tests.faults.workload import Workload, record_workload

@@ -11,11 +11,11 @@ from typing import NamedTuple
 import click
 import uvloop
 
-from benchmarks.faults import create_isolated_deployment
-from benchmarks.host_faults import partition_from_storage, start_with_clock_ahead
+from tests.faults.campaign import create_isolated_deployment
 from tests.faults.checker import check_history
 from tests.faults.cluster_faults import restart_from_old_majority, start_server_alone
 from tests.faults.history import read_history
+from tests.faults.host_faults import partition_from_storage, start_with_clock_ahead
 from tests.faults.scenario import Step, run_scenario
 from tests.faults.workload import BusyWorkload, Workload
 

@@ -19,7 +19,11 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks.disk_faults import (
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import EtcdClient, Put
+from tests.faults.campaign import NODE_COUNTS, create_isolated_deployment, report_history
+from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, restart_from_old_majority
+from tests.faults.disk_faults import (
     DISK_FAULTS,
     REPLICATED_DISK_FAULTS,
     crash_in_window,
@@ -27,10 +31,6 @@ from benchmarks.disk_faults import (
     cut_cluster_power,
     window_counts,
 )
-from benchmarks.faults import NODE_COUNTS, create_isolated_deployment, report_history
-from coengage.core.errors import UnavailableError
-from coengage.etcd.client import EtcdClient, Put
-from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, restart_from_old_majority
 from tests.faults.process_faults import overwrite_open_files, restore_old_disk
 from tests.faults.scenario import RECOVERY_TIMEOUT, Step, run_scenario, wait_for_members
 from tests.faults.workload import Workload
