@@ -16,8 +16,8 @@ import uvloop
 
 from coengage.config import parse_config
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
-from tests.faults.checker import READ_KINDS, check_history, get_statuses
-from tests.faults.cluster_faults import STORAGE_GROUP_FAULTS, start_server_alone
+from tests.faults.checker import READ_KINDS, check_history, count_overlaps, get_statuses
+from tests.faults.cluster_faults import SERVER_GROUP_FAULTS, STORAGE_GROUP_FAULTS
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
 from tests.faults.history import read_history, select_successes
@@ -30,6 +30,7 @@ from tests.faults.host_faults import (
     start_with_clock_ahead,
     start_with_clock_behind,
 )
+from tests.faults.overlap import inject_overlapping
 from tests.faults.process_faults import (
     PROCESS_FAULTS,
     delete_open_files,
@@ -39,7 +40,7 @@ from tests.faults.process_faults import (
     pause_node,
     truncate_open_files,
 )
-from tests.faults.scenario import Step, run_scenario
+from tests.faults.scenario import Step, inject_sequentially, run_scenario
 from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, record_workload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
@@ -81,7 +82,7 @@ def generate_steps(deployment, generator):
         groups.append([(kill_node, node) for node in deployment.nodes])
         groups.append([(erase_disk, node) for node in deployment.nodes if node.role != "storage"])
         groups += [[(fault, choose_node("storage"))] for fault in STORAGE_GROUP_FAULTS]
-        groups.append([(start_server_alone, choose_node("server"))])
+        groups += [[(fault, choose_node("server"))] for fault in SERVER_GROUP_FAULTS]
         for faults in generator.sample(groups, len(groups)):
             durations = STORAGE_DURATIONS if all(node.role == "storage" for _, node in faults) else DURATIONS
             yield Step(faults, generator.choice(durations), during_switch=generator.random() < 0.4)
@@ -91,8 +92,8 @@ def compute_ingest_gaps(history):
     """Return the longest time between the library's acknowledgements, for each type of single fault and role."""
     times = [write.end for write in select_successes(history, "batch") if write.client == "library"]
     gaps = {}
-    for fault in select_successes(history, "fault"):
-        if "," not in fault.key:
+    for fault in (faults := select_successes(history, "fault")):
+        if "," not in fault.key and not count_overlaps(fault, faults):
             name = fault.key.rpartition("-")[0]
             overlapping = [
                 end - start for start, end in itertools.pairwise(times) if fault.start < (start + end) / 2 < fault.end
@@ -149,6 +150,7 @@ def report_history(history_path):
         history,
         check_history(history),
         faults=len(faults),
+        overlapping_faults=sum(count_overlaps(fault, faults) > 0 for fault in faults),
         faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
         busy_share=compute_busy_share(history),
         ingest_gap_seconds=compute_ingest_gaps(history),
@@ -173,12 +175,15 @@ async def run_until_eof(workload):
 @click.option("--config", "config_name", type=click.Choice(list(CONFIGS)), default="flag", show_default=True)
 @click.option("--busy", "is_busy", is_flag=True, help="Add 2,400 requests/s per server.")
 @click.option("--rollbacks", "has_rollbacks", is_flag=True, help="Roll back three times after each build.")
+@click.option("--overlap", "has_overlap", is_flag=True, help="Start each fault while earlier ones last.")
 @click.option("--seed", default=0)
 @click.option(
     "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
 )
 @click.option("--api-key", envvar="COENGAGE_API_KEY", help="The admin key for --urls.")
-def main(output_directory, fault_count, fault_pattern, config_name, is_busy, has_rollbacks, seed, urls, api_key):
+def main(
+    output_directory, fault_count, fault_pattern, config_name, is_busy, has_rollbacks, has_overlap, seed, urls, api_key
+):
     """Record clients while a local cluster fails, and check their history. This needs root (see host_faults.py)."""
     output_directory.mkdir(parents=True, exist_ok=True)
     click.echo(f"The history and node logs are in {output_directory}", err=True)
@@ -195,7 +200,8 @@ def main(output_directory, fault_count, fault_pattern, config_name, is_busy, has
         steps = itertools.islice(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
         )
-        uvloop.run(run_scenario(deployment, steps, history_path, seed, create_workload))
+        inject_steps = inject_overlapping if has_overlap else inject_sequentially
+        uvloop.run(run_scenario(deployment, steps, history_path, seed, create_workload, inject_steps))
         click.echo(json.dumps({"restarts": Counter(deployment.restarted_names)}))
     report_history(history_path)
 

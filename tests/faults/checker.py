@@ -12,10 +12,11 @@ from typing import NamedTuple
 from tests.faults import dataset
 from tests.faults.history import group_by_key, select_successes
 
-_RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "hideable", "deleted_user")
-READ_KINDS = (*_RECOMMENDATION_KINDS, "similar", "imported_similar", "batch_neighbors")
+_RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "visitor_pool", "active_cluster")
+_DIRECTIVE_READ_KINDS = ("hideable", "hideable_seed", "deleted_user", "deletion_peer")
+READ_KINDS = (*_RECOMMENDATION_KINDS, *_DIRECTIVE_READ_KINDS, "similar", "imported_similar", "batch_neighbors")
 _EVENT_KINDS = ("import", "load", "base", "batch", "live", "delete")
-WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide")
+WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide", "repeat")
 GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
 _FRESHNESS_DEADLINE = 4 * 3600
@@ -86,7 +87,7 @@ def _compute_effect(attempt):
 @functools.cache
 def _compute_dataset_effect(kind, key):
     if kind == "delete":
-        events = dataset.generate_batch_events(key, user_count=1)
+        events = dataset.generate_deletable_events(key)
         return -len(events), -dataset.compute_checksum(events)
     generators = {"batch": dataset.generate_batch_events, "live": dataset.generate_live_events}
     events = dataset.generate_base_events() if kind == "base" else generators[kind](key)
@@ -254,15 +255,33 @@ def check_monotonic_versions(history):
 
 
 def _must_reflect(read, write):
-    return read.start > write.end + dataset.POOL_MAX_LAG and not read.result["pool_degraded"]
+    return read.start > write.end + dataset.POOL_MAX_LAG and not read.result.get("pool_degraded")
 
 
-def check_pool(history):
+def _check_pool_reads(history, reads):
     writes = group_by_key(history, "live")
-    for read in select_successes(history, "pool"):
+    for read in reads:
         attempts = writes[read.key]
         if _must_reflect(read, attempts[-1]) and read.end < attempts[-1].start + _ACTIVE_SECONDS:
             yield read, read.result["has_item"]
+
+
+def check_pool(history):
+    return _check_pool_reads(history, select_successes(history, "pool"))
+
+
+def check_broadcast(history):
+    """On every server, a visitor of an active user's cluster gets that user's item."""
+    writes = group_by_key(history, "live")
+    clusters = {
+        (read.key, read.result["version"], read.result["cluster"])
+        for read in select_successes(history, "active_cluster")
+        if _must_reflect(read, writes[read.key][-1])
+    }
+    reads = select_successes(history, "visitor_pool")
+    return _check_pool_reads(
+        history, [read for read in reads if (read.key, read.result["version"], read.result["cluster"]) in clusters]
+    )
 
 
 def compute_min_ages(history, reads):
@@ -295,7 +314,7 @@ def _find_directive_in_force(directives, read):
 
 def check_hidden_items(history):
     directives, versions_without_base = group_by_key(history, "hide", "unhide"), _find_versions_without_base(history)
-    for read in select_successes(history, "hideable", "candidates"):
+    for read in select_successes(history, *READ_KINDS):
         present_items = set(read.result["hideable"])
         # Only the "hideable" request lists every item that is not hidden.
         for item in directives.keys() if read.kind == "hideable" else directives.keys() & present_items:
@@ -309,6 +328,38 @@ def check_deleted_users(history):
     for read in select_successes(history, "deleted_user"):
         if _must_reflect(read, deletions[read.key][-1]):
             yield read, read.result["count"] == 0
+
+
+def check_deleted_ids(history):
+    """No response names a deleted user, or the item that only that user engaged with."""
+    deletions = {deletion.key: deletion for deletion in select_successes(history, "delete")}
+    for read in select_successes(history, *READ_KINDS, "example_user"):
+        if read.result["deletable"] or read.kind == "deletion_peer":
+            batches = deletions.keys() & read.result["deletable"]
+            yield read, not any(_must_reflect(read, deletions[batch]) for batch in batches)
+
+
+def check_shard_isolation(history):
+    """With all lists replicated and one shard down as the only fault, the other shards' users get answers."""
+    if _get_setting(history, "replicated_memory") is not None:
+        return
+    faults = select_successes(history, "fault")
+    for fault in faults:
+        if "lost_slots" not in fault.result or count_overlaps(fault, faults):
+            continue
+        start_time, lost_slots = fault.result["injected_at"], range(*fault.result["lost_slots"])
+        for read in history:
+            is_answered = read.client == "plain" and read.status and "stale_after" not in read.error
+            is_during_fault = start_time < read.start and read.end < start_time + fault.result["duration"]
+            if read.kind in ("u2i2i", "candidates") and is_answered and is_during_fault:
+                if dataset.hash_text(f"user-{read.key}-0") >> 56 not in lost_slots:
+                    yield read, read.status == 200
+                elif read.result:  # The remaining servers have taken the shard over.
+                    yield read, read.result["version"] > fault.result["version"]
+
+
+def count_overlaps(fault, faults):
+    return sum(other is not fault and other.start < fault.end and fault.start < other.end for other in faults)
 
 
 def check_refusals(history):
@@ -350,8 +401,8 @@ def check_library_retries(history):
 CHECKS = (
     *(check_saved_events, check_offsets, check_publication),
     *(check_single_version, check_version_tags, check_full_responses, check_monotonic_versions),
-    *(check_pool, check_staleness, check_hidden_items, check_deleted_users, check_refusals),
-    *(check_readiness, check_library_retries),
+    *(check_pool, check_broadcast, check_staleness, check_hidden_items, check_deleted_users, check_deleted_ids),
+    *(check_shard_isolation, check_refusals, check_readiness, check_library_retries),
 )
 
 

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 
+import aiohttp
+
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from tests.faults.process_faults import erase_disk, kill_node, pause_node, restore_snapshot, save_snapshot
-from tests.faults.scenario import RECOVERY_TIMEOUT, wait_for_members, wait_for_status
+from tests.faults.scenario import RECOVERY_TIMEOUT, read_json, wait_for_members, wait_for_replicated_log
+from tests.faults.workload import create_session
 from tests.support.cluster import run_cli
 
 _LAG_SECONDS = 6
@@ -70,15 +73,10 @@ async def recover_without_node(node, generator):
 @contextlib.asynccontextmanager
 async def replace_disks_in_turn(node, generator):
     """Erase each storage disk as soon as the status shows the condition of docs/operations.md for the previous one."""
-
-    def is_log_replicated(status):
-        states = {peer["state"] for peer in status["nodes"] if peer["role"] == "storage"}
-        return states == {"up"} and status["log"] and set(status["log"]["missing_segment_counts"].values()) == {0}
-
     for peer in (node, *_get_other_storage_nodes(node)):
         async with erase_disk(peer, generator):
             pass
-        await wait_for_status(node.deployment, node.deployment.endpoints[:1], is_log_replicated)
+        await wait_for_replicated_log(node.deployment)
     yield
 
 
@@ -94,3 +92,29 @@ async def start_server_alone(node, generator):
                     await restarts.enter_async_context(kill_node(peer, generator))
         await asyncio.sleep(_START_SECONDS)
         yield
+
+
+async def _read_slots(deployment):
+    """Return the current version, and each server's range of slots in that version."""
+    async with asyncio.timeout(RECOVERY_TIMEOUT), create_session(deployment.api_key) as session:
+        status_url = f"{deployment.endpoints[0]}/v1/status"
+        while True:
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                version = (await read_json(session, status_url))["version"]
+                slots = [(await read_json(session, f"{url}/readyz"))["slots"] for url in deployment.endpoints]
+                if (await read_json(session, status_url))["version"] == version:
+                    return version, dict(zip(deployment.get_nodes("server"), slots, strict=True))
+            await asyncio.sleep(0.1)
+
+
+@contextlib.asynccontextmanager
+async def kill_shard(node, generator):
+    version, slots = await _read_slots(node.deployment)
+    async with contextlib.AsyncExitStack() as restarts:
+        for peer in slots:
+            if slots[peer] == slots[node]:
+                await restarts.enter_async_context(kill_node(peer, generator))
+        yield {"version": version, "lost_slots": slots[node]}
+
+
+SERVER_GROUP_FAULTS = (start_server_alone, kill_shard)

@@ -21,6 +21,9 @@ _BASE_CONFIG = {"ranking": {"tune": False, "cluster_weight": 1e-6}, "serving": {
 CONFIGS = {
     "flag": _BASE_CONFIG,
     "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},
+    "sharded": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"replicated_memory": 0}},
+    # As the graph grows, all lists are replicated, then some, and at last not even the item IDs.
+    "partial": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"replicated_memory": "300kB"}},
     "retention": {
         **_BASE_CONFIG,
         "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s", "processes": 2},
@@ -67,9 +70,33 @@ def get_batch_user(batch, index=0):
     return f"user-{batch % GROUP_COUNT}-batch-{batch}-{index}"
 
 
-def generate_batch_events(batch, user_count=3):
+def _generate_group_events(batch, user_indexes):
     item_ids = [*_sample_base_items(batch % GROUP_COUNT, 2, batch), get_batch_item(batch)]
-    return _create_events([get_batch_user(batch, index) for index in range(user_count)], item_ids, batch)
+    return _create_events([get_batch_user(batch, index) for index in user_indexes], item_ids, batch)
+
+
+def get_deletable_users(batch):
+    """The second user is outside the groups. It has one item of its own, and shares two with `get_peer_user`."""
+    return [get_batch_user(batch), f"deletable-user-{batch}"]
+
+
+def get_peer_user(batch):
+    return f"peer-{batch}"
+
+
+def get_shared_items(batch):
+    return [f"shared-{batch}-{index}" for index in range(2)]
+
+
+def generate_deletable_events(batch):
+    """Return the events of `get_deletable_users`. No other user engages with the last event's item."""
+    item_ids = [*get_shared_items(batch), f"deletable-item-{batch}"]
+    return _generate_group_events(batch, [0]) + _create_events(get_deletable_users(batch)[1:], item_ids, batch)
+
+
+def generate_batch_events(batch):
+    peer_events = _create_events([get_peer_user(batch)], get_shared_items(batch), batch)
+    return generate_deletable_events(batch) + _generate_group_events(batch, [1, 2]) + peer_events
 
 
 def get_active_user(index):
@@ -81,9 +108,13 @@ def get_live_item(index):
     return f"item-{index // 2 % GROUP_COUNT}-live-{index}"
 
 
+def get_known_item(index):
+    return _sample_base_items(index // 2 % GROUP_COUNT, 1, index)[0]
+
+
 def generate_live_events(index):
     """Half of the new users engage with a known item first, from which their code can be inferred."""
-    known_items = _sample_base_items(index // 2 % GROUP_COUNT, int(index % 4 == 1), index)
+    known_items = [get_known_item(index)] if index % 4 == 1 else []
     return _create_events([get_active_user(index)], [*known_items, get_live_item(index)], 100 + index)
 
 

@@ -15,6 +15,7 @@ class Operation(msgspec.Struct, omit_defaults=True):
     start: float
     end: float = 0.0
     endpoint: str = ""
+    route: str = ""
     status: int = 0  # 0 if there was no response.
     result: dict[str, Any] | None = None  # None if the attempt failed. A failed write may still take effect.
     error: str = ""

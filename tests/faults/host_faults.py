@@ -3,15 +3,21 @@
 import asyncio
 import contextlib
 import ctypes
+import os
 import shutil
+import struct
 import subprocess
+import time
 from pathlib import Path
+
+from tests.faults.process_faults import pause_node
 
 _CLIENT_ADDRESS = "10.0.1.1"
 _NODE_SUBNET = "10.0.0.0/24"
 _DISK_BYTES = 4 << 30
 _CLOCK_OFFSETS = (90, 3600, 10 * 3600)
 _START_SECONDS = 15  # Long enough for a restarted node to rejoin, and to take part in a version switch.
+_SECONDS = struct.Struct("d")
 _CLONE_NEWNS, _CLONE_NEWNET = 0x20000, 0x40000000
 # libfaketime 0.9.10 shifts absolute monotonic deadlines, which breaks `time.sleep`. This bypasses its wrapper.
 _SLEEP_SOURCE = """
@@ -42,6 +48,7 @@ def isolate_nodes(nodes):
     commands = ["link set lo up", "link add hub up type bridge", f"address add {_CLIENT_ADDRESS}/16 dev hub"]
     _run_command("ip -batch -", stdin="\n".join(commands))
     (faketime_path,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    python_path = os.pathsep.join(filter(None, [str(Path(__file__).parent / "suspend"), os.getenv("PYTHONPATH")]))
     for node in nodes:
         _run_command(f"ip netns add {node.name}")
         _run_command(f"ip link add {node.name} up master hub type veth peer name eth0 netns {node.name}")
@@ -50,10 +57,12 @@ def isolate_nodes(nodes):
         node.data_directory.mkdir(parents=True)
         _run_command(f"mount -t tmpfs -o size={_DISK_BYTES} tmpfs", node.data_directory)
         _set_clock_offset(node, 0)
+        _get_suspend_path(node).write_bytes(_SECONDS.pack(0))
         node.command[:0] = [
             *("nsenter", f"--net=/run/netns/{node.name}", "env", f"LD_PRELOAD=/run/sleep.so:{faketime_path}"),
             *(f"FAKETIME_TIMESTAMP_FILE=/run/{node.name}.clock", "FAKETIME_CACHE_DURATION=1", "NO_FAKE_STAT=1"),
             *("FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_DISABLE_SHM=1"),
+            *(f"PYTHONPATH={python_path}", f"SUSPENDED_SECONDS_FILE={_get_suspend_path(node)}"),
         ]
 
 
@@ -134,13 +143,21 @@ def start_with_clock_behind(node, generator):
     return _start_with_clock_offset(node, -generator.choice(_CLOCK_OFFSETS))
 
 
-HOST_FAULTS = (
-    partition_node,
-    partition_from_storage,
-    drop_one_way_packets,
-    drop_one_way_connections,
-    fill_disk,
-    shift_clock,
-    start_with_clock_ahead,
-    start_with_clock_behind,
-)
+def _get_suspend_path(node):
+    return Path(f"/run/{node.name}.suspended")
+
+
+@contextlib.asynccontextmanager
+async def suspend_node(node, generator):
+    """Pause the node and its `time.monotonic`. The timers of uvloop and etcd still count the pause."""
+    async with pause_node(node, generator):
+        await asyncio.sleep(0.5)  # SIGSTOP is asynchronous.
+        start_time = time.monotonic()
+        yield
+        with _get_suspend_path(node).open("r+b") as file:
+            (seconds,) = _SECONDS.unpack(file.read())
+            os.pwrite(file.fileno(), _SECONDS.pack(seconds + time.monotonic() - start_time), 0)
+
+
+NETWORK_FAULTS = (partition_node, partition_from_storage, drop_one_way_packets, drop_one_way_connections)
+HOST_FAULTS = (*NETWORK_FAULTS, fill_disk, shift_clock, start_with_clock_ahead, start_with_clock_behind, suspend_node)

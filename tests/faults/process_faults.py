@@ -35,14 +35,16 @@ def _choose_process(node, generator):
 
 @contextlib.asynccontextmanager
 async def kill_one_process(node, generator):
-    _choose_process(node, generator).kill()
+    with contextlib.suppress(psutil.NoSuchProcess):
+        _choose_process(node, generator).kill()
     yield
 
 
 @contextlib.asynccontextmanager
 async def pause_one_process(node, generator):
     process = _choose_process(node, generator)
-    process.suspend()
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.suspend()
     yield
     with contextlib.suppress(psutil.NoSuchProcess):  # Its node may have replaced it.
         process.resume()

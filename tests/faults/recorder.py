@@ -56,6 +56,7 @@ class Recorder:
     async def send_request(self, kind, key, endpoint, path, summarize=dict, timeout=REQUEST_TIMEOUT, **options):
         operation = Operation(kind, key, "plain", read_time(), endpoint=endpoint)
         method, options["timeout"] = "POST" if "json" in options else "GET", aiohttp.ClientTimeout(timeout)
+        operation.route = f"{method} {path}"
         try:
             async with self._session.request(method, endpoint + path, **options) as response:
                 body = await response.read()

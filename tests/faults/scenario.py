@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from tests.faults.recorder import REQUEST_TIMEOUT, read_time
 from tests.faults.workload import BUILD_TIMEOUT, Workload, create_session, record_workload
 
 RECOVERY_TIMEOUT = 180
+_STATUS_TIMEOUT = 5
 
 
 class Step(NamedTuple):
@@ -26,7 +28,7 @@ class Step(NamedTuple):
         return ", ".join(f"{fault.__name__} {node.name}" for fault, node in self.faults)
 
 
-async def _wait_for_switch(deployment):
+async def wait_for_switch(deployment):
     async with asyncio.timeout(RECOVERY_TIMEOUT), EtcdClient(deployment.nodes[0].config) as etcd:
         reader = SnapshotReader(etcd, REQUEST_TIMEOUT)
         while not reader.snapshot.publication.switching:
@@ -35,29 +37,38 @@ async def _wait_for_switch(deployment):
                 await reader.read_snapshot()
 
 
-def _is_healthy(status, node_count):
-    return (
-        [node["state"] for node in status["nodes"]] == ["up"] * node_count
-        and not status["pool_degraded"]
-        and status["leader"]
-        and status["log"]
-        and set(status["log"]["missing_segment_counts"].values()) == {0}
-    )
+def _is_log_replicated(status):
+    states = {node["state"] for node in status["nodes"] if node["role"] == "storage"}
+    return states == {"up"} and status["log"] and set(status["log"]["missing_segment_counts"].values()) == {0}
 
 
-async def wait_for_status(deployment, endpoints, predicate):
+async def _wait_for_status(deployment, endpoints, predicate):
+    """Wait until the status from any of `endpoints` satisfies `predicate`."""
     async with asyncio.timeout(RECOVERY_TIMEOUT), create_session(deployment.api_key) as session:
-        for endpoint in endpoints:
-            while True:
-                with contextlib.suppress(aiohttp.ClientError):
-                    async with session.get(f"{endpoint}/v1/status", raise_for_status=True) as response:
-                        if predicate(await response.json()):
-                            break
-                await asyncio.sleep(0.25)
+        for endpoint in itertools.cycle(endpoints):
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                if predicate(await read_json(session, f"{endpoint}/v1/status")):
+                    return
+            await asyncio.sleep(0.1)
+
+
+async def read_json(session, url):
+    async with session.get(url, raise_for_status=True, timeout=aiohttp.ClientTimeout(_STATUS_TIMEOUT)) as response:
+        return await response.json()
+
+
+async def wait_for_replicated_log(deployment):
+    """Wait for the condition under which docs/operations.md permits the replacement of the next storage disk."""
+    await _wait_for_status(deployment, deployment.endpoints, _is_log_replicated)
 
 
 async def wait_for_recovery(deployment):
-    await wait_for_status(deployment, deployment.endpoints, lambda status: _is_healthy(status, len(deployment.nodes)))
+    def is_healthy(status):
+        are_nodes_up = [node["state"] for node in status["nodes"]] == ["up"] * len(deployment.nodes)
+        return are_nodes_up and not status["pool_degraded"] and status["leader"] and _is_log_replicated(status)
+
+    for endpoint in deployment.endpoints:
+        await _wait_for_status(deployment, [endpoint], is_healthy)
     await asyncio.wait_for(wait_for_members(deployment.get_nodes("storage")), RECOVERY_TIMEOUT)
 
 
@@ -70,24 +81,36 @@ async def wait_for_members(nodes):
                     break
 
 
-async def run_scenario(deployment, steps, history_path, seed, create_workload=Workload):
-    """Record the workload, and each step as a "fault" operation that lasts until the cluster has recovered."""
-    generator, config = random.Random(seed), deployment.nodes[0].config
+@contextlib.asynccontextmanager
+async def inject_step(step, recorder, generator):
+    """Run `step`, and record it as a "fault" operation that lasts until the exit. A fault may yield result fields."""
+    result = {"duration": step.duration, "during_switch": step.during_switch}
+    operation = Operation("fault", step.describe_faults(), "", read_time())
+    try:
+        async with contextlib.AsyncExitStack() as stack:
+            for fault, node in step.faults:
+                result |= await stack.enter_async_context(fault(node, generator)) or {}
+            operation.result = result | {"injected_at": read_time()}
+            await asyncio.sleep(step.duration)
+        yield
+    finally:
+        recorder.append_operation(operation)
+
+
+async def inject_sequentially(deployment, steps, recorder, generator):
+    for step in steps:
+        if step.during_switch:
+            await wait_for_switch(deployment)
+        async with inject_step(step, recorder, generator):
+            await wait_for_recovery(deployment)
+
+
+async def run_scenario(
+    deployment, steps, history_path, seed, create_workload=Workload, inject_steps=inject_sequentially
+):
+    config = deployment.nodes[0].config
     workload = record_workload(deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload)
     async with asyncio.timeout(BUILD_TIMEOUT) as start_timeout, deployment.run_nodes(), workload as recorder:
         start_timeout.reschedule(None)
         await wait_for_recovery(deployment)
-        for step in steps:
-            if step.during_switch:
-                await _wait_for_switch(deployment)
-            result = {"duration": step.duration, "during_switch": step.during_switch}
-            operation = Operation("fault", step.describe_faults(), "", read_time(), result=result)
-            try:
-                async with contextlib.AsyncExitStack() as stack:
-                    for fault, node in step.faults:
-                        await stack.enter_async_context(fault(node, generator))
-                    result["injected_at"] = read_time()
-                    await asyncio.sleep(step.duration)
-                await wait_for_recovery(deployment)
-            finally:
-                recorder.append_operation(operation)
+        await inject_steps(deployment, steps, recorder, random.Random(seed))

@@ -6,7 +6,6 @@ import functools
 import gzip
 import itertools
 import random
-import zlib
 
 import aiohttp
 
@@ -15,26 +14,12 @@ from tests.faults import dataset
 from tests.faults.checker import GRAPH_FIELDS
 from tests.faults.history import Operation
 from tests.faults.recorder import Recorder, read_time
+from tests.faults.routes import RECOMMENDATIONS, create_get, create_post, list_u2i2i_reads, summarize_response
 
 BUILD_TIMEOUT = 600  # The first build compiles kernels.
 _RETRY_DELAY = 0.1
 _HEDGE_DELAY = 0.4
 _MAX_RECORDER_LAG = 0.1
-_RECOMMENDATIONS = "/v1/recommendations"
-
-
-def summarize_response(body, expected_item=None):
-    items = body["items"]
-    summary = {name: body[name] for name in ("version", "stale", "pool_degraded") if name in body}
-    if expected_item:
-        score = dict(zip(items, body["scores"], strict=True)).get(expected_item, -1)
-        return summary | {"has_item": score > dataset.MIN_POOL_SCORE, "score": score, "count": len(items)}
-    return summary | {
-        "count": len(set(items)),
-        "digest": zlib.crc32(" ".join(items).encode()),
-        "groups": sorted({int(item.split("-")[1]) if item.startswith("item-") else -1 for item in items}),
-        "hideable": [int(item.split("-")[1]) for item in items if item.startswith("hideable-")],
-    }
 
 
 class Workload:
@@ -62,7 +47,8 @@ class Workload:
             await self._build_version()
             await self._write_library_batch(0)  # The first call imports PyArrow, which blocks the event loop.
             rates = {self._read_library: 50, self._read_graph: 60, self._read_recent_batch: 20}
-            rates |= {self._read_pool: 20, self._read_hideable_items: 10, self._read_deleted_user: 10}
+            rates |= {self._read_pool: 20, self._read_hideable_items: 15, self._read_deleted_user: 20}
+            rates |= {self._read_pool_as_visitor: 4}
             loops += [readers.create_task(self._repeat_request(readers, *entry)) for entry in rates.items()]
             intervals = {self._write_library_batch: 0.1, self._write_plain_batch: 0.1, self._write_live_events: 0.8}
             intervals |= {self._toggle_item: 1, self._delete_user: 2, self._change_version: 0}
@@ -138,10 +124,12 @@ class Workload:
         """Prefer a batch with an abandoned attempt, which must not restore the user."""
         if batches := self._retried_batches or self._deletable_batches:
             batches.remove(batch := self._choose_recent(batches))
-            await self._write_until_saved(
-                "delete", batch, "/v1/users/delete", {"user_ids": [dataset.get_batch_user(batch)]}
-            )
+            events, user_ids = dataset.generate_deletable_events(batch), dataset.get_deletable_users(batch)
+            await self._send_request("repeat", batch, "/v1/events", json=events[-1:])  # The user enters the pool.
+            await self._write_until_saved("delete", batch, "/v1/users/delete", {"user_ids": user_ids})
             self._deleted_batches.append(batch)
+            if path := self._random.choice([None, "/v1/events", "/v1/events?backfill=true"]):
+                await self._send_request("repeat", batch, path, json=events)  # A late retry, or a repeated import.
 
     async def _change_version(self, index):
         await self._build_version()
@@ -171,9 +159,9 @@ class Workload:
             )
         )
 
-    async def _read_items(self, kind, key, path, expected_item=None, **parameters):
+    async def _read_items(self, kind, key, read, expected_item=None):
         summarize = functools.partial(summarize_response, expected_item=expected_item)
-        return await self._send_request(kind, key, path, summarize=summarize, params=parameters)
+        return await self._send_request(kind, key, read.path, summarize=summarize, **read.options)
 
     def _choose_recent(self, keys, max_distance=1000):
         """Choose one of the last `max_distance` keys, with a log-uniform distance from the end."""
@@ -187,16 +175,18 @@ class Workload:
 
     async def _read_graph(self, _scheduled_time):
         group = self._random.randrange(dataset.GROUP_COUNT)
-        match self._random.randrange(3):
-            case 0:
-                await self._read_items("u2i2i", group, _RECOMMENDATIONS, user_id=f"user-{group}-0", sources="u2i2i")
-            case 1:
-                await self._read_items("similar", group, "/v1/similar-items", item_id=f"item-{group}-0")
-            case 2:
-                await self._read_items("candidates", group, _RECOMMENDATIONS, user_id=f"user-{group}-0")
+        reads = {
+            "u2i2i": create_get(RECOMMENDATIONS, user_id=f"user-{group}-0", sources="u2i2i"),
+            "similar": create_get("/v1/similar-items", item_id=f"item-{group}-0"),
+            "candidates": create_get(RECOMMENDATIONS, user_id=f"user-{group}-0"),
+        }
+        kind = self._random.choice(list(reads))
+        await self._read_items(kind, group, reads[kind])
 
     async def _read_batch(self, batch, kind="batch_neighbors"):
-        return await self._read_items(kind, batch, "/v1/similar-items", item_id=dataset.get_batch_item(batch))
+        return await self._read_items(
+            kind, batch, create_get("/v1/similar-items", item_id=dataset.get_batch_item(batch))
+        )
 
     async def _read_recent_batch(self, _scheduled_time):
         await self._read_batch(self._random.choice(self._saved_batches[-self.recent_batch_count :]))
@@ -205,16 +195,44 @@ class Workload:
         if self._live_indexes:
             index = self._choose_recent(self._live_indexes, 60)
             query = {"user_id": dataset.get_active_user(index), "sources": "u2u2i", "exclude_seen": "false"}
-            await self._read_items("pool", index, _RECOMMENDATIONS, dataset.get_live_item(index), count=1000, **query)
+            read = create_get(RECOMMENDATIONS, count=1000, **query)
+            await self._read_items("pool", index, read, dataset.get_live_item(index))
+
+    async def _read_pool_as_visitor(self, _scheduled_time):
+        """Any server ranks a request without a user itself, so it needs the pool entries of the other shards."""
+        if self._live_indexes:
+            index = self._choose_recent(self._live_indexes, 60)
+            own_read = create_get("/v1/explain", user_id=dataset.get_active_user(index), count=1)
+            read = create_post("/v1/explain", seed_items=[dataset.get_known_item(index)], sources="u2u2i", count=1000)
+            await self._read_items("visitor_pool", index, read, dataset.get_live_item(index))
+            await self._read_items("active_cluster", index, own_read)
 
     async def _read_hideable_items(self, _scheduled_time):
-        await self._read_items("hideable", 0, _RECOMMENDATIONS, user_id="viewer", sources="u2i2i")
+        """Each "hideable" request lists every item that is not hidden."""
+        reads = [("hideable", read) for read in list_u2i2i_reads("viewer")]
+        reads.append(("hideable", create_get("/v1/similar-items", item_id="anchor")))
+        reads.append(("hideable", create_post(RECOMMENDATIONS, seed_items=["anchor"], sources="u2i2i")))
+        user_id = f"viewer-{self._random.randrange(dataset.HIDEABLE_ITEM_COUNT)}"
+        reads.append(("hideable_seed", create_get("/v1/explain", user_id=user_id)))
+        kind, read = self._random.choice(reads)
+        await self._read_items(kind, 0, read)
 
     async def _read_deleted_user(self, _scheduled_time):
-        if self._deleted_batches:
-            batch = self._choose_recent(self._deleted_batches)
-            user_id = dataset.get_batch_user(batch)
-            await self._read_items("deleted_user", batch, _RECOMMENDATIONS, user_id=user_id, sources="u2i2i")
+        """Read as a deleted user, or read a list that had the user or the user's own item."""
+        if not self._deleted_batches:
+            return
+        batch = self._choose_recent(self._deleted_batches)
+        users = {"deleted_user": self._random.choice(dataset.get_deletable_users(batch))}
+        users["deletion_peer"] = dataset.get_peer_user(batch)
+        reads = [
+            (kind, read)
+            for kind, user_id in users.items()
+            for read in (*list_u2i2i_reads(user_id), create_get("/v1/similar-users", user_id=user_id))
+        ]
+        reads.append(("deletion_peer", create_get("/v1/similar-items", item_id=dataset.get_shared_items(batch)[0])))
+        reads.append(("example_user", create_get("/v1/example-user")))
+        kind, read = self._random.choice(reads)
+        await self._read_items(kind, batch, read)
 
     async def _read_final_state(self):
         await self._build_version()
@@ -255,7 +273,7 @@ class BusyWorkload(Workload):
         if read_time() > scheduled_time + _MAX_RECORDER_LAG:  # Catching up would delay the other requests further.
             return
         groups = self._random.sample(range(dataset.GROUP_COUNT), 2)
-        paths = {group: f"{_RECOMMENDATIONS}?user_id=user-{group}-0&sources=u2i2i" for group in groups}
+        paths = {group: f"{RECOMMENDATIONS}?user_id=user-{group}-0&sources=u2i2i" for group in groups}
         send_requests = functools.partial(self._recorder.send_pipelined_requests, "u2i2i", paths, 60)
         await asyncio.gather(*(send_requests(endpoint, summarize_response) for endpoint in self._endpoints))
 
@@ -269,7 +287,7 @@ def create_session(api_key):
 @contextlib.asynccontextmanager
 async def record_workload(endpoints, api_key, history_path, config, seed, create_workload=Workload):
     """`config` has the cluster's settings, which the history records for the checker."""
-    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy")}
+    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy", "replicated_memory")}
     settings["history_window"] = config.build.history_window
     with gzip.open(history_path, "wb") as history_file:
         async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
