@@ -341,7 +341,7 @@ def check_deleted_ids(history):
 
 def check_shard_isolation(history):
     """With all lists replicated and one shard down as the only fault, the other shards' users get answers."""
-    if _get_setting(history, "replicated_memory") is not None:
+    if not _get_setting(history, "is_fully_replicated"):
         return
     faults = select_successes(history, "fault")
     for fault in faults:

@@ -84,9 +84,17 @@ def partition_node(node, _generator):
     return _drop_packets(node, ["input", "output"])
 
 
-def partition_from_storage(node, _generator):
-    hosts = ", ".join(address.partition(":")[0] for address in node.config.cluster.storage_nodes)
+def _partition_from_role(node, role):
+    hosts = ", ".join(peer.host for peer in node.deployment.get_nodes(role))
     return _drop_packets(node, ["input", "output"], peers=f"{{ {hosts} }}")
+
+
+def partition_from_storage(node, _generator):
+    return _partition_from_role(node, "storage")
+
+
+def partition_from_servers(node, _generator):
+    return _partition_from_role(node, "server")
 
 
 def drop_one_way_packets(node, generator):
@@ -159,5 +167,11 @@ async def suspend_node(node, generator):
             os.pwrite(file.fileno(), _SECONDS.pack(seconds + time.monotonic() - start_time), 0)
 
 
-NETWORK_FAULTS = (partition_node, partition_from_storage, drop_one_way_packets, drop_one_way_connections)
+NETWORK_FAULTS = (
+    partition_node,
+    partition_from_storage,
+    partition_from_servers,
+    drop_one_way_packets,
+    drop_one_way_connections,
+)
 HOST_FAULTS = (*NETWORK_FAULTS, fill_disk, shift_clock, start_with_clock_ahead, start_with_clock_behind, suspend_node)

@@ -13,9 +13,14 @@ import uvloop
 
 from tests.faults.campaign import create_isolated_deployment
 from tests.faults.checker import check_history
-from tests.faults.cluster_faults import restart_from_old_majority, start_server_alone
+from tests.faults.cluster_faults import kill_shard, replace_disks_in_turn, restart_from_old_majority, start_server_alone
 from tests.faults.history import read_history
-from tests.faults.host_faults import partition_from_storage, start_with_clock_ahead
+from tests.faults.host_faults import (
+    partition_from_servers,
+    partition_from_storage,
+    start_with_clock_ahead,
+    suspend_node,
+)
 from tests.faults.scenario import Step, run_scenario
 from tests.faults.workload import BusyWorkload, Workload
 
@@ -31,8 +36,10 @@ class Mutation(NamedTuple):
     create_workload: type = Workload
 
 
+SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
 CONTROLLERS = (("controller-0", "controller-1"),)
 EACH_SERVER = tuple((f"server-{index}",) for index in range(4))
+ALL_SERVERS = (sum(EACH_SERVER, ()),)
 STORAGE_NODE = (("storage-0",),)
 MUTATIONS = {
     "lost_event": Mutation(
@@ -71,7 +78,7 @@ MUTATIONS = {
         "pool",
         "log/tail/commit_times.py",
         "(await self._clock.read_time()).expiry_ms",
-        "int(1000 * time.time())",
+        "int(1000 * __import__('time').time())",
         fault=start_with_clock_ahead,
     ),
     "late_stale_flag": Mutation(  # Without controllers, a later graph than the first passes stale_after.
@@ -96,9 +103,9 @@ MUTATIONS = {
     ),
     "no_wait": Mutation(
         "offsets",
-        "roles/storage/etcd_admission.py",
-        "if len(states) < len(cluster.storage_nodes):",
-        "if False:",
+        "roles/storage/admission.py",
+        "absent_indexes - record.nonvoters",
+        "frozenset()",
         fault=restart_from_old_majority,
         node_groups=STORAGE_NODE,
     ),
@@ -108,6 +115,55 @@ MUTATIONS = {
         "if not self._has_been_ready:",
         "if False:",
         fault=start_server_alone,
+    ),
+    "empty_node_is_up": Mutation(  # The log is lost, so no build succeeds again.
+        "recovery",
+        "roles/storage/segment_repair.py",
+        "await self._copy_segments(missing_segments)",
+        "not self._missing_names.clear()",
+        fault=replace_disks_in_turn,
+        node_groups=STORAGE_NODE,
+    ),
+    "unflagged_neighbors": Mutation(
+        "hidden_items",
+        "roles/server/retriever.py",
+        '"pool_degraded": self._is_lagging',
+        '"pool_degraded": False',
+        node_groups=ALL_SERVERS * 2,
+    ),
+    "deleted_neighbor": Mutation(
+        "deleted_ids",
+        "retrieval/neighbors.py",
+        "np.flatnonzero(~shard.find_blocked(indexes))",
+        "np.arange(len(indexes))",
+    ),
+    "repeated_import": Mutation("saved_events", "log/tombstones.py", "is_saved_later & is_new", "is_saved_later"),
+    "clock_without_suspends": Mutation(  # A replay dates events too early by the suspends, of a pool window of 70 s.
+        "pool",
+        "log/tail/commit_times.py",
+        "bounds[poll_counts])",
+        "bounds[poll_counts]) - int(1000 * (read_clock() - __import__('time').monotonic()))",
+        "retention",
+        suspend_node,
+        ALL_SERVERS * 3,
+    ),
+    "ignored_broadcast": Mutation(
+        "broadcast", "roles/server/versions/live_feed.py", "await self._apply_frame(frame, follows_failover)", "pass"
+    ),
+    "unreported_broadcast_lag": Mutation(
+        "broadcast",
+        "roles/server/retriever.py",
+        "self._is_lagging or self._is_pool_degraded",
+        "self._is_lagging",
+        fault=partition_from_servers,
+        node_groups=EACH_SERVER,
+    ),
+    "no_replication": Mutation(
+        "shard_isolation",
+        "build/stages/replication.py",
+        "Replication(True, 1.0)",
+        "Replication(False, 0.0)",
+        fault=kill_shard,
     ),
 }
 
@@ -119,16 +175,20 @@ def count_violations(directory, mutation):
         Step([(mutation.fault, node) for node in deployment.nodes if node.name in names], 22)
         for names in mutation.node_groups
     ]
-    uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", 0, mutation.create_workload))
+    counts = {}
+    try:
+        uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", 0, mutation.create_workload))
+    except* TimeoutError:
+        counts["recovery"] = 1
     verdicts = check_history(read_history(directory / "history.jsonl.gz"))
-    return {name: len(verdict.violations) for name, verdict in verdicts.items() if verdict.violations}
+    return counts | {name: len(verdict.violations) for name, verdict in verdicts.items() if verdict.violations}
 
 
 @click.command(help=__doc__)
 @click.argument("names", nargs=-1, type=click.Choice(list(MUTATIONS)))
 def main(names):
     with tempfile.TemporaryDirectory() as directory:
-        source_directory = shutil.copytree(Path(__file__).parents[1] / "src", Path(directory, "src"))
+        source_directory = shutil.copytree(SOURCE_DIRECTORY, Path(directory, "src"))
         os.environ["PYTHONPATH"] = str(source_directory)
         for name in names or MUTATIONS:
             mutation = MUTATIONS[name]

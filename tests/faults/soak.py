@@ -38,7 +38,7 @@ def measure_resources(cluster):
     for node in cluster.get_nodes():
         for process in list_processes(node):
             with contextlib.suppress(psutil.NoSuchProcess):
-                role = "etcd" if process.name() == "etcd" else node["role"]
+                role = "etcd" if process.name().startswith("etcd") else node["role"]
                 usage[f"{role} resident MB"] += process.memory_info().rss / 1e6
                 usage[f"{role} open files"] += process.num_fds()
                 usage[f"{role} threads"] += process.num_threads()

@@ -7,6 +7,7 @@ import pytest
 import uvloop
 
 from tests.faults import checker, dataset
+from tests.faults.cluster_faults import kill_shard
 from tests.faults.deployment import Deployment
 from tests.faults.history import Operation, read_history, select_successes
 from tests.faults.process_faults import corrupt_disk, erase_disk, kill_node, pause_node, restore_old_disk
@@ -27,6 +28,7 @@ def history(tmp_path_factory):
             Step([(restore_old_disk, nodes["storage-0"]), (erase_disk, nodes["worker-0"])], 1),
             Step([(kill_node, nodes["controller-0"]), (corrupt_disk, nodes["server-1"])], 1, during_switch=True),
             Step([(kill_node, nodes["storage-1"]), (pause_node, nodes["storage-2"])], 7),
+            Step([(kill_shard, nodes["server-2"])], 4),
         ]
         uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", seed=0))
     return read_history(directory / "history.jsonl.gz")
@@ -38,9 +40,11 @@ def test_guarantees_hold_under_faults(history):
         assert verdict.violations[:3] == [], name
 
 
-@pytest.mark.parametrize(("user_count", "sign"), [(3, -1), (1, -1), (3, 1)], ids=["lost", "partial", "counted twice"])
-def test_checker_detects_a_wrongly_saved_batch(history, user_count, sign):
-    events = dataset.generate_batch_events(select_successes(history, "batch")[0].key, user_count)
+@pytest.mark.parametrize(
+    ("event_count", "sign"), [(None, -1), (3, -1), (None, 1)], ids=["lost", "partial", "counted twice"]
+)
+def test_checker_detects_a_wrongly_saved_batch(history, event_count, sign):
+    events = dataset.generate_batch_events(select_successes(history, "batch")[0].key)[:event_count]
     status = copy.deepcopy(checker.get_statuses(history)[-1])
     checksum = int(status.result["event_checksum"], 16) + sign * dataset.compute_checksum(events)
     status.result["event_count"] += sign * len(events)
@@ -62,6 +66,7 @@ def test_checker_detects_a_wrongly_saved_batch(history, user_count, sign):
         (checker.check_pool, {"has_item": False}),
         (checker.check_staleness, {"stale": False}),
         (checker.check_deleted_users, {"count": 1}),
+        (checker.check_broadcast, {"has_item": False}),
     ],
 )
 def test_checker_detects_one_wrong_response(history, check, wrong_fields):
@@ -78,6 +83,8 @@ def test_checker_detects_one_wrong_response(history, check, wrong_fields):
         (checker.check_version_tags, "batch_neighbors", {"version": 1}),
         (checker.check_single_version, "u2i2i", {"version": 1}),
         (checker.check_hidden_items, "hideable", {"hideable": list(range(dataset.HIDEABLE_ITEM_COUNT))}),
+        (checker.check_hidden_items, "hideable_seed", {"hideable": [dataset.HIDEABLE_ITEM_COUNT - 1]}),
+        (checker.check_deleted_ids, "deletion_peer", {"deletable": list(range(1000))}),
     ],
 )
 def test_checker_detects_a_constant_field(history, check, kind, wrong_fields):
@@ -90,6 +97,12 @@ def test_checker_detects_a_constant_field(history, check, kind, wrong_fields):
 def test_checker_detects_early_readiness(history):
     probe = msgspec.structs.replace(next(checker.check_readiness(history))[0], status=200)
     assert (probe, False) in checker.check_readiness([*history, probe])
+
+
+def test_checker_detects_an_outage_beyond_the_lost_shard(history):
+    read = next(read for read, _ in checker.check_shard_isolation(history))
+    refusal = msgspec.structs.replace(read, status=503, result=None)
+    assert (refusal, False) in checker.check_shard_isolation([*history, refusal])
 
 
 def test_checker_detects_a_library_call_that_is_not_retried(history):

@@ -242,13 +242,6 @@ class Workload:
                     await self._build_version()  # The version may have been refused as stale.
 
 
-class FixedVersionWorkload(Workload):
-    """Requests only the first and the last build."""
-
-    async def _change_version(self, _index):
-        await asyncio.sleep(_RETRY_DELAY)
-
-
 class RollbackWorkload(Workload):
     """Follows each build with three rollbacks, which resume versions that servers have kept in memory."""
 
@@ -287,7 +280,8 @@ def create_session(api_key):
 @contextlib.asynccontextmanager
 async def record_workload(endpoints, api_key, history_path, config, seed, create_workload=Workload):
     """`config` has the cluster's settings, which the history records for the checker."""
-    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy", "replicated_memory")}
+    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy")}
+    settings["is_fully_replicated"] = config.serving.replicated_memory is None
     settings["history_window"] = config.build.history_window
     with gzip.open(history_path, "wb") as history_file:
         async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
