@@ -5,10 +5,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from coengage.build.executors.local_executor import LocalStore
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
+from coengage.build.pipeline import merge_source, select_events
 from coengage.build.stages import indexes
 from coengage.build.tables import read_columns
+from coengage.config import Config
 from coengage.config.ranking import RankingConfig
 from coengage.graph.budgets import SMALL_SAMPLING
 from coengage.graph.trends import TREND_HALF_LIVES_MS
@@ -19,7 +21,8 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
     events = create_topic_events(50, 40, 600)
     source = MemoryEventSource(pa.concat_tables([events, create_events(["u"], ["untimed"])]), ACKNOWLEDGED_AT)
     store, ranking = LocalStore(tmp_path, "build"), RankingConfig()
-    inputs = indexes.AggregateInputs(source, 4, DEFAULT_WEIGHTS, ranking)
+    stored = merge_source(LocalExecutor(store, 1), source, Config(), ACKNOWLEDGED_AT)
+    inputs = indexes.AggregateInputs(select_events(stored, Config(), None), 4, DEFAULT_WEIGHTS, ranking)
     aggregates = [indexes.aggregate_partition(store, inputs, partition) for partition in range(4)]
     pairs = defaultdict(dict)
     for user, item, event_type, time in zip(*events.to_pydict().values(), strict=True):

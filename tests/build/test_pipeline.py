@@ -121,11 +121,28 @@ def test_tiny_logs_build_without_their_unlisted_event_types(tmp_path, event_coun
     assert manifest.ignored_event_counts == {"removed": 3}
 
 
-def test_too_many_items_are_refused_before_the_joins(tmp_path, monkeypatch):
+@pytest.mark.parametrize("limit_name", ["MAX_USER_COUNT", "MAX_ITEM_COUNT"])
+def test_idle_nodes_leave_before_an_index_overflows(tmp_path, monkeypatch, limit_name):
+    monkeypatch.setattr(f"coengage.build.pipeline.{limit_name}", 10)
+    events = create_events(range(40), range(40), timestamps=ACKNOWLEDGED_AT - np.arange(40) * 86_400_000)
+    manifest = run_build(tmp_path, events)
+    assert manifest.user_count == manifest.item_count == manifest.event_budget == 10
+    assert int(manifest.event_checksum, 16) == aggregate_table(events[:10]).event_checksum
+
+
+def test_too_many_items_of_one_day_are_refused_before_the_joins(tmp_path, monkeypatch):
     monkeypatch.setattr("coengage.build.pipeline.MAX_ITEM_COUNT", 10)
-    with pytest.raises(InvalidInputError, match=r"item_count=\d+ must be at most 10"):
+    with pytest.raises(InvalidInputError, match=r"item_count=\d+ must be at most \d+ and 10"):
         run_build(tmp_path, EVENTS[:1000])
     assert not (tmp_path / "build/segments").exists()
+
+
+def test_late_build_evicts_old_events_but_keeps_a_users_newest_of_the_last_day(tmp_path, monkeypatch):
+    monkeypatch.setattr("coengage.build.pipeline.MIN_SCALED_EVENT_BUDGET", 1)
+    events = create_events([0] * 4000, range(4000), timestamps=ACKNOWLEDGED_AT - np.arange(4000) * 60_000)
+    for budget_scale, event_count in (0.5, 2000), (0.1, 1000):
+        manifest = run_build(tmp_path, events, budget_scale=budget_scale)
+        assert int(manifest.event_checksum, 16) == aggregate_table(events[:event_count]).event_checksum
 
 
 def test_one_repeated_pair_leaves_other_partitions_empty(tmp_path):

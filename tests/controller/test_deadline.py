@@ -2,7 +2,7 @@
 
 import pytest
 
-from coengage.roles.controller.deadline import BuildBudget
+from coengage.roles.controller.deadline import BuildBudget, get_allowed_seconds
 from coengage.roles.controller.schedule import Schedule
 
 HOUR = 3600
@@ -18,7 +18,7 @@ def simulate_builds(full_hours, *, fixed_share=0.5, deadline=DEADLINE, refresh_i
         while not schedule.get_build_reason(now, now - published_cut, False, False):
             now += STEP
         cut, progress = now, 0
-        budget = BuildBudget(deadline, cut - published_cut, estimate)
+        budget = BuildBudget(get_allowed_seconds(deadline, cut - published_cut), estimate)
         while progress < 1:
             now += STEP
             progress += STEP / (hours * HOUR * (fixed_share + (1 - fixed_share) * budget.scale))
@@ -54,10 +54,10 @@ def test_budget_recovers_after_the_overruns():
 
 
 def test_short_build_keeps_its_budget_after_a_long_outage():
-    assert BuildBudget(DEADLINE, 24 * HOUR, 300).scale == 1
+    assert BuildBudget(get_allowed_seconds(DEADLINE, 24 * HOUR), 300).scale == 1
 
 
 def test_late_build_continues_if_a_restart_would_finish_later():
-    budget = BuildBudget(DEADLINE, HOUR, None)
+    budget = BuildBudget(get_allowed_seconds(DEADLINE, HOUR), None)
     assert not budget.observe_progress(3 * HOUR, 0.75)
     assert (budget.scale, budget.projected_seconds) == (1, 4 * HOUR)

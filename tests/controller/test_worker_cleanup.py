@@ -44,16 +44,16 @@ async def test_only_the_leader_deletes_and_only_files_that_no_manifest_or_runnin
     for name in "running/part", "interrupted/part", "current/downloaded-copy":
         await write_file(cluster, name)
     deposed = replace(cluster.leadership, fence=Compare(LEADER_KEY, "create_revision", "==", 0))
-    await WorkerCleanup(deposed, cluster.files, cluster.loop, 2).delete_unused_files([cluster.worker], "running")
+    await WorkerCleanup(deposed, cluster.files, cluster.loop, 2).delete_unused_files([cluster.worker], ["running"])
     assert len(await list_names(cluster)) == len(expected) + 2
     cleanup = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2)
-    await cleanup.delete_unused_files([cluster.worker], "running")
+    await cleanup.delete_unused_files([cluster.worker], ["running"])
     assert await list_names(cluster) == expected
 
 
 async def test_full_disk_loses_export_files_oldest_first_and_never_serving_files(cluster):
     cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2), await list_names(cluster)
-    await cleanup.delete_unused_files([cluster.worker], None)
+    await cleanup.delete_unused_files([cluster.worker])
     for free_bytes, deleted in (500, set()), (499, {"previous/edges"}), (0, {"current/edges"}), (0, set()):
         await cleanup.evict_export_files({cluster.worker: free_bytes})
         names -= deleted
@@ -82,15 +82,15 @@ async def mirrored_workers(cluster):
     return WorkerCleanup(cluster.leadership, client, cluster.loop, 2), disks
 
 
-@pytest.mark.parametrize("running_build_id", ["running", None])
-async def test_export_files_keep_two_copies_until_a_newer_build_exists(cluster, mirrored_workers, running_build_id):
+@pytest.mark.parametrize("running_ids", [["running"], []])
+async def test_export_files_keep_two_copies_until_a_newer_build_exists(cluster, mirrored_workers, running_ids):
     cleanup, disks = mirrored_workers
-    await cleanup.delete_unused_files(disks, None)
+    await cleanup.delete_unused_files(disks)
     assert list(map(len, disks.values())) == [4, 4]
-    if not running_build_id:
+    if not running_ids:
         await publish_graph(cluster, "newer")
     for _ in range(2):
-        await cleanup.delete_unused_files(disks, running_build_id)
+        await cleanup.delete_unused_files(disks, running_ids)
         assert disks == {"a": {"mirrored/0", "mirrored/2"}, "b": {"mirrored/1", "mirrored/3"}}
     await cleanup.evict_export_files({"a": 0, "b": 2000})
     assert disks == {"a": set(), "b": {"mirrored/1", "mirrored/3"}}
@@ -99,24 +99,24 @@ async def test_export_files_keep_two_copies_until_a_newer_build_exists(cluster, 
 async def test_second_copy_stays_if_the_first_is_gone_or_unreachable(mirrored_workers):
     cleanup, disks = mirrored_workers
     names = disks.pop("a")
-    await cleanup.delete_unused_files(["a", "b"], "running")
+    await cleanup.delete_unused_files(["a", "b"], ["running"])
     assert disks == {"b": names}
     disks["a"] = names - {"mirrored/0"}
-    await cleanup.delete_unused_files(disks, "running")
+    await cleanup.delete_unused_files(disks, ["running"])
     assert disks == {"a": {"mirrored/2"}, "b": {"mirrored/0", "mirrored/1", "mirrored/3"}}
 
 
 @pytest.mark.parametrize(("count", "deleted"), [(1, {"previous/edges"}), (0, {"previous/edges", "current/edges"})])
 async def test_only_exportable_versions_keep_export_files(cluster, count, deleted):
     cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, count), await list_names(cluster)
-    await cleanup.delete_unused_files([cluster.worker], None)
+    await cleanup.delete_unused_files([cluster.worker])
     assert await list_names(cluster) == names - deleted
 
 
 async def test_export_files_of_the_version_that_a_rollback_restored_are_deleted_last(cluster):
     await cluster.loop.publish_graph(cluster.loop.publication.previous.graph)
     cleanup, names = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2), await list_names(cluster)
-    await cleanup.delete_unused_files([cluster.worker], None)
+    await cleanup.delete_unused_files([cluster.worker])
     await cleanup.evict_export_files({cluster.worker: 0})
     assert await list_names(cluster) == names - {"current/edges"}
 

@@ -51,8 +51,8 @@ MUTATIONS = {
     "short_window": Mutation(  # The window limits no cut of the first 40 s.
         "saved_events",
         "log/cut.py",
-        "history_window * 1000",
-        "history_window * 900",
+        "now_ms - 1000 * seconds",
+        "now_ms - 900 * seconds",
         "retention",
         node_groups=EACH_SERVER,
     ),

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from coengage.build.memory_source import MemoryEventSource
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
-from coengage.graph import aggregation
+from coengage.graph import aggregation, event_sets
 from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, create_events
 
 EVENT_WEIGHTS = {"click": 1.5, "purchase": 4.0}
@@ -20,10 +20,6 @@ EVENTS = st.lists(st.tuples(IDS, IDS, st.sampled_from(["click", "purchase", "rem
 
 def aggregate_rows(rows):
     return aggregate_table(create_events(*([row[column] for row in rows] for column in range(4))), EVENT_WEIGHTS)
-
-
-def decode_ids(vocabulary):
-    return [value.decode() for value in vocabulary.ids.to_arrow().to_pylist()]
 
 
 @given(EVENTS)
@@ -42,13 +38,13 @@ def test_aggregate_agrees_with_dictionaries(rows):
     users, items, histories, ignored_event_counts, event_count, _ = aggregate_rows(rows)
 
     actual = []
-    for user, (start, end) in zip(decode_ids(users), pairwise(histories.offsets), strict=True):
+    for user, (start, end) in zip(users.decode_ids(), pairwise(histories.offsets), strict=True):
         assert np.all(np.diff(histories.timestamps[start:end]) <= 0)
         for entry in range(start, end):
-            item = decode_ids(items)[histories.items[entry]]
+            item = items.decode_ids()[histories.items[entry]]
             actual.append(((user, item), tuple(column[entry] for column in histories[2:6])))
     assert sorted(actual) == sorted(expected.items())
-    assert set(decode_ids(items)) == {item for _, item in expected}
+    assert set(items.decode_ids()) == {item for _, item in expected}
     assert event_count == len(listed_rows)
     assert ignored_event_counts == Counter(row[2] for row in set(rows) - listed_rows)
 
@@ -70,15 +66,15 @@ def test_checksum_depends_only_on_the_set_of_events(rows):
 
 @given(st.lists(IDS))
 def test_indexes_are_ranks_by_hash(ids):
-    vocabulary, indexes = aggregation.encode_ids(pa.chunked_array([ids], pa.string()))
-    assert decode_ids(vocabulary) == sorted(set(ids), key=lambda value: hash_ids(pa.array([value]))[0])
-    assert [decode_ids(vocabulary)[index] for index in indexes] == ids
+    vocabulary, indexes = event_sets.encode_ids(pa.chunked_array([ids], pa.string()))
+    assert vocabulary.decode_ids() == sorted(set(ids), key=lambda value: hash_ids(pa.array([value]))[0])
+    assert [vocabulary.decode_ids()[index] for index in indexes] == ids
 
 
 def test_ids_with_equal_hashes_stay_distinct_and_are_ordered_by_bytes(monkeypatch):
-    monkeypatch.setattr(aggregation, "hash_ids", lambda ids: np.array(list(map(len, ids.to_pylist())), np.uint64))
-    vocabulary, indexes = aggregation.encode_ids(pa.chunked_array([["c", "aa", "a", "c", "b"]]))
-    assert decode_ids(vocabulary) == ["a", "b", "c", "aa"]
+    monkeypatch.setattr(event_sets, "hash_ids", lambda ids: np.array(list(map(len, ids.to_pylist())), np.uint64))
+    vocabulary, indexes = event_sets.encode_ids(pa.chunked_array([["c", "aa", "a", "c", "b"]]))
+    assert vocabulary.decode_ids() == ["a", "b", "c", "aa"]
     assert indexes.tolist() == [2, 3, 0, 2, 1]
 
 

@@ -16,11 +16,30 @@ from coengage.graph.weights import LogSummary
 _BYTES_PER_EVENT = 320
 BYTES_PER_REFERENCE = 1500
 
+_EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
+_DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
+_SERVER_BYTES_PER_EVENT = 14  # Histories then take about half of a version's memory.
+_MIN_DEFAULT_EVENT_BUDGET = 100_000_000
+
+
+def derive_event_budget(worker_thread_count: int, worker_disk_bytes: float, version_memory_bytes: float) -> int:
+    """Return the default event budget. `version_memory_bytes` is the sum over one server of each shard."""
+    budget = min(
+        worker_thread_count * _EVENTS_PER_THREAD,
+        worker_disk_bytes / _DISK_BYTES_PER_EVENT,
+        version_memory_bytes / _SERVER_BYTES_PER_EVENT,
+    )
+    return max(int(budget), _MIN_DEFAULT_EVENT_BUDGET)
+
+
+def get_max_task_events(config: BuildConfig) -> int:
+    return config.task_memory // _BYTES_PER_EVENT
+
 
 def get_partition_count(event_count: int, config: BuildConfig) -> int:
     """Return a power of two. A shuffle costs partition_count^2 requests, so it grows as the square root of events."""
     parallel_bits = min(round(math.log2(max(event_count / 12_000, 1)) / 2), SLOT_BITS)
-    memory_bits = math.ceil(math.log2(max(event_count * _BYTES_PER_EVENT / config.task_memory, 1)))
+    memory_bits = math.ceil(math.log2(max(event_count / get_max_task_events(config), 1)))
     return 1 << max(parallel_bits, memory_bits)
 
 
@@ -32,6 +51,12 @@ def split_evenly(count: int, max_part_count: int) -> NDArray[np.int64]:
 
 def get_partitions(hashes: NDArray[np.uint64], partition_count: int) -> NDArray[np.int64]:
     return (hashes >> 32).view(np.int64) * partition_count >> 32
+
+
+def find_overlapping_parts(partition: int, partition_count: int, part_count: int) -> range:
+    """Return the ranges of `part_count` that share hashes with `partition`. Both counts are powers of two."""
+    first_part = partition * part_count // partition_count
+    return range(first_part, first_part + max(part_count // partition_count, 1))
 
 
 def find_partition_offsets(sorted_hashes: NDArray[np.uint64], partition_count: int) -> NDArray[np.int64]:

@@ -17,6 +17,19 @@ def require_version(client: Client) -> None:
         raise UnavailableError("no version is published yet: import events, then run `coengage build`")
 
 
+def _print_history(status: dict[str, Any]) -> None:
+    if not status["history_complete"]:
+        click.echo(f"       INCOMPLETE: the events before offset {status['rows_read']['first_offset']} are being read")
+    if status["retained_share"] < 1:
+        click.echo(f"       the budget of {status['event_budget']:,} events retains {status['retained_share']:.1%}")
+        for event_type, events in status["retained_events"].items():
+            line = f"       {format_cell(event_type)}: {events['event_count']:,} events"
+            if events["max_age_seconds"] is not None:
+                median_days, max_days = events["median_age_seconds"] / 86400, events["max_age_seconds"] / 86400
+                line += f", median age {median_days:.1f} days, oldest {max_days:.1f} days"
+            click.echo(line)
+
+
 def print_status(status: dict[str, Any]) -> None:
     if status["version"] is None:
         click.echo("No version is published yet.")
@@ -29,6 +42,7 @@ def print_status(status: dict[str, Any]) -> None:
             click.echo(f"       without {event_count:,} events of the removed type {format_cell(event_type)}")
         if status["replicated_list_share"] is not None:
             click.echo(f"       {status['replicated_list_share']:.0%} of the item lists are on every server")
+        _print_history(status)
         click.echo(f"Pool:  {'DEGRADED' if status['pool_degraded'] else 'current'}")
     build = status["build"]
     progress = f", stage {build['stage']}, {build['progress']:.0%}" if build["state"] == "building" else ""

@@ -4,12 +4,16 @@ from pydantic import ByteSize, Field
 
 from coengage.config.base import Duration, Section
 
+EPOCHS_PER_WINDOW = 32  # The start of the history window moves in steps of this fraction of its length.
+
 
 class BuildConfig(Section):
     refresh_interval: Duration = 3600.0
     """Time between the log cuts of scheduled builds."""
     history_window: Duration | None = None
     """How far back a build reads, in acknowledgement time. Unlimited if unset."""
+    event_budget: int | None = Field(default=None, ge=1)
+    """Most distinct events in a graph. If unset, it follows the cluster's cores, disks and memory. See history.md."""
     seed: int = Field(default=0, ge=0, lt=1 << 63)
     """Seed of all sampling and training."""
     encoder: str = "coengage.model.encoder:NeighborEncoder"

@@ -2,8 +2,9 @@
 
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Self
 
-from pydantic import Field, PositiveFloat
+from pydantic import Field, PositiveFloat, model_validator
 
 from coengage.config.base import Duration, Section
 
@@ -26,6 +27,14 @@ class EventsConfig(Section):
         default={"click": 1.0, "like": 2.0, "share": 3.0, "purchase": 4.0}, min_length=1, max_length=100
     )
     """The valid event types and their weights."""
+    lifetimes: dict[str, PositiveFloat] = Field(default={"purchase": 4.0})
+    """How many times longer the event budget keeps a type's events. 1 for the other types."""
+
+    @model_validator(mode="after")
+    def _check_lifetimes(self) -> Self:
+        if unknown_types := self.lifetimes.keys() - {*self.weights, "purchase"}:
+            raise ValueError(f"lifetimes has the types {sorted(unknown_types)}, which weights lacks")
+        return self
 
 
 class LogConfig(Section):

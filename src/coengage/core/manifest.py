@@ -1,11 +1,30 @@
 """The description of one build's output."""
 
+from dataclasses import dataclass
 from typing import Literal
 
 from pydantic import BaseModel
 
 from coengage.config.ranking import StoredRanking
 from coengage.core.files import FileReference
+
+
+@dataclass(frozen=True)
+class RowTotals:
+    """The saved rows from `first_offset` to a version's `log_offset`, as committed: with copies and deleted users."""
+
+    first_offset: int
+    count: int
+    checksum: str  # Like `event_checksum`.
+
+
+@dataclass(frozen=True)
+class RetainedEvents:
+    """A graph's events of one type. Ages count from the log cut, and cover the events with a known timestamp."""
+
+    event_count: int
+    median_age_seconds: int | None
+    max_age_seconds: int | None
 
 
 class Manifest(BaseModel, frozen=True):
@@ -15,7 +34,7 @@ class Manifest(BaseModel, frozen=True):
     build_id: str
     log_offset: int
     cut_time_ms: int
-    event_count: int  # Distinct events, before sampling and caps.
+    event_count: int  # Distinct events within the event budget, before sampling and caps.
     event_checksum: str  # Independent of the events' order.
     ignored_event_counts: dict[str, int] = {}  # Distinct events left out, by their type that is not configured.
     user_count: int
@@ -26,6 +45,11 @@ class Manifest(BaseModel, frozen=True):
     budget_scale: float = 1.0  # Below 1 if deadline control lowered the sampling and PageRank budgets.
     replicated_memory: int | None = None  # The budget for `common_files`, if the build had one.
     replicated_list_share: float | None = None  # Of the item lists' bytes. Unknown for a graph of release 0.4.0.
+    rows_read: RowTotals | None = None  # Unknown for `Recommender.fit`, and for a graph of release 0.4.0.
+    history_complete: bool = True  # If False, events before `rows_read.first_offset` may be missing.
+    event_budget: int | None = None
+    is_budget_binding: bool = False
+    retained_events: dict[str, RetainedEvents] = {}  # By type.
     common_files: list[FileReference]  # Loaded by every server.
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.
@@ -33,6 +57,15 @@ class Manifest(BaseModel, frozen=True):
     @property
     def serving_files(self) -> list[FileReference]:
         return [file for files in (self.common_files, *self.shard_files) for file in files]
+
+    @property
+    def retained_share(self) -> float:
+        """The share of the read rows that the event budget retains. If it binds, copies count as not retained."""
+        return (
+            min(self.event_count / max(self.rows_read.count, 1), 1)
+            if self.rows_read and self.is_budget_binding
+            else 1.0
+        )
 
     @property
     def shard_count(self) -> int:

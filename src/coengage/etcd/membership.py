@@ -35,6 +35,8 @@ class NodeInfo(msgspec.Struct, frozen=True):
     fault: str | None = None  # Why the running node can't do its job, such as "disk is full".
     format_version: int = FORMAT_VERSION
     memory_bytes: int = 0  # Of the machine, or the limit of the node's cgroup.
+    thread_count: int = 0  # Only of a worker.
+    disk_bytes: int = 0  # Only of a worker: the size of its file system.
 
 
 class Members(NamedTuple):
@@ -90,12 +92,15 @@ class Registration:
         role: Role,
         get_fault: Callable[[], str | None] = lambda: None,
         ttl_seconds: int = LEASE_TTL_SECONDS,
+        **resources: int,
     ) -> None:
+        """`resources` sets further fields of NodeInfo."""
         self.is_registered = asyncio.Event()  # Until then, another running node may have this node's name.
         self._etcd = etcd
         self._node = NodeInfo(
             config.node.name, role, config.node.address, time.time(), memory_bytes=read_memory().total_bytes
         )
+        self._node = msgspec.structs.replace(self._node, **resources)
         self._storage_addresses = config.cluster.storage_nodes
         self._get_fault = get_fault
         self._ttl_seconds = ttl_seconds

@@ -1,30 +1,22 @@
-"""Deduplicates one partition's events and aggregates them into weighted U-I edges."""
+"""Aggregates one partition's distinct events into weighted U-I edges."""
 
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.config.events import get_type_mask
-from coengage.core.ids import hash_ids, mix_bits
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.rows import compute_offsets
+from coengage.events.checksum import hash_columns
+from coengage.graph.event_sets import EventSet, Vocabulary, create_event_set, remove_future_copies, remove_unused_ids
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
-from coengage.graph.sorting import Integers, mark_run_starts, sort_lexically
+from coengage.graph.retention import mark_listed_types
 from coengage.jit.compile import compile_kernel
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
-CHECKSUM_MODULUS = 1 << 64
-
-
-class Vocabulary(NamedTuple):
-    """Distinct IDs in index order: by hash, then by bytes."""
-
-    ids: Rows
-    hashes: NDArray[np.uint64]
 
 
 class Histories(NamedTuple):
@@ -59,89 +51,58 @@ class Aggregate(NamedTuple):
 
 
 @compile_kernel()
-def _mix_into(hashes: NDArray[np.uint64], values: NDArray[np.uint64]) -> None:
-    for index in range(len(hashes)):
-        hashes[index] = mix_bits(hashes[index] ^ values[index])
+def _number_pairs(
+    users: NDArray[np.uint32], items: NDArray[np.uint32], item_count: int
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return each event's pair, and each pair's first event. A user's events are consecutive."""
+    pairs, first_rows = np.empty(len(users), np.int64), np.empty(len(users), np.int64)
+    last_pairs = np.full(item_count, -1)  # By item.
+    pair_count = first_user_pair = 0
+    for row, item in enumerate(items):
+        if row and users[row] != users[row - 1]:
+            first_user_pair = pair_count
+        if last_pairs[item] < first_user_pair:
+            last_pairs[item], first_rows[pair_count] = pair_count, row
+            pair_count += 1
+        pairs[row] = last_pairs[item]
+    return pairs, first_rows[:pair_count]
 
 
-def hash_columns(seed: int, *columns: Integers) -> NDArray[np.uint64]:
-    hashes = np.full(len(columns[0]), (seed + 1) * 0x9E3779B97F4A7C15 % CHECKSUM_MODULUS, np.uint64)
-    for column in columns:
-        _mix_into(hashes, column.astype(np.uint64))
-    return hashes
+def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregate:
+    """Aggregate the `events` whose type has a weight. `remove_future_copies` must have been applied."""
+    is_listed = mark_listed_types(events, event_weights)
+    ignored_counts = zip(events.types.decode_ids(), np.bincount(events.entries.types[~is_listed]), strict=False)
+    ignored_event_counts = {name: int(count) for name, count in ignored_counts if count}
+    events = remove_unused_ids(events.select_entries(is_listed))
+    users, items, types, times, skews, _ = events.entries
 
+    pair_hashes = events.hash_pairs()
+    checksum = int(hash_columns(0, pair_hashes, events.types.hashes[types], times + skews).sum())
+    names = events.types.decode_ids()
+    weights = np.array([event_weights[name] for name in names], np.float64)[types]
+    type_bits = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
+    pairs, first_rows = _number_pairs(users, items, len(events.items.hashes))
 
-def encode_ids(ids: pa.ChunkedArray) -> tuple[Vocabulary, NDArray[np.uint32]]:
-    """Return the vocabulary of `ids` and the index of each. IDs are compared by their bytes."""
-    encoded = ids.cast(pa.large_binary()).combine_chunks().dictionary_encode()
-    hashes = hash_ids(encoded.dictionary)
-    order = sort_lexically(hashes)
-    if not mark_run_starts(hashes[order]).all():
-        table = pa.table({"hash": hashes, "id": encoded.dictionary})
-        order = pc.sort_indices(table, [("hash", "ascending"), ("id", "ascending")]).to_numpy()
-    ranks = np.empty(len(order), np.uint32)
-    ranks[order] = np.arange(len(order), dtype=np.uint32)
-    return Vocabulary(Rows.from_arrow(encoded.dictionary.take(order)), hashes[order]), ranks[encoded.indices.to_numpy()]
+    def reduce_pairs(function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
+        results = np.zeros(len(first_rows), values.dtype)
+        function.at(results, pairs, values)
+        return results
 
-
-def _remove_unlisted_types(events: pa.Table, type_names: list[str]) -> tuple[pa.Table, dict[str, int]]:
-    """Return the events of `type_names`, and the number of distinct events of each other type."""
-    if {name for chunk in events["event_type"].chunks for name in chunk.dictionary.to_pylist()}.issubset(type_names):
-        return events, {}
-    is_listed = pc.is_in(events["event_type"], pa.array(type_names, pa.string()))
-    unlisted = events.filter(pc.invert(is_listed)).unify_dictionaries()
-    distinct = unlisted.group_by(["user_id", "item_id", "event_type", "timestamp"], use_threads=False).aggregate([])
-    counts = distinct["event_type"].value_counts().to_pylist()
-    return events.filter(is_listed), {row["values"]: row["counts"] for row in counts}
+    offsets = compute_offsets(np.bincount(users[first_rows]))
+    influence = repeat_weights(compute_influence(offsets, np.append(first_rows, len(times))[offsets], times), offsets)
+    strengths = (reduce_pairs(np.maximum, weights) / max(event_weights.values())).clip(_MIN_WEIGHT) * influence
+    histories = Histories(
+        offsets,
+        items[first_rows],
+        reduce_pairs(np.add, weights).clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32),
+        times[first_rows],
+        reduce_pairs(np.bitwise_or, type_bits[types]),
+        strengths.astype(np.float32),
+        pair_hashes[first_rows].astype(np.uint32),
+    )
+    return Aggregate(events.users, events.items, histories, ignored_event_counts, len(users), checksum)
 
 
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:
     """Aggregate the `events` (LOGGED_EVENT_SCHEMA) whose type has a weight. Their order doesn't affect the result."""
-    type_names = sorted(event_weights)
-    events, ignored_event_counts = _remove_unlisted_types(events, type_names)
-    users, user_indexes = encode_ids(events["user_id"])
-    items, item_indexes = encode_ids(events["item_id"])
-    event_types = events["event_type"].unify_dictionaries().combine_chunks()
-    types, type_ranks = encode_ids(pa.chunked_array([event_types.dictionary]))
-    type_indexes = type_ranks[event_types.indices.to_numpy()]
-    timestamps = events["timestamp"].to_numpy()
-    times = np.clip(timestamps, 0, events["acknowledged_at"].to_numpy())
-
-    order = sort_lexically(user_indexes, item_indexes, type_indexes, timestamps - timestamps.min(initial=0))
-    columns = [column[order] for column in (user_indexes, item_indexes, type_indexes, timestamps)]
-    event_starts, times = np.flatnonzero(mark_run_starts(*columns)), times[order]
-    if len(event_starts) < len(order):
-        columns = [column[event_starts] for column in columns]
-        times = np.minimum.reduceat(times, event_starts)  # A retry must not make its event newer.
-    user_indexes, item_indexes, type_indexes, timestamps = columns
-
-    pair_hashes = hash_columns(0, users.hashes[user_indexes], items.hashes[item_indexes])
-    checksum = int(hash_columns(0, pair_hashes, types.hashes[type_indexes], timestamps).sum())
-    names = [name.decode() for name in types.ids.to_arrow().to_pylist()]  # With unused values of the dictionary.
-    positions = np.array([type_names.index(name) if name in event_weights else 0 for name in names], np.int64)
-    type_weights = np.array([event_weights[name] for name in type_names])[positions]
-    type_bits = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
-
-    is_pair_start = mark_run_starts(user_indexes, item_indexes)
-    starts, pairs = np.flatnonzero(is_pair_start), np.cumsum(is_pair_start) - 1
-
-    def reduce_pairs(function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
-        results = np.zeros(len(starts), values.dtype)
-        function.at(results, pairs, values)  # `reduceat` is several times slower for short runs.
-        return results
-
-    pair_times, weights = reduce_pairs(np.maximum, times), type_weights[type_indexes]
-    order = sort_lexically(user_indexes[starts], times.max(initial=0) - pair_times, pair_hashes[starts] >> 40)
-    offsets = compute_offsets(np.bincount(user_indexes[starts]))
-    influence = repeat_weights(compute_influence(offsets, np.append(starts, len(times))[offsets], times), offsets)
-    strengths = (reduce_pairs(np.maximum, weights) / max(event_weights.values())).clip(_MIN_WEIGHT) * influence
-    histories = Histories(
-        offsets,
-        item_indexes[starts[order]],
-        reduce_pairs(np.add, weights).clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32)[order],
-        pair_times[order],
-        reduce_pairs(np.bitwise_or, type_bits[type_indexes])[order],
-        strengths.astype(np.float32)[order],
-        pair_hashes[starts[order]].astype(np.uint32),
-    )
-    return Aggregate(users, items, histories, ignored_event_counts, len(event_starts), checksum)
+    return fold_pairs(remove_future_copies(create_event_set(events)), event_weights)

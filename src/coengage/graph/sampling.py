@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
-from coengage.graph.aggregation import Histories, hash_columns
+from coengage.events.checksum import hash_columns
+from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import get_entry_positions, get_entry_rows, repeat_rows
 from coengage.graph.packing import pack_operand

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 from typing import ClassVar
 
 import pyarrow as pa
 
 from coengage.config import Config
+from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
 from coengage.events.schema import LOGGED_EVENT_SCHEMA
@@ -27,7 +28,7 @@ _UNPIN_TIMEOUT = 1.0
 
 @dataclass(frozen=True)
 class LogCut:
-    """An EventSource: the events of the history window up to `log_offset`."""
+    """The events of the history window up to `log_offset`."""
 
     # A worker sets this to its own configuration, because its credentials differ from those in `config`.
     process_config: ClassVar[Config | None] = None
@@ -44,14 +45,35 @@ class LogCut:
     def row_count(self) -> int:
         return sum(segment.row_count for segment in self.event_segments)
 
+    @property
+    def epoch_ms(self) -> int:
+        return _get_epoch_ms(self.config)
+
+    @property
+    def first_epoch(self) -> int:
+        return int(self.window.start_time_ms) // self.epoch_ms if self.epoch_ms else 0
+
     def read_events(self, slots: range) -> Iterator[pa.Table]:
+        """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA."""
+        for events in filter(None, map(self.create_filter(slots), self.read_rows(slots))):
+            yield events.select(LOGGED_EVENT_SCHEMA.names)
+
+    def create_filter(self, slots: range) -> Callable[[pa.Table], pa.Table]:
+        """Return a function that removes the rows of `slots` that are deleted or outside the window."""
+        deletions = asyncio.run(self._read_deletions(slots)) if self.deletion_segments else None
+        tombstones = Tombstones(self.hash_key, deletions)
+        return lambda rows: tombstones.remove_deleted(self.window.select_rows(rows))
+
+    def read_rows(self, slots: range) -> Iterator[pa.Table]:
+        """Yield all rows of `event_segments` in `slots`."""
+
         async def read_next_table() -> pa.Table | None:
             return await anext(tables, None)
 
         tables = self._read_tables(slots)
         with contextlib.closing(asyncio.new_event_loop()) as loop:
             try:
-                while table := loop.run_until_complete(read_next_table()):
+                while (table := loop.run_until_complete(read_next_table())) is not None:
                     yield table
             finally:
                 loop.run_until_complete(tables.aclose())
@@ -59,11 +81,31 @@ class LogCut:
     async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
         async with FileClient(self.process_config or self.config) as files:
             reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
-            tombstones = Tombstones(self.hash_key, await reader.read_deletions(self.deletion_segments, self.hash_key))
             async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
                 async for _, rows in groups:
-                    if events := tombstones.remove_deleted(self.window.select_rows(rows)):
-                        yield events.select(LOGGED_EVENT_SCHEMA.names)
+                    yield rows
+
+    async def _read_deletions(self, slots: range) -> pa.Table:
+        async with FileClient(self.process_config or self.config) as files:
+            reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
+            return await reader.read_deletions(self.deletion_segments, self.hash_key)
+
+
+def _get_epoch_ms(config: Config) -> int:
+    window = config.build.history_window
+    return max(int(1000 * window) // EPOCHS_PER_WINDOW, 1) if window else 0
+
+
+def select_window(
+    config: Config, segments: list[Segment], published_log_offset: int, now_ms: int
+) -> tuple[Window, list[Segment]]:
+    """Return the history window, which starts with an epoch, and the event `segments` from its first one on."""
+    if not (seconds := config.build.history_window):
+        return Window(0), segments
+    epoch_ms = _get_epoch_ms(config)
+    window = Window(published_log_offset, (now_ms - 1000 * seconds) // epoch_ms * epoch_ms)
+    selected = window.select_segments(segments)
+    return window, segments[segments.index(selected[0]) :] if selected else []
 
 
 async def read_newest_offset(etcd: EtcdClient) -> int:
@@ -89,10 +131,7 @@ async def open_cut(
             now = await ClusterClock(config, files).read_time()
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
-        window = Window(0)
-        if config.build.history_window:
-            window = Window(published_log_offset, now.expiry_ms - config.build.history_window * 1000)
-        event_segments = window.select_segments(catalog.event_segments)
+        window, event_segments = select_window(config, catalog.event_segments, published_log_offset, now.expiry_ms)
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
         pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + deletion_segments)

@@ -35,6 +35,13 @@ _INDEX_ENTRY = struct.Struct("<II")  # A block's end position and checksum.
 _Columns: TypeAlias = dict[str, pa.Array]
 
 
+class CommittedRows(NamedTuple):
+    """The events of a segment's offsets as they were committed, including those that deletions have since removed."""
+
+    row_count: int
+    checksum: int  # See events/checksum.py.
+
+
 class Segment(msgspec.Struct, frozen=True, array_like=True):
     """The descriptor that etcd stores. The offset ranges of the segments of one record type are disjoint."""
 
@@ -52,6 +59,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     first_offset: int = 0  # A writer stores 0 for both offsets: they are the commit's revision.
     last_offset: int = 0
     first_user_id_offset: int = 0  # The lowest offset of a merged deletion whose `user_id` is not erased, or 0.
+    committed_rows: CommittedRows | None = None  # Set by a merge of events. Until then, the segment has all its rows.
 
     @property
     def record_type(self) -> RecordType:

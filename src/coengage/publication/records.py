@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
+from coengage.core.manifest import RetainedEvents, RowTotals
 from coengage.publication.progress import StageProgress
 
 
@@ -22,6 +23,11 @@ class GraphSummary:
     ignored_event_counts: dict[str, int] = field(default_factory=dict, hash=False)
     replicated_memory: int | None = None
     replicated_list_share: float | None = None
+    rows_read: RowTotals | None = None
+    history_complete: bool = True
+    event_budget: int | None = None
+    retained_share: float = 1.0
+    retained_events: dict[str, RetainedEvents] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,8 @@ from typing import TypeVar
 
 import msgspec
 
+from coengage.core import aggregates
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
@@ -31,6 +33,7 @@ FORMAT_VERSION = 1
 MANIFEST_CHUNK_BYTES = 256 << 10
 _CHUNKS_PER_PAGE = 8
 _EXPORT_PART = "export/"  # The keys of the export files' chunks, which sort after those of the rest of a manifest.
+_AGGREGATES_PART = f"stored-aggregates-v{aggregates.FORMAT_VERSION}/"  # Sorts after _EXPORT_PART.
 
 
 def get_build_suffix(cluster_id: str) -> str:
@@ -84,7 +87,7 @@ async def read_manifest(etcd: EtcdClient, build_id: str, *, with_export_files: b
     """Without `with_export_files`, `export_files` may be empty. They are four fifths of a manifest."""
     prefix = f"{MANIFESTS_PREFIX}{build_id}/"
     export_prefix = prefix + _EXPORT_PART
-    end = get_prefix_end(prefix) if with_export_files else export_prefix
+    end = get_prefix_end(export_prefix) if with_export_files else export_prefix
     if not (items := (await etcd.range(prefix, end=end, page_size=_CHUNKS_PER_PAGE)).items):
         raise UnavailableError(f"the manifest of build_id={build_id} was removed")
     serving_data = b"".join(item.value for item in items if item.key < export_prefix)
@@ -93,6 +96,19 @@ async def read_manifest(etcd: EtcdClient, build_id: str, *, with_export_files: b
         export_files = decode_record(zlib.decompress(export_data), list[FileReference])
         return manifest.model_copy(update={"export_files": export_files})
     return manifest
+
+
+def encode_aggregates(build_id: str, stored: StoredAggregates) -> list[Put]:
+    """Return the writes that store a build's aggregates beside its manifest, with which they are deleted."""
+    return _encode_chunks(f"{MANIFESTS_PREFIX}{build_id}/{_AGGREGATES_PART}", encode_record(stored))
+
+
+async def read_aggregates(etcd: EtcdClient, build_id: str) -> StoredAggregates | None:
+    result = await etcd.range(
+        f"{MANIFESTS_PREFIX}{build_id}/{_AGGREGATES_PART}", prefix=True, page_size=_CHUNKS_PER_PAGE
+    )
+    data = b"".join(item.value for item in result.items)
+    return decode_record(zlib.decompress(data), StoredAggregates) if data else None
 
 
 class SnapshotReader:

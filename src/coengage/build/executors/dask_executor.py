@@ -71,6 +71,11 @@ class DaskExecutor:
         self._penalties: Counter[str] = Counter()  # Consecutive failed or overtaken attempts.
         self._covering_workers: set[str] = set()  # Every file in `store.files` has a holder among them.
 
+    def require_files(self, files: Sequence[FileReference]) -> None:
+        """Raise FilesLostError also for the loss of these inputs, which another executor wrote."""
+        self.store.files.update({file.name: file for file in files})
+        self._covering_workers.update(address for file in files for address in file.addresses)
+
     async def run_build(self, build: Callable[[Executor], Result]) -> Result:
         """Call `build` in a thread. Cancellation makes its current and later stages fail."""
         try:

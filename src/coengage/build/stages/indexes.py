@@ -1,4 +1,4 @@
-"""The stages that read the events and give every user and item its index."""
+"""The stages that fold the stored events into histories, and give every user and item its index."""
 
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
@@ -9,7 +9,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.build.executor import Store
-from coengage.build.plan import find_partition_offsets, get_partitions
+from coengage.build.plan import find_partition_offsets
+from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tables import (
     concatenate_columns,
     read_messages,
@@ -22,12 +23,11 @@ from coengage.build.tables import (
 from coengage.config.events import get_weight_unit
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
-from coengage.core.ids import hash_ids
+from coengage.core.manifest import RetainedEvents
 from coengage.core.rows import Rows, compute_offsets
-from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import LOGGED_EVENT_SCHEMA, EventSource
-from coengage.graph.aggregation import aggregate_events, encode_ids
+from coengage.graph.aggregation import fold_pairs
 from coengage.graph.budgets import SamplingBudget
+from coengage.graph.event_sets import EventSet, encode_ids, remove_future_copies
 from coengage.graph.lists import repeat_rows
 from coengage.graph.sampling import create_item_features
 from coengage.graph.trends import (
@@ -79,7 +79,7 @@ class _ItemReport(NamedTuple):
 
 
 class AggregateInputs(NamedTuple):
-    source: EventSource
+    events: GraphEvents
     partition_count: int
     event_weights: Mapping[str, float]
     ranking: RankingConfig
@@ -97,22 +97,38 @@ class AggregateResult(NamedTuple):
     event_checksum: int
     newest_time: int  # Without outliers.
     last_time: int
+    retained_events: dict[str, RetainedEvents]
 
 
-def _read_partition(source: EventSource, partition: int, partition_count: int) -> pa.Table:
-    first_slot = partition * SLOT_COUNT // partition_count
-    tables = source.read_events(range(first_slot, first_slot + max(SLOT_COUNT // partition_count, 1)))
-    if partition_count > SLOT_COUNT:
-        tables = (
-            table.filter(get_partitions(hash_ids(table["user_id"]), partition_count) == partition) for table in tables
-        )
-    return pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *tables])
+def _describe_types(events: EventSet, inputs: AggregateInputs) -> dict[str, RetainedEvents]:
+    descriptions = {}
+    for index, name in enumerate(events.types.decode_ids()):
+        if name in inputs.event_weights and len(times := events.entries.times[events.entries.types == index]):
+            ages = np.maximum(inputs.events.rule.cut_time_ms - times[times > 0], 0) // 1000
+            median_age, max_age = (int(np.median(ages)), int(ages.max())) if len(ages) else (None, None)
+            descriptions[name] = RetainedEvents(len(times), median_age, max_age)
+    return descriptions
+
+
+def combine_retained_events(results: Sequence[AggregateResult]) -> dict[str, RetainedEvents]:
+    """Partitions are random samples of the users, so the median of their median ages estimates that of all."""
+    descriptions = {}
+    for name in sorted({name for result in results for name in result.retained_events}):
+        parts = [result.retained_events[name] for result in results if name in result.retained_events]
+        medians = [part.median_age_seconds for part in parts if part.median_age_seconds is not None]
+        max_age = max((part.max_age_seconds for part in parts if part.max_age_seconds is not None), default=None)
+        event_count = sum(part.event_count for part in parts)
+        descriptions[name] = RetainedEvents(event_count, int(np.median(medians)) if medians else None, max_age)
+    return descriptions
 
 
 def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -> AggregateResult:
-    users, items, histories, ignored_event_counts, event_count, event_checksum = aggregate_events(
-        _read_partition(inputs.source, partition, inputs.partition_count), inputs.event_weights
+    events = remove_future_copies(inputs.events.read_partition(store, partition, inputs.partition_count))
+    retained_events = _describe_types(events, inputs)
+    users, items, histories, ignored_event_counts, event_count, event_checksum = fold_pairs(
+        events, inputs.event_weights
     )
+    del events
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking)
     last_time = int(histories.timestamps.max(initial=0))
@@ -137,6 +153,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
         event_checksum,
         newest_time,
         last_time,
+        retained_events,
     )
 
 

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from coengage.build.executor import Store
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
+from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tuning.sample import MIN_VALIDATION_USERS, read_user_sample
 from coengage.build.tuning.source_weights import TARGET_COUNT, choose_live_parameters, label_items, score_labels
 from coengage.build.tuning.trials import THREADS_PER_TASK
@@ -20,7 +21,6 @@ from coengage.config.fusion import FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.events.replay_log import Indexes, ReplayLog, create_replay_log
-from coengage.events.schema import EventSource
 from coengage.model.fusion import FusionInputs, compute_logits, fit_network
 from coengage.retrieval.replay import Replay, Variant
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
@@ -39,15 +39,14 @@ _FUSION_WEIGHTS = {"item_queue_weight", "cluster_weight", "pool_weight", "trendi
 
 
 class ReplayInputs(NamedTuple):
-    source: EventSource
+    source: GraphEvents
     config: Config  # As the user wrote it.
     ranking: RankingConfig  # With the build parameters that will be served.
     build_graph: Callable[..., Manifest]  # Of build/pipeline.py, which imports this module.
 
 
-def _read_log(source: EventSource, config: Config) -> tuple[ReplayLog, float]:
-    events, share = read_user_sample(source)
-    events = events.filter(pc.field("event_type").isin(list(config.events.weights)))
+def _read_log(store: Store, source: GraphEvents) -> tuple[ReplayLog, float]:
+    events, share = read_user_sample(store, source)
     times = pc.min_element_wise(events["timestamp"], events["acknowledged_at"])
     return create_replay_log(events.drop_columns("timestamp").append_column("timestamp", times)), share
 
@@ -92,7 +91,7 @@ def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> Fusion
 def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:
     """Return `inputs.ranking` with the live parameters, or unchanged if the log's times allow no replay."""
     ranking, configured_names = inputs.ranking, inputs.config.ranking.model_fields_set
-    log, sample_share = _read_log(inputs.source, inputs.config)
+    log, sample_share = _read_log(store, inputs.source)
     end = len(log.times)
     cut = int(np.searchsorted(log.times, log.times[-min(int(_REPLAYED_SHARE * end), _MAX_REPLAYED_EVENTS)]))
     rows = log.sample_queries(cut, end, min(end // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)

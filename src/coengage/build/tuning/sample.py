@@ -6,12 +6,13 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from coengage.build.executor import Store
+from coengage.build.stages.aggregates import GraphEvents
 from coengage.config import Config
 from coengage.config.events import get_weight_unit
 from coengage.core.ranking_metrics import ItemLists
 from coengage.core.rows import NeighborLists, Rows
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import LOGGED_EVENT_SCHEMA, EventSource
 from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
 from coengage.graph.lists import get_entry_positions, repeat_rows
 from coengage.graph.sampling import truncate_histories
@@ -71,16 +72,15 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
     )
 
 
-def read_user_sample(source: EventSource) -> tuple[pa.Table, float]:
+def read_user_sample(store: Store, source: GraphEvents) -> tuple[pa.Table, float]:
     """Return the events of as many users as MAX_SAMPLE_EVENTS allows, and those users' share of all."""
-    slot_count = min(SLOT_COUNT * MAX_SAMPLE_EVENTS // source.row_count, SLOT_COUNT)
-    events = pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *source.read_events(range(slot_count))])
-    return events, slot_count / SLOT_COUNT
+    slot_count = min(SLOT_COUNT * MAX_SAMPLE_EVENTS // source.event_count, SLOT_COUNT)
+    return source.read_events(store, slot_count), slot_count / SLOT_COUNT
 
 
-def read_validation_sample(source: EventSource, config: Config) -> ValidationSample | None:
+def read_validation_sample(store: Store, source: GraphEvents, config: Config) -> ValidationSample | None:
     """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
-    events, share = read_user_sample(source)
+    events, share = read_user_sample(store, source)
     aggregate = aggregate_events(events, config.events.weights)
     aggregate.histories.weights[:] /= np.float64(get_weight_unit(config.events.weights))
     sample = hold_out_items(aggregate)

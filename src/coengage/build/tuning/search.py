@@ -8,6 +8,7 @@ from operator import itemgetter
 from typing import Any
 
 from coengage.build.executor import Executor
+from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tuning.replay import ReplayInputs, tune_on_replay
 from coengage.build.tuning.sample import MAX_SAMPLE_EVENTS
 from coengage.build.tuning.trials import TrialInputs, finalize_ranking, score_rankings, write_trial_data
@@ -16,7 +17,6 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import EventSource
 
 Grids = Mapping[str, Sequence[Any]]
 
@@ -100,11 +100,11 @@ def _run_trials(
 
 
 def tune_ranking(
-    executor: Executor, source: EventSource, config: Config, build_graph: Callable[..., Manifest]
+    executor: Executor, source: GraphEvents, config: Config, build_graph: Callable[..., Manifest]
 ) -> RankingConfig:
     """Tune the graph on held-out items, and then the live sources and the fusion on a replay."""
     ranking = config.ranking
-    if not ranking.tune or not _MIN_EVENT_COUNT <= source.row_count <= SLOT_COUNT * MAX_SAMPLE_EVENTS:
+    if not ranking.tune or not _MIN_EVENT_COUNT <= source.event_count <= SLOT_COUNT * MAX_SAMPLE_EVENTS:
         return ranking
     [sample] = executor.run_stage("tune-sample", write_trial_data, (source, config), 1)
     if sample is None:
@@ -112,7 +112,7 @@ def tune_ranking(
     half_lives = *(max(round(sample.time_span * share), 1) for share in _HALF_LIVES_PER_SPAN), None
     grids = {**_GRIDS, **_TIME_GRIDS, "half_life": half_lives} if sample.time_span else _GRIDS
     if free_grids := {name: grid for name, grid in grids.items() if name not in ranking.model_fields_set}:
-        round_count = _SMALL_ROUND_COUNT if source.row_count <= _MAX_SMALL_EVENT_COUNT else _ROUND_COUNT
+        round_count = _SMALL_ROUND_COUNT if source.event_count <= _MAX_SMALL_EVENT_COUNT else _ROUND_COUNT
         rankings = search_grids(ranking, free_grids, partial(_run_trials, executor, sample.file), round_count)
         results = executor.run_stage("tune-final", finalize_ranking, (sample.file, rankings), len(rankings))
         _, ranking = max(results, key=itemgetter(0))

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import Store
 from coengage.build.executors.local_executor import LocalStore
+from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.stages.codes import compute_cluster_terms, rank_cluster_items
 from coengage.build.tables import read_columns, write_columns
 from coengage.build.tuning.graph import ListBlock, SharedJoin, get_budgets, plan_item_lists, prepare_join
@@ -32,7 +33,6 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.ranking_metrics import ItemLists, compute_head_share, find_hits
 from coengage.core.rows import NeighborLists
-from coengage.events.schema import EventSource
 from coengage.graph.lists import create_empty_lists
 from coengage.graph.selection import select_top
 from coengage.graph.weights import ItemStatistics, compute_item_statistics, find_newest_time
@@ -76,8 +76,8 @@ class TrialInputs(NamedTuple):
     groups: Sequence[Sequence[RankingConfig]]  # A group's members have the same I-I join.
 
 
-def write_trial_data(store: Store, inputs: tuple[EventSource, Config], task: int) -> SampleSummary | None:
-    sample = read_validation_sample(*inputs)
+def write_trial_data(store: Store, inputs: tuple[GraphEvents, Config], task: int) -> SampleSummary | None:
+    sample = read_validation_sample(store, *inputs)
     if sample is None:
         return None
     with ThreadPoolExecutor(1) as pool:

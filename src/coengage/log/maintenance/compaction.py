@@ -10,6 +10,7 @@ import msgspec
 import structlog
 
 from coengage.config import Config
+from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put
 from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
@@ -82,7 +83,7 @@ class Compactor:
         retention, history_window = self._config.log.retention, self._config.build.history_window
         if retention is None or history_window is None:
             return catalog
-        max_age = max(retention, history_window, self._config.serving.pool_window)
+        max_age = max(retention, history_window * (1 + 1 / EPOCHS_PER_WINDOW), self._config.serving.pool_window)
         start_time_ms = (await self._clock.read_time()).expiry_ms - max_age * 1000
         retained = Window(retained_offset, start_time_ms).select_segments(catalog.event_segments)
         expired = set(catalog.event_segments) - set(retained)

@@ -4,14 +4,16 @@ import asyncio
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType, remove_superseded
-from coengage.log.segment import MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
+from coengage.log.segment import CommittedRows, MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
 from coengage.log.tombstones import Tombstones, erase_user_ids
 from coengage.transport.files.client import FileClient
 
@@ -40,6 +42,8 @@ async def merge_segments(
     block_width = choose_block_width(input_row_count)
     step = SLOT_COUNT if input_size <= _SINGLE_STEP_BYTES else max(block_width, _SLOTS_PER_STEP)
     encoder = MergedSegmentEncoder(record_type, event_types, block_width)
+    committed = [segment.committed_rows or CommittedRows(segment.row_count, 0) for segment in inputs]
+    committed_count, checksum = map(sum, zip(*committed, strict=True))
     for first_slot in range(0, SLOT_COUNT, step):
         slots = range(first_slot, first_slot + step)
         reader = SegmentReader(files, storage_nodes, slots)
@@ -47,6 +51,7 @@ async def merge_segments(
         if record_type != RecordType.EVENT:
             rows = await asyncio.to_thread(remove_superseded, record_type, rows)
         elif rows.num_rows:
+            checksum += await asyncio.to_thread(_sum_new_hashes, rows, inputs)
             # A deletion that precedes all these events, by offset and by timestamp, removes none.
             window = Window(inputs[0].first_offset, pc.min(rows["timestamp"]).as_py())
             deletions = await reader.read_deletions(window.select_segments(request.deletion_segments), request.hash_key)
@@ -56,7 +61,21 @@ async def merge_segments(
         await asyncio.to_thread(encoder.add_rows, rows, slots)
     size = input_size * encoder.row_count // max(input_row_count, 1)
     offsets = inputs[0].first_offset, inputs[-1].last_offset
-    return await asyncio.to_thread(encoder.finish_segment, request.name, size, *offsets)
+    segment, blocks = await asyncio.to_thread(encoder.finish_segment, request.name, size, *offsets)
+    if record_type == RecordType.EVENT:
+        segment = msgspec.structs.replace(
+            segment,
+            committed_rows=CommittedRows(committed_count, checksum % CHECKSUM_MODULUS),
+            acknowledged_at=max(segment.acknowledged_at for segment in inputs),  # The totals expire with the last row.
+        )
+    return segment, blocks
+
+
+def _sum_new_hashes(events: pa.Table, inputs: Sequence[Segment]) -> int:
+    """Return the checksum of the `events` whose input segment has no `committed_rows` yet."""
+    indexes = np.searchsorted([segment.last_offset for segment in inputs], events["offset"].to_numpy())
+    is_new = np.array([segment.committed_rows is None for segment in inputs])[indexes]
+    return int(hash_events(events)[is_new].sum()) if is_new.any() else 0
 
 
 async def is_merge_needed(files: FileClient, storage_nodes: Sequence[str], request: MergeRequest) -> bool:

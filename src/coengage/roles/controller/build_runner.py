@@ -4,25 +4,37 @@ import asyncio
 import contextlib
 import time
 import uuid
+from collections.abc import Callable
 from dataclasses import fields, replace
 from functools import partial
 
 import structlog
 
+from coengage.build.executor import Executor, Result
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.config import Config
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
-from coengage.etcd.membership import list_nodes
+from coengage.etcd.membership import list_nodes, read_members
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import BuildFailure, BuildStatus, GraphSummary
-from coengage.publication.store import BUILD_REQUEST_KEY, encode_manifest, get_build_suffix
-from coengage.roles.controller.deadline import BuildBudget
+from coengage.publication.store import (
+    BUILD_REQUEST_KEY,
+    encode_aggregates,
+    encode_manifest,
+    get_build_suffix,
+    read_aggregates,
+)
+from coengage.roles.controller.aggregate_copies import locate_parts
+from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
+from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds
+from coengage.roles.controller.event_budget import choose_event_budget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.roles.controller.server_memory import estimate_version_memory
@@ -30,12 +42,18 @@ from coengage.roles.controller.tuning_cache import CachedTuning
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
 
 CUT_STAGE = "cut"
+LOST_FILES_REASON = "lost files"
+AGGREGATES_SUFFIX = "-aggregates"  # After a build ID, for the directory of that build's aggregates.
 PROJECTION_INTERVAL = 0.5
 PROGRESS_TIMEOUT = 1800.0
 MAX_RESTARTS = 2  # Of one build, after all copies of one of its files were lost.
 DISK_CHECK_INTERVAL = 5.0  # Longer than the interval of the heartbeats that report the workers' free space.
 
 logger = structlog.get_logger(__name__)
+
+
+class _LateBuildError(Exception):
+    """The running stages would miss the deadline."""
 
 
 def check_manifest(manifest: Manifest, row_count: int, shard_count: int) -> None:
@@ -61,6 +79,8 @@ class BuildRunner:
         self.status = BuildStatus()
         self._progress_time = 0.0
         self._tuning: CachedTuning | None = None
+        self._running_ids: list[str] = []  # The workers' directories that the running build writes.
+        self._clean_workers: set[str] = set()
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -86,15 +106,17 @@ class BuildRunner:
                 build_id=self.status.build_id,
                 version=self._publication_loop.publication.last_version,
             )
-            request_id = max(request_id, await self._find_fulfilled_request(graph))
-            self.status = replace(self.status, completed_request_id=request_id, failure_count=0, last_error=None)
+            completed_id = self.status.completed_request_id
+            if graph.history_complete:
+                completed_id = max(request_id, await self._find_fulfilled_request(graph))
+            self.status = replace(self.status, completed_request_id=completed_id, failure_count=0, last_error=None)
         finally:
             self.status = replace(self.status, state="idle", stage=None)
 
     async def delete_unused_builds(self) -> None:
         """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
         await self._cleanup.delete_unused_manifests()
-        await self._cleanup.delete_unused_files(self._scheduler.get_free_threads(), None)
+        await self._cleanup.delete_unused_files(self._scheduler.get_free_threads())
 
     async def _build_with_restarts(self, reason: str) -> GraphSummary:
         for _ in range(MAX_RESTARTS):
@@ -102,7 +124,7 @@ class BuildRunner:
                 return await self._build_and_publish(reason)
             except FilesLostError as error:
                 logger.warning("build files lost", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
-                reason = "lost files"
+                reason = LOST_FILES_REASON
         return await self._build_and_publish(reason)
 
     async def _build_and_publish(self, reason: str) -> GraphSummary:
@@ -117,21 +139,42 @@ class BuildRunner:
             raise BuildError(CUT_STAGE, "the log has no events")
         await wait_for_merge_space(self._config, self._etcd, self._leadership.fence)
         cut_clock_time = read_clock()
-        graph_age = self._publication_loop.get_newest_age() or 0.0
-        budget = BuildBudget(self._config.build.freshness_deadline, graph_age, self.status.full_budget_seconds)
+        deadline, graph_age = self._config.build.freshness_deadline, self._publication_loop.get_newest_age() or 0.0
         async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
             if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
                 raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
-            while (manifest := await self._run_stages(build_id, cut, budget, cut_clock_time)) is None:
-                logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
-                self._reset_progress()
+            await self._prepare_workers(build_id)
+            members = await read_members(self._etcd)
+            event_budget = choose_event_budget(self._config, members.live + members.down)
+            previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
+            reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(deadline, graph_age)
+            update = partial(
+                update_aggregates,
+                cut=cut,
+                previous=previous,
+                published_offset=published_offset,
+                event_budget=event_budget,
+                has_time=lambda: read_clock() < reread_end_time,
+            )
+            aggregates = await self._run_stages(build_id + AGGREGATES_SUFFIX, update, previous)
+        start_time = read_clock()
+        allowed_seconds = get_allowed_seconds(deadline, graph_age, start_time - cut_clock_time)
+        budget = BuildBudget(allowed_seconds, self.status.full_budget_seconds)
+        try:
+            manifest = await self._build_graph(build_id, cut, aggregates, event_budget, budget, start_time)
+        except _LateBuildError:
+            logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
+            self._reset_progress()
+            attempt_id = f"{build_id}-{budget.scale}"  # The files of the abandoned attempt are removed.
+            await self._prepare_workers(attempt_id)
+            manifest = await self._build_graph(attempt_id, cut, aggregates, event_budget, budget, start_time)
         if graphs and manifest.event_count == 0 and manifest.ignored_event_counts:
             raise BuildError(
                 INPUT_STAGE, f"events.weights lists none of the saved types {[*manifest.ignored_event_counts]}"
             )
         self.status = replace(self.status, state="publishing", stage=PUBLICATION_STAGE, progress=1.0)
         check_manifest(manifest, cut.row_count, self._config.serving.shards)
-        for put in encode_manifest(manifest):
+        for put in encode_manifest(manifest) + encode_aggregates(manifest.build_id, aggregates):
             await self._leadership.write([put])
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
         try:
@@ -141,24 +184,41 @@ class BuildRunner:
             if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
                 raise FilesLostError(error.stage, error.cause) from error
             raise
-        self.status = replace(
-            self.status, full_budget_seconds=budget.estimate_full_seconds(read_clock() - cut_clock_time)
-        )
+        self.status = replace(self.status, full_budget_seconds=budget.estimate_full_seconds(read_clock() - start_time))
         return graph
 
-    async def _run_stages(
-        self, build_id: str, cut: LogCut, budget: BuildBudget, cut_clock_time: float
-    ) -> Manifest | None:
-        """Return the manifest, or None if the stages must restart with the lowered `budget`."""
+    async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
+        if (stored := await read_aggregates(self._etcd, build_id)) is None:
+            return None
+        has_failed = reason == LOST_FILES_REASON or self.status.failure_count > 0
+        client, workers = self._scheduler.exchange.client, self._scheduler.get_free_threads()
+        return await locate_parts(stored, client, workers, verify=has_failed)
+
+    async def _build_graph(
+        self,
+        attempt_id: str,
+        cut: LogCut,
+        aggregates: StoredAggregates,
+        event_budget: int,
+        budget: BuildBudget,
+        start_time: float,
+    ) -> Manifest:
+        """Raise _LateBuildError if the stages must restart with the lowered `budget`."""
+
+        def check_deadline() -> None:
+            must_restart = budget.observe_progress(read_clock() - start_time, self.status.progress)
+            self.status = replace(self.status, projected_seconds=budget.projected_seconds)
+            if must_restart:
+                raise _LateBuildError
+
         self.status = replace(self.status, budget_scale=budget.scale)
-        # The suffix keeps the files of an abandoned attempt apart, so that they are removed.
-        attempt_id = build_id if budget.scale == 1 else f"{build_id}-{budget.scale}"
         ranking = self._tuning.get_ranking(cut.row_count, cut.cut_time_ms) if self._tuning else None
+        build_config = self._config.build.model_copy(update={"event_budget": event_budget})
         loop = asyncio.get_running_loop()
         build = partial(
             build_graph,
-            source=cut,
-            config=self._config.model_copy(update={"ranking": ranking or self._config.ranking}),
+            source=aggregates,
+            config=self._config.model_copy(update={"build": build_config, "ranking": ranking or self._config.ranking}),
             build_id=attempt_id,
             log_offset=cut.log_offset,
             cut_time_ms=cut.cut_time_ms,
@@ -167,10 +227,22 @@ class BuildRunner:
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
-        clean_workers = await self._prepare_workers(attempt_id)
-        executor = DaskExecutor(self._scheduler, attempt_id, lambda stage: record_stage(stage))
-        task = asyncio.create_task(executor.run_build(build))
-        disk_monitor = asyncio.create_task(self._monitor_disks(attempt_id, clean_workers))
+        manifest = await self._run_stages(attempt_id, build, aggregates, check_deadline)
+        if ranking is None:
+            self._tuning = CachedTuning(manifest.ranking, cut.row_count, cut.cut_time_ms)
+        return manifest.model_copy(update={"rows_read": sum_read_rows(cut, aggregates)})
+
+    async def _run_stages(
+        self,
+        directory: str,
+        run: Callable[[Executor], Result],
+        inputs: StoredAggregates | None,
+        check_deadline: Callable[[], None] = lambda: None,
+    ) -> Result:
+        executor = DaskExecutor(self._scheduler, directory, lambda stage: record_stage(stage))
+        executor.require_files(inputs.files if inputs else ())
+        task = asyncio.create_task(executor.run_build(run))
+        disk_monitor = asyncio.create_task(self._monitor_disks())
 
         def record_stage(stage: StageProgress) -> None:
             if not task.cancelling():
@@ -180,42 +252,36 @@ class BuildRunner:
             while not (await asyncio.wait([task], timeout=PROJECTION_INTERVAL))[0]:
                 if read_clock() - self._progress_time > PROGRESS_TIMEOUT:
                     raise TimeoutError(f"no task finished within {PROGRESS_TIMEOUT:.0f} s")
-                must_restart = budget.observe_progress(read_clock() - cut_clock_time, self.status.progress)
-                self.status = replace(self.status, projected_seconds=budget.projected_seconds)
-                if must_restart:
-                    return None
+                check_deadline()
         finally:
             task.cancel()
             disk_monitor.cancel()
-        manifest = task.result()
-        if ranking is None:
-            self._tuning = CachedTuning(manifest.ranking, cut.row_count, cut.cut_time_ms)
-        return manifest
+        return task.result()
 
-    async def _prepare_workers(self, build_id: str) -> set[str]:
-        """Delete the files of interrupted builds before `build_id` writes. Return the cleaned workers."""
+    async def _prepare_workers(self, attempt_id: str) -> None:
+        """Delete the files of interrupted builds before `attempt_id` writes."""
+        self._running_ids, self._clean_workers = [attempt_id, f"{self.status.build_id}{AGGREGATES_SUFFIX}"], set()
         await self._scheduler.wait_for_workers()
         free_bytes = self._scheduler.get_metric("free_disk_bytes")
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(DISK_CHECK_INTERVAL):
                 await self._cleanup.delete_unused_manifests()
-                await self._cleanup.delete_unused_files(free_bytes, build_id)
+                await self._cleanup.delete_unused_files(free_bytes, self._running_ids)
                 if self.status.failure_count:  # A full disk can fail a build before its first disk check.
                     await self._cleanup.evict_export_files(free_bytes)
-                return set(free_bytes)
-        return set()
+                self._clean_workers = set(free_bytes)
 
-    async def _monitor_disks(self, build_id: str, clean_workers: set[str]) -> None:
+    async def _monitor_disks(self) -> None:
         """Clean the workers that return during the build, and free space on those with little of it."""
         while True:
             await asyncio.sleep(DISK_CHECK_INTERVAL)
             free_bytes = self._scheduler.get_metric("free_disk_bytes")
-            clean_workers &= free_bytes.keys()
+            self._clean_workers &= free_bytes.keys()
             with contextlib.suppress(UnavailableError):
-                await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in clean_workers})
-                if new_workers := free_bytes.keys() - clean_workers:
-                    await self._cleanup.delete_unused_files(free_bytes, build_id)
-                    clean_workers |= new_workers
+                await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in self._clean_workers})
+                if new_workers := free_bytes.keys() - self._clean_workers:
+                    await self._cleanup.delete_unused_files(free_bytes, self._running_ids)
+                    self._clean_workers |= new_workers
 
     async def _announce_files(self, partial_manifest: Manifest) -> None:
         """Let the servers prefetch the files of `partial_manifest`."""

@@ -94,7 +94,9 @@ class Coordinator:
         request_id = request.mod_revision if request else 0
         answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
         is_shard_lost = self._publication_loop.publisher.is_shard_lost
-        if reason := self._schedule.get_build_reason(read_clock(), graph_age, request_id > answered_id, is_shard_lost):
+        if reason := self._schedule.get_build_reason(
+            read_clock(), graph_age, request_id > answered_id, is_shard_lost, self._publication_loop.history_complete
+        ):
             self._job = self._tasks.create_task(self._run_build(reason, request_id))
         elif read_clock() >= self._cleanup_time:
             self._job = self._tasks.create_task(self._delete_unused_builds())

@@ -1,12 +1,21 @@
-"""Deadline control: the sampling and PageRank budget with which a build finishes in time.
+"""Deadline control: the share of the event, sampling and PageRank budgets with which a build finishes in time.
 
 It has no I/O or clocks. See journal/deadline-control.md.
 """
 
 MIN_BUDGET_SCALE = 0.1
 FIXED_TIME_SHARE = 0.5  # The share of a full build's time that no budget changes, such as reading the events.
+REREAD_TIME_SHARE = 0.4  # Of the allowed time, after which a build starts no further round of rereading the log.
 SAFETY_FACTOR = 0.8  # Allows for a wrong estimate.
 MIN_PROJECTION_PROGRESS = 0.1  # Start-up costs dominate a projection from less.
+
+
+def get_allowed_seconds(freshness_deadline: float, graph_age: float, elapsed_seconds: float = 0.0) -> float:
+    """Return the time left for a build, `elapsed_seconds` after its cut. `graph_age` is the last cut's age then."""
+    # An event that just misses a cut waits for that build and the next, so each gets at most half of the
+    # deadline. After an outage the deadline is missed anyway, and a short build keeps its full budget.
+    remaining_seconds = min(freshness_deadline - graph_age, freshness_deadline / 2) - elapsed_seconds
+    return max(remaining_seconds, freshness_deadline / 16)
 
 
 def get_relative_duration(budget_scale: float) -> float:
@@ -21,14 +30,11 @@ def choose_budget_scale(full_budget_seconds: float, allowed_seconds: float) -> f
 
 
 class BuildBudget:
-    """The budget of one build. Its times are seconds since the build's cut."""
+    """The budget of the stages after the merge. Its times are seconds since their start."""
 
-    def __init__(self, freshness_deadline: float, graph_age: float, full_budget_seconds: float | None) -> None:
-        """`graph_age` is the age of the newest published cut, and `full_budget_seconds` that build's estimate."""
-        # An event that just misses a cut waits for that build and the next, so each gets at most half of the
-        # deadline. After an outage the deadline is missed anyway, and a short build keeps its full budget.
-        remaining_seconds = min(freshness_deadline - graph_age, freshness_deadline / 2)
-        self._allowed_seconds = max(remaining_seconds, freshness_deadline / 16)
+    def __init__(self, allowed_seconds: float, full_budget_seconds: float | None) -> None:
+        """`full_budget_seconds` is the previous build's estimate."""
+        self._allowed_seconds = allowed_seconds
         self._restart_time = 0.0
         self._assumed_seconds = full_budget_seconds or 0.0
         self.scale = choose_budget_scale(full_budget_seconds, self._allowed_seconds) if full_budget_seconds else 1.0

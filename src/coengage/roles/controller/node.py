@@ -40,7 +40,8 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
     publication_loop = PublicationLoop(leadership, ClusterClock(config, files))
 
     def get_retained_offset() -> int:
-        return min((graph.log_offset for graph in publication_loop.get_published_graphs()), default=0)
+        graphs = publication_loop.get_published_graphs() if publication_loop.history_complete else []
+        return min((graph.log_offset for graph in graphs), default=0)
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leadership.renew_lease())

@@ -87,6 +87,10 @@ class PublicationLoop:
         graphs = [record.graph for record in (self.publication.previous, self.publication.current) if record]
         return sorted(graphs, key=lambda graph: graph.log_offset)
 
+    @property
+    def history_complete(self) -> bool:
+        return all(graph.history_complete for graph in self.get_published_graphs()[-1:])
+
     def get_newest_age(self) -> float | None:
         """Return the seconds since the newest published cut, if there is one."""
         graphs = self.get_published_graphs()

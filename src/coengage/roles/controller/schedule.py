@@ -30,7 +30,12 @@ class Schedule:
         self._retry_time = now + delay if failure_count else None
 
     def get_build_reason(
-        self, now: float, graph_age: float | None, is_requested: bool, is_shard_lost: bool
+        self,
+        now: float,
+        graph_age: float | None,
+        is_requested: bool,
+        is_shard_lost: bool,
+        history_complete: bool = True,
     ) -> str | None:
         """Return why a build is due, if it is. `graph_age` is None before the first version."""
         if is_requested:
@@ -41,6 +46,8 @@ class Schedule:
             return "retry" if now >= self._retry_time else None
         if is_shard_lost:
             return "lost shard"
+        if not history_complete:
+            return "incomplete history"
         if graph_age is not None:
             return "refresh" if graph_age >= self.refresh_interval else None
         due_time = min(self._last_event_time + FIRST_BUILD_IDLE_SECONDS, self._first_event_time + FIRST_BUILD_MAX_DELAY)

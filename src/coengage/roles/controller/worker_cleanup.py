@@ -12,7 +12,7 @@ import structlog
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.client import Delete
-from coengage.publication.store import MANIFESTS_PREFIX, read_manifest
+from coengage.publication.store import MANIFESTS_PREFIX, read_aggregates, read_manifest
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PublicationLoop
 from coengage.transport.files.client import FileClient
@@ -29,6 +29,7 @@ class _BuildFiles(NamedTuple):
 
     serving: dict[str, dict[str, FileReference]]
     export: dict[str, dict[str, FileReference]]
+    aggregates: dict[str, dict[str, FileReference]]
     absent_names: dict[str, set[str]]  # The export files that each worker no longer has.
 
     def get_export_names(self, worker: str) -> set[str]:
@@ -54,6 +55,7 @@ class WorkerCleanup:
         self._client = client
         self._publication_loop = publication_loop
         self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need, the current one first.
+        self._aggregate_builds: list[_BuildFiles] = []  # Those whose aggregates a later build may read.
 
     async def delete_unused_manifests(self) -> None:
         """Call this only between builds."""
@@ -62,8 +64,8 @@ class WorkerCleanup:
         if unused := {_get_build_id(item.key.removeprefix(MANIFESTS_PREFIX)) for item in chunks.items} - keep:
             await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused])
 
-    async def delete_unused_files(self, workers: Collection[str], running_build_id: str | None) -> None:
-        """Remove all but the files of `running_build_id` and the copies that the versions' manifests list.
+    async def delete_unused_files(self, workers: Collection[str], running_ids: Collection[str] = ()) -> None:
+        """Remove all but the directories in `running_ids`, the versions' files and the newest cut's aggregates.
 
         Only the newest build, running or published, keeps two copies of its export files.
         The caller must cancel this before it starts another build.
@@ -73,12 +75,17 @@ class WorkerCleanup:
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)
             for graph in graphs
         }
-        results = await asyncio.gather(*(self._clean_worker(worker, running_build_id) for worker in workers))
+        # A candidate may still be rejected, so the aggregates of the newest published cut stay too.
+        published_offset = max((graph.log_offset for graph in self._publication_loop.get_published_graphs()), default=0)
+        self._aggregate_builds = [
+            self._builds[graph.build_id] for graph in graphs if graph.log_offset >= published_offset
+        ]
+        results = await asyncio.gather(*(self._clean_worker(worker, running_ids) for worker in workers))
         listed_workers = set(compress(workers, results))
         for index, build in enumerate(self._builds.values()):
             if index >= self._exportable_versions:
                 await self._delete_copies(build, {worker: build.get_export_names(worker) for worker in listed_workers})
-            elif index or running_build_id:
+            elif index or running_ids:
                 names = {worker: build.select_second_copies(worker, listed_workers) for worker in listed_workers}
                 await self._delete_copies(build, names)
 
@@ -106,19 +113,23 @@ class WorkerCleanup:
 
     async def _read_build_files(self, build_id: str) -> _BuildFiles:
         manifest = await read_manifest(self._leadership.etcd, build_id)
+        stored = await read_aggregates(self._leadership.etcd, build_id)
         serving, export = map(_group_by_worker, (manifest.serving_files, manifest.export_files))
-        return _BuildFiles(serving, export, defaultdict(set))
+        return _BuildFiles(serving, export, _group_by_worker(stored.files if stored else ()), defaultdict(set))
 
-    async def _clean_worker(self, worker: str, running_build_id: str | None) -> bool:
+    async def _clean_worker(self, worker: str, running_ids: Collection[str]) -> bool:
         """Return whether `worker` answered."""
         with contextlib.suppress(UnavailableError):
             names = set(await self._client.list_files(worker))
-            unused_builds = set(map(_get_build_id, names)) - {*self._builds, running_build_id}
+            aggregate_names = {name for build in self._aggregate_builds for name in build.aggregates[worker]}
+            used_builds = {*self._builds, *map(_get_build_id, aggregate_names)}
+            unused_builds = set(map(_get_build_id, names)) - {*used_builds, *running_ids}
+            names -= aggregate_names
             for files in self._builds.values():
                 files.absent_names[worker] = files.export[worker].keys() - names
                 names.difference_update(files.serving[worker], files.export[worker])
             # Downloaded copies, outputs of duplicate attempts, and deletions that the worker missed.
-            unlisted_names = [name for name in names if _get_build_id(name) in self._builds]
+            unlisted_names = [name for name in names if _get_build_id(name) in used_builds]
             await self._delete_files(worker, unlisted_names, unused_builds)
             return True
         return False

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import gc
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -109,7 +110,13 @@ async def run_node(config: Config) -> None:
         FileService(config, config.node.data_directory / "files") as service,
         asyncio.TaskGroup() as tasks,
     ):
-        registration = Registration(etcd, config, "worker")
+        registration = Registration(
+            etcd,
+            config,
+            "worker",
+            thread_count=_get_thread_count(config),
+            disk_bytes=shutil.disk_usage(config.node.data_directory).total,
+        )
         tasks.create_task(registration.run())
         await registration.is_registered.wait()
         cache_limit = config.build.task_memory * _get_thread_count(config)

@@ -112,7 +112,9 @@ def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
     yield create_gauge("build_failures", "Failed builds since the last success.", status.build.failure_count)
     for name, description, value in (
         ("graph_budget_scale", "Below 1 if the build was cut to meet its deadline.", status.budget_scale),
-        ("graph_events", "Distinct events that the current version has read.", status.event_count),
+        ("graph_events", "Distinct events in the current version.", status.event_count),
+        ("graph_retained_share", "The share of the read events within the event budget.", status.retained_share),
+        ("graph_history_complete", "0 while older events are read again.", status.history_complete),
         ("graph_users", "Users in the current version.", status.user_count),
         ("graph_items", "Items in the current version.", status.item_count),
     ):

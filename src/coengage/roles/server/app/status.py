@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from coengage.core.errors import UnavailableError
+from coengage.core.manifest import RetainedEvents, RowTotals
 from coengage.etcd.membership import read_members
 from coengage.log.restore_state import read_restore_state
 from coengage.log.status import LogStatus, combine_log_status, read_log_status, read_storage_health
@@ -28,11 +29,16 @@ class Status(Struct, kw_only=True):
 
     version: int | None = None
     log_offset: int | None = None
-    event_count: Annotated[int | None, Meta(description="Distinct events that the version has read.")] = None
+    event_count: Annotated[int | None, Meta(description="Distinct events in the version.")] = None
     event_checksum: str | None = None
     ignored_event_counts: Annotated[
         dict[str, int] | None, Meta(description="Events that the version omits, by their type that is not configured.")
     ] = None
+    rows_read: Annotated[RowTotals | None, Meta(description="The saved rows that the version has read.")] = None
+    history_complete: Annotated[bool | None, Meta(description="False while older events are read again.")] = None
+    event_budget: int | None = None
+    retained_share: Annotated[float | None, Meta(description="Of the read rows. Below 1 if the budget binds.")] = None
+    retained_events: Annotated[dict[str, RetainedEvents] | None, Meta(description="By event type.")] = None
     user_count: int | None = None
     item_count: int | None = None
     replicated_memory: Annotated[

@@ -1,0 +1,82 @@
+"""Merges ranges of the log into the stored aggregates, in any order. See journal/stored-aggregates.md."""
+
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.build.executor import Executor
+from coengage.build.plan import find_overlapping_parts, get_max_task_events, get_partition_count
+from coengage.build.stages.aggregates import LogRows, MergeInputs, SplitInputs, SplitResult, merge_part, split_slot
+from coengage.config import Config
+from coengage.core.aggregates import AggregatePart, StoredAggregates
+from coengage.core.slots import SLOT_COUNT
+from coengage.graph.retention import find_limit
+
+# The aggregates keep this multiple of the event budget, so that the graph's limit can rise without a reread.
+STORED_EVENTS_PER_BUDGET = 1.5
+
+
+def _repartition(parts: list[AggregatePart], count: int) -> list[AggregatePart]:
+    ranges = (find_overlapping_parts(index, count, len(parts)) for index in range(count))
+    return [AggregatePart(unread_offset=max(parts[index].unread_offset for index in indexes)) for indexes in ranges]
+
+
+class AggregateMerger:
+    def __init__(self, executor: Executor, config: Config, event_budget: float, aggregates: StoredAggregates) -> None:
+        """`aggregates` has this build's rule. Its files belong to an earlier build, and are not deleted."""
+        self.aggregates = aggregates
+        self._executor, self._config, self._event_budget = executor, config, event_budget
+        self._level_counts: dict[int, NDArray[np.int64]] = {}  # By part.
+        self._round_count = 0
+
+    def merge_rows(self, rows: LogRows, unread_offset: int) -> NDArray[np.uint64] | None:
+        """Merge `rows` into each part whose `unread_offset` that lowers, or into all parts if it lowers none.
+
+        If all parts read `rows`, return the segments' row counts and row checksums.
+        """
+        stored, is_first = self.aggregates, self._round_count == 0
+        parts = list(stored.parts)
+        indexes = [index for index, part in enumerate(parts) if part.unread_offset > unread_offset]
+        if reads_all := is_first or len(indexes) in (0, len(parts)):
+            count = get_partition_count(sum(part.event_count for part in parts) + rows.row_count, self._config.build)
+            if count > len(parts) or (count < len(parts) and is_first and not stored.unread_offset):
+                parts = _repartition(parts, count)
+            indexes = list(range(len(parts)))
+        splits = self._split_slots(rows, indexes, len(parts)) if len(parts) > SLOT_COUNT else {}
+        inputs = MergeInputs(
+            rows,
+            {slot: split.files for slot, split in splits.items()},
+            [part.file for part in stored.parts],
+            stored.log_offset if is_first else None,
+            indexes,
+            len(parts),
+            stored.rule,
+            stored.max_level,
+            list(self._config.events.weights),
+            f"aggregates-{self._round_count}",
+        )
+        results = self._executor.run_stage("merge", merge_part, inputs, len(indexes))
+        self._round_count += 1
+        for index, result in zip(indexes, results, strict=True):
+            offset = min(parts[index].unread_offset, unread_offset)
+            parts[index] = AggregatePart(result.file, result.event_count, offset)
+            self._level_counts[index] = result.level_counts
+        self.aggregates = self._lower_limit(replace(stored, parts=tuple(parts)))
+        replaced_files = () if is_first else set(stored.files) - set(self.aggregates.files)
+        split_files = [file for split in splits.values() for file in split.files]
+        self._executor.store.delete_files([*replaced_files, *split_files])
+        totals = [split.segment_totals for split in splits.values()] or [result.segment_totals for result in results]
+        return np.sum(totals, axis=0) if reads_all else None
+
+    def _split_slots(self, rows: LogRows, indexes: list[int], part_count: int) -> dict[int, SplitResult]:
+        slots = sorted({index * SLOT_COUNT // part_count for index in indexes})
+        inputs = SplitInputs(rows, slots, part_count, get_max_task_events(self._config.build))
+        return dict(zip(slots, self._executor.run_stage("split", split_slot, inputs, len(slots)), strict=True))
+
+    def _lower_limit(self, aggregates: StoredAggregates) -> StoredAggregates:
+        """The events above the new `max_level` leave the files at the next merge."""
+        level_counts = np.sum(list(self._level_counts.values()), axis=0)[: aggregates.max_level + 1].tolist()
+        limit = find_limit(level_counts, STORED_EVENTS_PER_BUDGET * self._event_budget)
+        max_level = min(limit.level, aggregates.max_level)
+        return replace(aggregates, max_level=max_level, level_counts=tuple(level_counts[: max_level + 1]))

@@ -1,0 +1,224 @@
+"""The stages that merge rows of the log into the stored aggregates, and reads of those aggregates."""
+
+from collections.abc import Callable, Collection, Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from coengage.build.executor import Store
+from coengage.build.plan import find_overlapping_parts, get_partition_count, get_partitions
+from coengage.build.tables import read_messages, write_columns, write_messages
+from coengage.config.build import BuildConfig
+from coengage.core.aggregates import MAX_LEVEL, RetentionRule
+from coengage.core.files import FileReference
+from coengage.core.ids import get_slots, hash_ids, hash_rows
+from coengage.core.row_gather import copy_rows
+from coengage.core.rows import Rows, compute_offsets
+from coengage.core.slots import SLOT_COUNT
+from coengage.events.checksum import hash_events
+from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA, MAX_TIMESTAMP
+from coengage.graph.event_sets import (
+    Entries,
+    EventSet,
+    Vocabulary,
+    concatenate_sets,
+    create_event_set,
+    merge_sets,
+    remove_future_copies,
+    remove_unused_ids,
+)
+from coengage.graph.retention import EventLimit, compute_levels, mark_listed_types, select_retained
+from coengage.graph.sorting import sort_lexically
+
+RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
+
+_COLUMNS = [*EVENT_SCHEMA.names, "acknowledged_at"]
+_IPC_OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
+
+
+class LogRows(NamedTuple):
+    """Picklable access to consecutive segments. Both functions receive a range of slots."""
+
+    row_count: int
+    read_rows: Callable[[range], Iterator[pa.Table]]
+    create_filter: Callable[[range], RowFilter] | None = None  # Its filter removes deleted and expired rows.
+    last_offsets: Sequence[int] = ()  # Of each segment.
+    after_offset: int = -1  # The aggregates already have the rows up to this offset.
+
+
+class _PartFile(NamedTuple):
+    user_ids: Rows
+    item_ids: Rows
+    type_names: Rows
+    entries: Entries
+
+
+def _read_parts(store: Store, files: Sequence[FileReference | None], index: int, count: int) -> Iterator[EventSet]:
+    """Yield the stored events of hash range `index` of `count`."""
+    for file in filter(None, (files[part] for part in find_overlapping_parts(index, count, len(files)))):
+        [part] = read_messages(store, [file], 0, _PartFile)
+        events = EventSet._make([*(Vocabulary(ids, hash_rows(ids, 0)) for ids in part[:3]), part.entries])
+        users = np.searchsorted(get_partitions(events.users.hashes, count), [index, index + 1]).astype(np.uint32)
+        yield events.select_entries(slice(*np.searchsorted(events.entries.users, users)))
+
+
+class GraphEvents(NamedTuple):
+    """The stored events that a graph holds."""
+
+    files: Sequence[FileReference]
+    rule: RetentionRule
+    limit: EventLimit
+    event_types: Collection[str]
+    event_count: int  # An upper bound.
+
+    def read_partition(self, store: Store, partition: int, partition_count: int) -> EventSet:
+        parts = _read_parts(store, self.files, partition, partition_count)
+        if len(self.files) > partition_count:  # Only the selected events of all these parts fit in a task's memory.
+            limit = EventLimit(self.limit.level)
+            parts = (remove_unused_ids(select_retained(part, self.rule, limit, self.event_types)) for part in parts)
+        return select_retained(concatenate_sets(list(parts)), self.rule, self.limit, self.event_types)
+
+    def read_events(self, store: Store, slot_count: int) -> pa.Table:
+        """Return the events of the first `slot_count` slots, with the columns of EVENT_SCHEMA and `acknowledged_at`.
+
+        That time is the clipped timestamp. Neither the rows nor their order depend on the number of `files`.
+        """
+        count, tables = get_partition_count(self.event_count, BuildConfig()), []
+        for partition in range(-(-slot_count * count // SLOT_COUNT)):
+            events = self.read_partition(store, partition, count)
+            is_sampled = get_slots(events.users.hashes)[events.entries.users] < slot_count
+            is_sampled &= mark_listed_types(events, self.event_types)
+            users, items, types, times, skews, _ = remove_future_copies(events.select_entries(is_sampled)).entries
+            user_ids, item_ids, type_names = (vocabulary.ids.to_arrow().cast(pa.string()) for vocabulary in events[:3])
+            event_types = pa.DictionaryArray.from_arrays(types.astype(np.int32), type_names)
+            columns = [user_ids.take(users), item_ids.take(items), event_types, times + skews, times]
+            tables.append(pa.table(columns, names=_COLUMNS))
+        return _concatenate_tables(tables)
+
+
+def _create_filter(rows: LogRows, slots: range) -> RowFilter:
+    return rows.create_filter(slots) if rows.create_filter else lambda table: table
+
+
+def _read_log(rows: LogRows, slots: range, row_filter: RowFilter, totals: NDArray[np.uint64]) -> Iterator[pa.Table]:
+    """Yield the rows to merge. Add the count and the hashes of all read rows to `totals`, by segment."""
+    last_offsets = np.array(rows.last_offsets)
+    for table in rows.read_rows(slots):
+        offsets = table["offset"].to_numpy()
+        if len(last_offsets):
+            segments = np.searchsorted(last_offsets, offsets)
+            totals[0] += np.bincount(segments, minlength=len(last_offsets)).astype(np.uint64)
+            np.add.at(totals[1], segments, hash_events(table))
+        is_new = offsets > rows.after_offset
+        yield row_filter(table if is_new.all() else table.filter(is_new)).select(_COLUMNS)
+
+
+def _concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:
+    return pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table().select(_COLUMNS), *tables])
+
+
+class SplitInputs(NamedTuple):
+    rows: LogRows
+    slots: Sequence[int]  # By task.
+    part_count: int
+    max_file_rows: int
+
+
+class SplitResult(NamedTuple):
+    files: list[FileReference]  # Each has a row with an Arrow stream for each part of the slot.
+    segment_totals: NDArray[np.uint64]  # The row counts, then the row checksums.
+
+
+def _encode_table(table: pa.Table) -> memoryview:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema, options=_IPC_OPTIONS) as writer:
+        writer.write_table(table)
+    return memoryview(sink.getvalue())
+
+
+def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
+    """Read a slot once for all of its parts. The log has no index within a slot."""
+
+    def write_file() -> None:
+        table, count = _concatenate_tables(tables), inputs.part_count // SLOT_COUNT
+        parts = get_partitions(hash_ids(table["user_id"]), inputs.part_count) % count
+        order, offsets = sort_lexically(parts), compute_offsets(np.bincount(parts, minlength=count))
+        table = table.unify_dictionaries().combine_chunks()
+        streams = Rows.from_buffers([_encode_table(table.take(order[start:end])) for start, end in pairwise(offsets)])
+        result.files.append(write_columns(store, f"split-{len(result.files)}", slots.start, streams))
+        tables.clear()
+
+    slots = range(inputs.slots[task], inputs.slots[task] + 1)
+    result, tables, row_count = SplitResult([], np.zeros((2, len(inputs.rows.last_offsets)), np.uint64)), [], 0
+    for table in _read_log(inputs.rows, slots, _create_filter(inputs.rows, slots), result.segment_totals):
+        tables.append(table)
+        if (row_count := row_count + len(table)) >= inputs.max_file_rows:
+            write_file()
+            row_count = 0
+    if row_count:
+        write_file()
+    return result
+
+
+def _read_split_rows(store: Store, files: Sequence[FileReference], row: int) -> list[pa.Table]:
+    streams = copy_rows(store.read_rows([(file, np.array([row])) for file in files]))
+    options = pa.ipc.IpcReadOptions(use_threads=False)
+    return [pa.ipc.open_stream(streams.get_row(index), options=options).read_all() for index in range(len(files))]
+
+
+class MergeInputs(NamedTuple):
+    rows: LogRows
+    split_files: dict[int, list[FileReference]]  # By slot, if there are more parts than slots.
+    stored_files: Sequence[FileReference | None]
+    stored_offset: int | None  # The cut of `stored_files`, if it is that of an earlier build.
+    parts: Sequence[int]  # By task.
+    part_count: int
+    rule: RetentionRule
+    max_level: int
+    event_types: Collection[str]
+    name: str
+
+
+class MergeResult(NamedTuple):
+    file: FileReference
+    event_count: int
+    level_counts: NDArray[np.int64]  # Of the configured types.
+    segment_totals: NDArray[np.uint64]  # As in SplitResult. Empty if the rows came from `split_files`.
+
+
+def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row_filter: RowFilter) -> EventSet:
+    """Remove the events that have expired, or whose user was deleted, since the cut at `stored_offset`."""
+    # Only a deletion after `stored_offset` removes these rows, and it removes all of the user's stored events.
+    count = len(events.users.hashes)
+    values = {"offset": stored_offset, "timestamp": MAX_TIMESTAMP, "acknowledged_at": MAX_TIMESTAMP}
+    columns = {name: np.full(count, value) for name, value in values.items()}
+    users = row_filter(pa.table({"user_id": events.users.ids.to_arrow(), "index": np.arange(count), **columns}))
+    is_kept = np.zeros(count, np.bool_)
+    is_kept[users["index"].to_numpy()] = True
+    return events.select_entries(is_kept[events.entries.users] & (events.entries.epochs >= first_epoch))
+
+
+def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
+    part, rule = inputs.parts[task], inputs.rule
+    slots = find_overlapping_parts(part, inputs.part_count, SLOT_COUNT)
+    row_filter = _create_filter(inputs.rows, slots)
+    totals = np.zeros((2, 0 if inputs.split_files else len(inputs.rows.last_offsets)), np.uint64)
+    if inputs.split_files:
+        tables = _read_split_rows(store, inputs.split_files[slots.start], part % (inputs.part_count // SLOT_COUNT))
+    else:
+        tables = list(_read_log(inputs.rows, slots, row_filter, totals))
+    events = create_event_set(_concatenate_tables(tables), rule.epoch_ms)
+    del tables
+    stored = _read_parts(store, inputs.stored_files, part, inputs.part_count)
+    if (stored_offset := inputs.stored_offset) is not None:
+        stored = (_remove_outdated(events, stored_offset, rule.first_epoch, row_filter) for events in stored)
+    events = merge_sets(list(stored), events)
+    levels = compute_levels(events, rule)
+    level_counts = np.bincount(levels[mark_listed_types(events, inputs.event_types)], minlength=MAX_LEVEL + 1)
+    events = remove_unused_ids(events.select_entries(levels <= inputs.max_level))
+    content = _PartFile(events.users.ids, events.items.ids, events.types.ids, events.entries)
+    file = write_messages(store, inputs.name, part, [content])
+    return MergeResult(file, len(events.entries.users), level_counts, totals)

@@ -1,0 +1,46 @@
+"""The description of the aggregates: the distinct events that workers keep between builds. See docs/history.md."""
+
+from dataclasses import dataclass, field
+
+from coengage.core.files import FileReference
+
+FORMAT_VERSION = 1  # Of this description and of the files. Aggregates of another version are recomputed.
+MAX_LEVEL = 511  # An event's level grows with the logarithm of its cost: see graph/retention.py.
+
+
+@dataclass(frozen=True)
+class RetentionRule:
+    """The parameters of the events' levels."""
+
+    cut_time_ms: int
+    lifetimes: dict[str, float]
+    epoch_ms: int = 0  # The step of the history window, or 0 without a window.
+    first_epoch: int = 0  # The window starts at `first_epoch * epoch_ms`, in acknowledgement time.
+
+
+@dataclass(frozen=True)
+class AggregatePart:
+    """The events of one range of user hashes."""
+
+    file: FileReference | None = None
+    event_count: int = 0
+    unread_offset: int = 0  # The part may lack the events up to this offset.
+
+
+@dataclass(frozen=True)
+class StoredAggregates:
+    rule: RetentionRule
+    log_offset: int = 0
+    parts: tuple[AggregatePart, ...] = (AggregatePart(),)  # A power of two of equal hash ranges.
+    max_level: int = MAX_LEVEL  # Events of higher levels may have been evicted.
+    level_counts: tuple[int, ...] = ()  # Events of the configured types, by level up to `max_level`.
+    # By `last_offset`: the row checksums of the read segments whose descriptors have none.
+    segment_checksums: dict[int, int] = field(default_factory=dict)
+
+    @property
+    def files(self) -> list[FileReference]:
+        return [part.file for part in self.parts if part.file]
+
+    @property
+    def unread_offset(self) -> int:
+        return max(part.unread_offset for part in self.parts)

@@ -1,0 +1,81 @@
+"""Which events an event budget retains: those with the lowest max(rank, 8) * (age + 1 hour) / lifetime.
+
+An event's rank counts its user's events of the same type that are at least as new, and that leave the history window no
+earlier. Rank and age never decrease, so select(select(A) | B) == select(A | B). See journal/stored-aggregates.md.
+"""
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.aggregates import MAX_LEVEL, RetentionRule
+from coengage.graph.event_sets import Entries, EventSet
+from coengage.graph.sorting import find_distinct, sort_lexically
+from coengage.jit.compile import compile_kernel
+
+_HOUR_MS = 3_600_000
+_MIN_RANK = 8  # Keeps a short session whole.
+_PROTECTED_AGE_MS, _PROTECTED_RANK = 24 * _HOUR_MS, 1000  # Events within both have level 0, and always stay.
+# A level is the exponent and 3 mantissa bits of the float32 cost in hours, counted from a cost of 2^-16.
+_LEVEL_SHIFT, _LEVEL_BIAS = 20, (127 - 16) << 3
+
+
+class EventLimit(NamedTuple):
+    """Selects the events below `level`, and `share` of the events at `level`."""
+
+    level: int = MAX_LEVEL
+    share: float = 1.0
+
+
+@compile_kernel()
+def _compute_levels(
+    entries: Entries, epochs: NDArray[np.int64], epoch_count: int, cut_time_ms: int, lifetimes: NDArray[np.float64]
+) -> NDArray[np.uint16]:
+    users, _, types, times, _, _ = entries
+    levels = np.zeros(len(users), np.uint16)
+    ranks = np.zeros((len(lifetimes), epoch_count), np.int64)  # By type: the entries of this epoch or a later one.
+    rank_users = np.full(len(lifetimes), -1)  # By type: whose entries `ranks` counts.
+    for row, event_type in enumerate(types):
+        if rank_users[event_type] != users[row]:
+            rank_users[event_type], ranks[event_type] = users[row], 0
+        for epoch in range(epochs[row] + 1):
+            ranks[event_type, epoch] += 1
+        rank, age_ms = ranks[event_type, epochs[row]], max(cut_time_ms - times[row], 0)
+        if age_ms > _PROTECTED_AGE_MS or rank > _PROTECTED_RANK:
+            cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetimes[event_type])
+            levels[row] = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_LEVEL)
+    return levels
+
+
+def compute_levels(events: EventSet, rule: RetentionRule) -> NDArray[np.uint16]:
+    lifetimes = np.array([rule.lifetimes.get(name, 1) for name in events.types.decode_ids()], np.float64)
+    epochs = events.entries.epochs
+    if rule.epoch_ms:  # All epochs before the window leave it together, at the next build.
+        _, epochs = find_distinct(np.maximum(epochs - rule.first_epoch + 1, 0))
+    return _compute_levels(events.entries, epochs, int(epochs.max(initial=0)) + 1, rule.cut_time_ms, lifetimes)
+
+
+def mark_listed_types(events: EventSet, event_types: Collection[str]) -> NDArray[np.bool_]:
+    return np.array([name in event_types for name in events.types.decode_ids()], np.bool_)[events.entries.types]
+
+
+def find_limit(level_counts: Sequence[int], event_budget: float) -> EventLimit:
+    """Return the limit that selects `event_budget` events, but at least all of level 0."""
+    totals = np.cumsum(level_counts)
+    if (level := int(np.searchsorted(totals, event_budget, "right"))) == len(totals):
+        return EventLimit()
+    return EventLimit(level, float(event_budget - totals[level - 1]) / level_counts[level] if level else 1.0)
+
+
+def select_retained(events: EventSet, rule: RetentionRule, limit: EventLimit, event_types: Collection[str]) -> EventSet:
+    """Apply `limit`. Its share counts only `event_types`, and goes to pseudorandom users."""
+    if limit == EventLimit():
+        return events
+    levels = compute_levels(events, rule)
+    rows = np.flatnonzero((levels == limit.level) & mark_listed_types(events, event_types))
+    rows = rows[sort_lexically(events.users.hashes[events.entries.users[rows]].astype(np.uint32))]
+    is_retained = levels <= limit.level
+    is_retained[rows[int(limit.share * len(rows)) :]] = False
+    return events.select_entries(is_retained)

@@ -1,0 +1,117 @@
+"""Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+
+from coengage.build.aggregate_merger import AggregateMerger
+from coengage.build.executor import Executor
+from coengage.build.stages.aggregates import LogRows
+from coengage.core.aggregates import MAX_LEVEL, AggregatePart, RetentionRule, StoredAggregates
+from coengage.core.errors import CorruptFileError
+from coengage.core.manifest import RowTotals
+from coengage.events.checksum import format_checksum
+from coengage.log.cut import LogCut
+from coengage.log.segment import Segment
+
+
+def _mark_unread(aggregates: StoredAggregates) -> StoredAggregates:
+    """Have all parts reread the log. They keep their events, because a merge is idempotent."""
+    parts = tuple(replace(part, unread_offset=aggregates.log_offset) for part in aggregates.parts)
+    return replace(aggregates, parts=parts, max_level=MAX_LEVEL)
+
+
+def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_offset: int) -> StoredAggregates:
+    """Return what a build of `cut` can use of `previous`.
+
+    Aggregates that may hold an event that `cut` lacks, other than by a deletion or expiry, must be discarded here.
+    Those that may lack an event must be marked as unread.
+    """
+    rule = RetentionRule(cut.cut_time_ms, cut.config.events.lifetimes, cut.epoch_ms, cut.first_epoch)
+    if previous is None or previous.rule.epoch_ms != rule.epoch_ms:
+        return StoredAggregates(rule, published_offset, (AggregatePart(unread_offset=published_offset),))
+    old_lifetimes = previous.rule.lifetimes
+    has_lower_levels = rule.cut_time_ms < previous.rule.cut_time_ms or any(
+        rule.lifetimes.get(name, 1) > old_lifetimes.get(name, 1) for name in rule.lifetimes | old_lifetimes
+    )
+    if rule.first_epoch < previous.rule.first_epoch or (has_lower_levels and previous.max_level < MAX_LEVEL):
+        previous = _mark_unread(previous)
+    return replace(previous, rule=rule)
+
+
+def _split_rounds(segments: Sequence[Segment], max_row_count: int) -> Iterator[list[Segment]]:
+    """Yield runs of consecutive segments, the newest first. Without `segments`, yield one empty run."""
+    end, row_count = len(segments), 0
+    for index in reversed(range(len(segments))):
+        if row_count and row_count + segments[index].row_count > max_row_count:
+            yield list(segments[index + 1 : end])
+            end, row_count = index + 1, 0
+        row_count += segments[index].row_count
+    yield list(segments[:end])
+
+
+def _check_segment(segment: Segment, row_count: int, row_checksum: int) -> None:
+    committed = segment.committed_rows
+    is_altered = committed is not None and committed.row_count == row_count and committed.checksum != row_checksum
+    if row_count != segment.row_count or is_altered:
+        raise CorruptFileError(
+            f"the build read {row_count=} and {row_checksum=} from segment {segment.name}, "
+            f"whose descriptor has row_count={segment.row_count} and committed_rows={committed}"
+        )
+
+
+def update_aggregates(
+    executor: Executor,
+    cut: LogCut,
+    previous: StoredAggregates | None,
+    published_offset: int,
+    event_budget: int,
+    has_time: Callable[[], bool],
+) -> StoredAggregates:
+    """Read the segments after `published_offset`, the cut of `previous`. Then read the older ones that parts lack.
+
+    Those are read in rounds of `event_budget` rows: at least one, and further ones while `has_time()`.
+    """
+
+    def merge_segments(segments: list[Segment], after_offset: int, unread_offset: int) -> None:
+        part, last_offsets = replace(cut, event_segments=segments), [segment.last_offset for segment in segments]
+        rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset)
+        if (totals := merger.merge_rows(rows, unread_offset)) is not None:
+            for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):
+                _check_segment(segment, row_count, row_checksum)
+                checksums[segment.last_offset] = row_checksum
+
+    def read_old_segments() -> None:
+        end_offset = merger.aggregates.unread_offset
+        unread_segments = [segment for segment in cut.event_segments if segment.first_offset <= end_offset]
+        for segments in _split_rounds(unread_segments, event_budget) if end_offset else ():
+            merge_segments(segments, 0, 0 if segments[:1] == unread_segments[:1] else segments[0].first_offset - 1)
+            if not has_time():
+                return
+
+    merger = AggregateMerger(executor, cut.config, event_budget, _adopt_aggregates(previous, cut, published_offset))
+    checksums = dict(merger.aggregates.segment_checksums)
+    new_segments = [segment for segment in cut.event_segments if segment.last_offset > published_offset]
+    for segments in _split_rounds(new_segments, event_budget):
+        merge_segments(segments, published_offset, published_offset)
+    merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset)
+    read_old_segments()
+    stored = merger.aggregates
+    if not stored.unread_offset and stored.max_level < MAX_LEVEL and sum(stored.level_counts) <= event_budget:
+        merger.aggregates = _mark_unread(stored)  # The budget has room for evicted events.
+        read_old_segments()
+    offsets = checksums.keys() & {segment.last_offset for segment in cut.event_segments if not segment.committed_rows}
+    return replace(merger.aggregates, segment_checksums={offset: checksums[offset] for offset in offsets})
+
+
+def sum_read_rows(cut: LogCut, aggregates: StoredAggregates) -> RowTotals:
+    """Return the totals, as committed, of the segments that all parts have read."""
+    segments = [segment for segment in cut.event_segments if segment.first_offset > aggregates.unread_offset]
+    totals = [
+        segment.committed_rows or (segment.row_count, aggregates.segment_checksums[segment.last_offset])
+        for segment in segments
+    ]
+    return RowTotals(
+        segments[0].first_offset if segments else cut.log_offset + 1,
+        sum(row_count for row_count, _ in totals),
+        format_checksum(sum(checksum for _, checksum in totals)),
+    )
