@@ -85,6 +85,10 @@ async def test_readiness_needs_the_other_shards_only_at_start(monkeypatch):
     with pytest.raises(UnavailableError, match="no server for shard 1"):
         await readiness.check_ready()
     reports[1].holdings[1] = Holding(1, "ready")
+    probe = context.retriever.confirm_snapshot.return_value.probe_other_shards
+    probe.side_effect = [UnavailableError("no replica of shard 1 answered"), None]
+    with pytest.raises(UnavailableError, match="no replica of shard 1"):
+        await readiness.check_ready()
     await readiness.check_ready()
     reports.pop()
     await readiness.check_ready()

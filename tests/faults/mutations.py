@@ -127,15 +127,15 @@ MUTATIONS = {
     "unflagged_neighbors": Mutation(
         "hidden_items",
         "roles/server/retriever.py",
-        '"pool_degraded": self._is_lagging',
+        '"pool_degraded": is_degraded',
         '"pool_degraded": False',
         node_groups=ALL_SERVERS * 2,
     ),
     "deleted_neighbor": Mutation(
         "deleted_ids",
         "retrieval/neighbors.py",
-        "np.flatnonzero(~shard.find_blocked(indexes))",
-        "np.arange(len(indexes))",
+        "order[~shard.find_blocked(keys[order])]",
+        "order",
     ),
     "repeated_import": Mutation("saved_events", "log/tombstones.py", "is_saved_later & is_new", "is_saved_later"),
     "clock_without_suspends": Mutation(  # A replay dates events too early by the suspends, of a pool window of 70 s.

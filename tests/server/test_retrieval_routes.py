@@ -176,6 +176,12 @@ def test_a_lagging_server_lets_a_current_one_answer_or_else_reports_its_lag(serv
     assert (first_count, second_count > 0, third_count) == (0, True, 0)
 
 
+def test_a_late_broadcast_flags_similar_items_which_may_have_left_with_a_deleted_user(server):
+    server.set_state(stream_lag=1.1)
+    assert server.send_request("/v1/similar-items?item_id=item-1").decode_json()["pool_degraded"] is True
+    assert server.send_request("/v1/similar-users?user_id=user-1").decode_json()["pool_degraded"] is False
+
+
 def test_the_lag_of_all_replicas_of_a_shard_degrades_the_pool(servers):
     for server in servers[1:]:
         server.set_state(pool_lag=1.1)

@@ -87,11 +87,13 @@ class ControlledServer:
     def set_routes(self, routes):
         self._loop.call_soon_threadsafe(self._pool.set_routes, routes)
 
-    def set_state(self, version=1, has_lease=True, is_confirmed=False, age=0.0, pool_lag=-math.inf):
+    def set_state(
+        self, version=1, has_lease=True, is_confirmed=False, age=0.0, pool_lag=-math.inf, stream_lag=-math.inf
+    ):
         self.is_confirmed = is_confirmed
         self._state.write(ServingState(version, math.inf if has_lease else 0.0, read_clock() - age, time.time() - age))
         times = map_shared_file(self._freshness.path).cast("d")
-        times[0] = times[1] = read_clock() - pool_lag
+        times[0], times[1] = read_clock() - pool_lag, read_clock() - max(pool_lag, stream_lag)
 
     def send_request(self, *arguments, **options):
         with HttpSocket(self.port) as connection:

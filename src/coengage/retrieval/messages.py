@@ -56,6 +56,8 @@ class Outbox(Struct):
 
 HEADER_SIZE = get_size(MessageHeader)
 view_message_header = define_view(MessageHeader)
+# No query, of a kind that a replica answers only after it has replayed the log.
+PROBE_MESSAGE = np.array((READ_IDS, USER_IDS, 0), get_dtype(MessageHeader)).tobytes() + bytes(ROW_PADDING)
 
 
 @compile_inline

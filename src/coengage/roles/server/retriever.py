@@ -7,7 +7,7 @@ from coengage.config.serving import ServingConfig
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.engine import PackedResponses, RequestGroup
 from coengage.retrieval.explanation import explain
-from coengage.retrieval.messages import Exchange
+from coengage.retrieval.messages import PROBE_MESSAGE, Exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.requests import Envelope, Request, Responses
 from coengage.roles.server.http.responses import get_json_response_head
@@ -98,8 +98,15 @@ class ServingSnapshot:
     async def find_similar(self, namespace: Literal["items", "users"], node_id: bytes, count: int) -> dict[str, Any]:
         find_neighbors = find_similar_items if namespace == "items" else find_similar_users
         ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, count))
-        flags = {"stale": self.check_staleness(), "pool_degraded": self._is_lagging}
+        # Only the other shards' activities tell which items have left with their deleted users.
+        is_degraded = self._is_lagging or (namespace == "items" and self._is_pool_degraded)
+        flags = {"stale": self.check_staleness(), "pool_degraded": is_degraded}
         return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
+
+    async def probe_other_shards(self) -> None:
+        """Raise UnavailableError unless a replica of each other shard answers from this version."""
+        if shards := set(range(self.loaded.manifest.shard_count)) - {self.loaded.shard}:
+            await self._retriever.shards.read_shards(self.state.version, dict.fromkeys(shards, PROBE_MESSAGE))
 
     def create_http_envelope(self) -> Envelope:
         return self._create_envelope(get_json_response_head())

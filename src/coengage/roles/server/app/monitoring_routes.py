@@ -58,6 +58,8 @@ class ReadinessCheck:
             reports = [report for report in controller.servers if not report.leaving]
             if problems := describe_unserved_shards(controller.current, reports):
                 raise UnavailableError(", ".join(problems))
+            # A dead server's report stays until a controller evicts it.
+            await (await self._context.retriever.confirm_snapshot(None)).probe_other_shards()
             self._has_been_ready = True
 
 
