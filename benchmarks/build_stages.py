@@ -7,6 +7,8 @@ import threading
 import time
 from collections import namedtuple
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack
+from unittest.mock import patch
 from functools import partial
 from pathlib import Path
 
@@ -99,14 +101,16 @@ class ProfilingExecutor(LocalExecutor):
         return results
 
 
-def profile_build(source, config, directory, thread_count):
+def profile_build(source, config, directory, thread_count, partition_count=None):
     """Return the executor and the manifest. A small build first keeps kernel compilation out of the times."""
     small_source = MemoryEventSource(read_event_table(Population(2000).generate_chunk(0, END_TIME_MS)), END_TIME_MS)
     for build_id, events in ("warm-up", small_source), ("build", source):
         executor = ProfilingExecutor(LocalStore(directory, build_id), thread_count)
-        manifest = build_graph(
-            executor, events, config, build_id=build_id, log_offset=0, cut_time_ms=END_TIME_MS, shard_count=4
-        )
+        options = {"log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 4}
+        with ExitStack() as stack:
+            for module in ("pipeline", "aggregate_merger") if partition_count and events is source else ():
+                stack.enter_context(patch(f"coengage.build.{module}.get_partition_count", return_value=partition_count))
+            manifest = build_graph(executor, events, config, build_id=build_id, **options)
     return executor, manifest
 
 
@@ -135,11 +139,13 @@ def describe_lists(store, manifest):
 @click.option("--threads", default=4)
 @click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
 @click.option("--task-memory", default="2GiB")
-def main(nodes, threads, outliers, task_memory):
-    config = parse_config({"build": {"task_memory": task_memory}})
+@click.option("--partitions", type=int, help="Force this power of two.")
+@click.option("--tune/--no-tune", default=True)
+def main(nodes, threads, outliers, task_memory, partitions, tune):
+    config = parse_config({"build": {"task_memory": task_memory}, "ranking": {"tune": tune}})
     with tempfile.TemporaryDirectory() as directory:
         source = FileEventSource(Population(nodes, outliers=outliers), Path(directory))
-        executor, manifest = profile_build(source, config, Path(directory), threads)
+        executor, manifest = profile_build(source, config, Path(directory), threads, partitions)
         list_checks = describe_lists(executor.store, manifest)
     print(f"{'stage':12}{'seconds':>9}{'CPU us/node':>13}{'slowest/median':>16}{'peak MiB':>10}")
     for name, seconds, cpu_seconds, skew, memory in executor.stages:
