@@ -1,20 +1,18 @@
 import os
-from unittest.mock import Mock
 
-from coengage.roles.storage import disk_health
+from coengage.transport.files import disk_health
 from tests.support.event_log import run_in_background
 from tests.support.waiting import wait_until_async
 
 
-async def test_failing_and_stalled_disks_are_reported_until_they_recover(tmp_path, monkeypatch):
+async def test_failing_and_stalled_disks_are_reported_until_they_recover(tmp_path):
     async def wait_for_fault(expected):
         async def has_fault():
             return monitor.get_fault() == expected
 
         await wait_until_async(has_fault, expected)
 
-    monkeypatch.setattr(disk_health, "_STALL_SECONDS", 0.5)
-    monitor = disk_health.DiskMonitor(Mock(get_free_bytes=lambda _: 1 << 30), tmp_path)
+    monitor = disk_health.DiskMonitor(tmp_path, lambda: 1 << 30, stall_timeout=0.5, sync=True)
     (probe_path := tmp_path / "disk-probe").mkdir()
     async with run_in_background(monitor.run()):
         await wait_for_fault("disk is not writable: Is a directory")

@@ -16,9 +16,10 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import hash_columns, hash_events
+from coengage.publication.progress import BuildError
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
 from tests.support.graph_reference import ACKNOWLEDGED_AT, create_events, create_topic_events
-from tests.support.memory_log import MemoryLog
+from tests.support.memory_log import MemoryCut, MemoryLog
 
 HOUR_MS, DAY_MS = 3_600_000, 86_400_000
 USERS, ITEMS, TYPES = (
@@ -40,13 +41,19 @@ class Builder:
     def __init__(self, directory, log):
         self.directory, self.log, self.aggregates, self.published_offset, self.build_count = directory, log, None, 0, 0
 
-    def update_aggregates(self, config, time_ms, has_time=lambda: True):
+    def update_aggregates(self, config, time_ms, has_time=lambda: True, **options):
         self.build_count += 1
         self.log.reads.clear()
         self.executor = LocalExecutor(LocalStore(self.directory, f"aggregates-{self.build_count}"), 1)
         self.cut = self.log.create_cut(config, self.published_offset, time_ms)
         self.aggregates = update_aggregates(
-            self.executor, self.cut, self.aggregates, self.published_offset, config.build.event_budget, has_time
+            self.executor,
+            self.cut,
+            self.aggregates,
+            self.published_offset,
+            config.build.event_budget,
+            has_time,
+            **options,
         )
         self.published_offset = self.cut.log_offset
 
@@ -210,6 +217,22 @@ def test_only_lost_parts_reread_the_log_and_every_late_build_makes_progress(tmp_
         assert sum_read_rows(builder.cut, builder.aggregates).first_offset == first_offset
         assert builder.build_graph().history_complete == (first_offset == 1)
     assert slot_count < SLOT_COUNT and builder.read_graph_events() == expected_events
+
+
+def test_unreadable_old_segments_delay_new_events_only_until_they_are_overdue(tmp_path, config, monkeypatch):
+    def read_rows(cut, slots):
+        if cut.event_segments[0].first_offset == 1:
+            raise BuildError("merge", "no copy")
+        return read_all_rows(cut, slots)
+
+    builder, read_all_rows = Builder(tmp_path, log := MemoryLog()), MemoryCut.read_rows
+    builder.update_aggregates(config, append_day(log, 0))
+    builder.aggregates, now_ms = None, append_day(log, 1)
+    monkeypatch.setattr(MemoryCut, "read_rows", read_rows)
+    with pytest.raises(BuildError):
+        builder.update_aggregates(config, now_ms)
+    builder.update_aggregates(config, now_ms, is_overdue=True)
+    assert (builder.aggregates.unread_offset, sum_read_rows(builder.cut, builder.aggregates).count) == (1, 2000)
 
 
 def test_a_segment_that_differs_from_its_descriptor_fails_the_build(tmp_path, config):

@@ -1,5 +1,6 @@
 """The stored aggregates and the event budget on a cluster of real processes."""
 
+import os
 import shutil
 import signal
 import time
@@ -81,6 +82,24 @@ def test_deleted_user_leaves_the_aggregates_and_the_row_totals_stay(cluster, cli
     paths = [path for directory in list_aggregates(cluster) for path in directory.glob("*/*")]
     user_ids = b"".join(unpack_arrays(Rows(**map_arrays(path)))[0]["user_ids.data"].tobytes() for path in paths)
     assert b"user-18" in user_ids and b"user-17" not in user_ids
+
+
+def test_one_of_two_workers_is_reported_and_unused_while_its_disk_stalls(cluster, client):
+    expected, directory = build_graph(client), cluster.data_directory / "worker-0"
+    os.mkfifo(fifo_path := directory / "fifo")  # Opening it blocks until it has a reader.
+    probe_path = fifo_path.replace(directory / "disk-probe")
+    try:
+        problem = "worker-0 is failing: disk has not finished a write for over 4 s"
+        wait_until(lambda: problem in client.get_status()["problems"], "the report of the stall")
+
+        def builds_without_worker():
+            assert build_graph(client) == expected
+            return not list(directory.glob(f"files/{client.get_status()['build']['build_id']}*"))
+
+        wait_until(builds_without_worker, "a build after the worker's next heartbeat")
+    finally:
+        with probe_path.open("rb"):
+            probe_path.unlink()
 
 
 def test_higher_budget_restores_evicted_events(cluster, client):

@@ -8,6 +8,7 @@ from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.client import Range
+from coengage.events.checksum import format_checksum, hash_events
 from coengage.log import cut as cut_module
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import open_cut
@@ -39,6 +40,21 @@ async def test_cut_is_unchanged_by_later_writes_and_compaction(log, monkeypatch)
         assert {slots: await read_cut(cut, slots) for slots in expected_rows} == expected_rows
     await wait_until_async(log.has_only_committed_files, "removal of the unpinned files")
     assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_descriptors_keep_the_committed_totals_through_merges_and_erasure(log):
+    row_count = checksum = 0
+    for user in range(10):
+        events = log.generate_events(600, timestamp=1)
+        row_count, checksum = row_count + 2 * len(events), checksum + 2 * int(hash_events(events).sum())
+        for is_backfill in False, True:
+            await log.writer.append_events(events, backfill=is_backfill)
+        await log.delete_user(f"user-{user}")
+        await log.compact_log()
+    segments = (await read_catalog(log.etcd)).event_segments
+    assert len(segments) < 10 and sum(segment.row_count for segment in segments) < row_count
+    assert sum(segment.committed_rows.row_count for segment in segments) == row_count
+    assert format_checksum(sum(segment.committed_rows.checksum for segment in segments)) == format_checksum(checksum)
 
 
 async def test_history_window_never_starts_after_the_published_cut(log):

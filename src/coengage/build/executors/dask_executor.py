@@ -104,23 +104,27 @@ class DaskExecutor:
                 self._start_attempts(run, free_threads)
                 tasks = {*run.running, *self._scheduler.attempts}
                 await asyncio.wait(tasks, timeout=POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
+                finished_count = len(run.outcomes)
                 for task in [task for task in run.running if task.done()]:
                     attempt, outcome = run.running.pop(task), task.result()
                     if isinstance(outcome, TaskOutcome):
                         self._record_outcome(run, attempt, outcome)
                     elif attempt.index not in run.outcomes:
                         self._record_failure(run, attempt, outcome)
+                if len(run.outcomes) > finished_count:
+                    seconds = time.monotonic() - run.start_time
+                    self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), seconds))
                 free_threads = await self._wait_for_holders(run.progress.name)
         finally:
             self._scheduler.remove_stage(run.stage)
 
     async def _wait_for_holders(self, stage: str) -> dict[str, int]:
-        """Return the free threads by responsive worker, once there is a worker and every file is on one."""
+        """Return the free threads by usable worker, once there is one and every file is on a responsive worker."""
         start_time = time.monotonic()
         holder_timeout = max(_HOLDER_TIMEOUT_SHARE * (start_time - self._start_time), _MIN_HOLDER_TIMEOUT)
         while not self._is_closed:
             free_threads, seconds = self._scheduler.get_free_threads(), time.monotonic() - start_time
-            if file := self._find_lost_file(set(free_threads)):
+            if file := self._find_lost_file(set(self._scheduler.get_responsive_workers())):
                 if seconds > min(holder_timeout, _NO_WORKER_TIMEOUT):
                     raise FilesLostError(stage, f"workers {file.addresses}, which hold {file.name}, are unresponsive")
             elif free_threads:
@@ -186,7 +190,6 @@ class DaskExecutor:
             if other.index == attempt.index and other.started_at < attempt.started_at:
                 self._penalties[other.worker] += 1
                 self._quarantine.observe_overtaking(other, run.durations, now)
-        self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), now - run.start_time))
 
     def _record_failure(self, run: _StageRun, attempt: Attempt, error: Exception) -> None:
         stage = run.progress.name

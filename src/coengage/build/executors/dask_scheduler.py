@@ -66,25 +66,25 @@ class BuildScheduler:
         await self.announce_address()
         registered = {node.address for node in await list_nodes(self.etcd, "worker")}
         deadline = time.monotonic() + _WORKER_WAIT_SECONDS
-        while registered - self._get_responsive_workers().keys() and time.monotonic() < deadline:
+        while registered - self.get_responsive_workers().keys() and time.monotonic() < deadline:
             await asyncio.sleep(POLL_INTERVAL)
 
     def get_free_threads(self) -> dict[str, int]:
-        """Return the number of idle threads of each responsive worker, which is negative if a spare one is busy."""
+        """Return the number of idle threads of each usable worker, which is negative if a spare one is busy."""
         busy_threads = Counter(attempt.worker for task, attempt in self.attempts.items() if not task.done())
         return {
             name: worker.nthreads - SPARE_THREAD_COUNT - busy_threads[name]
-            for name, worker in self._get_responsive_workers().items()
+            for name, worker in self._get_usable_workers().items()
         }
 
     def get_metric(self, metric: str) -> dict[str, Any]:
-        """Return the value in the last heartbeat of each responsive worker."""
-        workers = self._get_responsive_workers()
+        """Return the value in the last heartbeat of each usable worker."""
+        workers = self._get_usable_workers()
         return {name: worker.metrics[metric] for name, worker in workers.items() if metric in worker.metrics}
 
     def announce_peers(self, healthy: Collection[str]) -> None:
         """Send the sets of responsive and of healthy workers to the workers that lack the current ones."""
-        workers, peers = self._get_responsive_workers(), self.exchange.peers
+        workers, peers = self.get_responsive_workers(), self.exchange.peers
         if (peers.responsive, peers.healthy) != (frozenset(workers), frozenset(healthy)):
             peers.set_peers(workers, healthy)
             self._peer_recipients.clear()
@@ -107,7 +107,14 @@ class BuildScheduler:
         for worker in stage.recipients & self.scheduler.running:
             self._send_message(worker, "remove_stage", stage_id=stage.stage_id)
 
-    def _get_responsive_workers(self) -> dict[str, WorkerState]:
+    def _get_usable_workers(self) -> dict[str, WorkerState]:
+        """Leave out the responsive workers whose disks stall writes, unless all do. Their files may be readable."""
+        workers = self.get_responsive_workers()
+        return {
+            name: worker for name, worker in workers.items() if not worker.metrics.get("is_disk_stalled")
+        } or workers
+
+    def get_responsive_workers(self) -> dict[str, WorkerState]:
         workers, now = self.scheduler.running, time.time()
         # Relative to the newest heartbeat, so that a pause or clock jump of this process suspects nobody.
         # After the clock was set back, older heartbeats have later times.

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
+import structlog
+
 from coengage.build.aggregate_merger import AggregateMerger
 from coengage.build.executor import Executor
 from coengage.build.stages.aggregates import LogRows
@@ -12,6 +14,9 @@ from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
 from coengage.log.cut import LogCut
 from coengage.log.segment import Segment
+from coengage.publication.progress import BuildError
+
+logger = structlog.get_logger(__name__)
 
 
 def _mark_unread(aggregates: StoredAggregates) -> StoredAggregates:
@@ -66,10 +71,12 @@ def update_aggregates(
     published_offset: int,
     event_budget: int,
     has_time: Callable[[], bool],
+    is_overdue: bool = False,
 ) -> StoredAggregates:
     """Read the segments after `published_offset`, the cut of `previous`. Then read the older ones that parts lack.
 
-    Those are read in rounds of `event_budget` rows: at least one, and further ones while `has_time()`.
+    Those are read in rounds of `event_budget` rows: at least one, and further ones while `has_time()`. If the new
+    events' publication `is_overdue`, it doesn't wait for older segments that are unreadable.
     """
 
     def merge_segments(segments: list[Segment], after_offset: int, unread_offset: int) -> None:
@@ -84,7 +91,13 @@ def update_aggregates(
         end_offset = merger.aggregates.unread_offset
         unread_segments = [segment for segment in cut.event_segments if segment.first_offset <= end_offset]
         for segments in _split_rounds(unread_segments, event_budget) if end_offset else ():
-            merge_segments(segments, 0, 0 if segments[:1] == unread_segments[:1] else segments[0].first_offset - 1)
+            try:
+                merge_segments(segments, 0, 0 if segments[:1] == unread_segments[:1] else segments[0].first_offset - 1)
+            except BuildError as error:
+                if not (is_overdue and new_segments):
+                    raise
+                logger.error("cannot reread the log", unread_offset=merger.aggregates.unread_offset, cause=error.cause)
+                return
             if not has_time():
                 return
 

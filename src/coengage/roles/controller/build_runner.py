@@ -155,6 +155,7 @@ class BuildRunner:
                 published_offset=published_offset,
                 event_budget=event_budget,
                 has_time=lambda: read_clock() < reread_end_time,
+                is_overdue=graph_age > deadline / 2,
             )
             aggregates = await self._run_stages(build_id + AGGREGATES_SUFFIX, update, previous)
         start_time = read_clock()
@@ -180,7 +181,7 @@ class BuildRunner:
         try:
             await self._publication_loop.publish_graph(graph, cut_clock_time)
         except BuildError as error:
-            workers = self._scheduler.get_free_threads().keys()
+            workers = self._scheduler.get_responsive_workers().keys()
             if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
                 raise FilesLostError(error.stage, error.cause) from error
             raise

@@ -8,7 +8,6 @@ from coengage.config import Config
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
-from coengage.roles.storage.disk_health import DiskMonitor
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_member import EtcdMember
@@ -19,6 +18,7 @@ from coengage.roles.storage.peers import StoragePeers
 from coengage.roles.storage.routes import add_log_routes
 from coengage.roles.storage.segment_repair import SegmentRepairer
 from coengage.transport.cluster_clock import ClockService
+from coengage.transport.files.disk_health import DiskMonitor
 from coengage.transport.files.service import FileService
 
 
@@ -45,7 +45,12 @@ async def run_node(config: Config) -> None:
         files.check_own_copy = health_routes.check_copy_counts
         service.application.add_routes([peers.route, ClockService().route])
         add_log_routes(service, config, etcd, files)
-        disk_monitor = DiskMonitor(service.store, config.node.data_directory)
+        disk_monitor = DiskMonitor(
+            config.node.data_directory,
+            lambda: service.store.get_free_bytes(WRITTEN_DIRECTORY),
+            stall_timeout=10,
+            sync=True,
+        )
         async with service, asyncio.TaskGroup() as tasks:
             for work in (disk_monitor.run(), repairer.run(), member.run()):
                 tasks.create_task(work)

@@ -23,10 +23,12 @@ from coengage.etcd.membership import Registration
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.cut import LogCut
 from coengage.transport.files.client import FileClient
+from coengage.transport.files.disk_health import DiskMonitor
 from coengage.transport.files.service import FileService
 
 _POLL_INTERVAL = 1.0
 _CONNECT_TIMEOUT = 10.0
+_DISK_STALL_TIMEOUT = 4.0
 _IDLE_POLLS_BEFORE_TRIM = 30
 _LIBC = ctypes.CDLL(None)
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8  # From <malloc.h>.
@@ -38,7 +40,7 @@ def _get_thread_count(config: Config) -> int:
     return config.node.threads or read_core_count()
 
 
-def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange) -> Worker:
+def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange, disk_monitor: DiskMonitor) -> Worker:
     context = TaskContext(exchange)
     worker = Worker(
         scheduler_address,
@@ -50,6 +52,7 @@ def _create_worker(config: Config, scheduler_address: str, exchange: FileExchang
         metrics={
             "slow_peers": lambda _: exchange.peers.report_slow_peers(exchange.client.received_bytes),
             "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
+            "is_disk_stalled": lambda _: disk_monitor.is_stalled,
         },
         plugins=(context,),
         **configure_dask(config),
@@ -71,12 +74,12 @@ async def _run_worker(worker: Worker) -> None:
             await asyncio.to_thread(_LIBC.malloc_trim, 0)
 
 
-async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange) -> None:
+async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange, disk_monitor: DiskMonitor) -> None:
     """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
     scheduler = await etcd.get(SCHEDULER_KEY)
     if scheduler is None:
         return
-    worker = _create_worker(config, scheduler.value.decode(), exchange)
+    worker = _create_worker(config, scheduler.value.decode(), exchange, disk_monitor)
     task = asyncio.create_task(_run_worker(worker))
     try:
         # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.
@@ -110,10 +113,15 @@ async def run_node(config: Config) -> None:
         FileService(config, config.node.data_directory / "files") as service,
         asyncio.TaskGroup() as tasks,
     ):
+        disk_monitor = DiskMonitor(
+            config.node.data_directory, service.store.get_free_bytes, stall_timeout=_DISK_STALL_TIMEOUT, sync=False
+        )
+        tasks.create_task(disk_monitor.run())
         registration = Registration(
             etcd,
             config,
             "worker",
+            disk_monitor.get_fault,
             thread_count=_get_thread_count(config),
             disk_bytes=shutil.disk_usage(config.node.data_directory).total,
         )
@@ -123,7 +131,7 @@ async def run_node(config: Config) -> None:
         exchange = FileExchange(client, service.store, config.node.address, cache_limit)
         while True:
             try:
-                await run_isolated(_serve_scheduler(config, etcd, exchange))
+                await run_isolated(_serve_scheduler(config, etcd, exchange, disk_monitor))
             except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
                 logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
             await asyncio.sleep(_POLL_INTERVAL / 4)
