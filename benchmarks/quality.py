@@ -7,13 +7,16 @@ from pathlib import Path
 import click
 import numpy as np
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from benchmarks.baselines import BaselineRanker, list_models
 from benchmarks.datasets import DATASET_NAMES, load_dataset
+from coengage import Recommender
 from coengage.build.local_build import build_locally
 from coengage.config import Config, parse_config
 from coengage.evaluation.fixed_split import Split, evaluate_rankers
 from coengage.evaluation.rankers import EngineRanker
+from coengage.events.tables import read_event_table
 from coengage.retrieval.local_engine import LocalEngine
 
 RECALLS = "recall@20", "recall@200"
@@ -73,6 +76,23 @@ def event_types(directory):
     for weights in Config().events.weights, dict.fromkeys(Config().events.weights, 1):
         print(weights)
         print_report(evaluate_split(split, {"events": {"weights": weights}}))
+
+
+@main.command()
+@click.argument("events_path", type=click.Path(exists=True))
+@click.argument("items_path", type=click.Path(exists=True))
+@click.argument("category_column")
+def similar_items(events_path, items_path, category_column):
+    """The top 10 similar items of the items ranked 21 to 5,000 by users. ITEMS_PATH is a Parquet file."""
+    events, items = read_event_table(events_path), pq.read_table(items_path)
+    categories = dict(zip(map(str, items["item_id"].to_pylist()), items[category_column].to_pylist(), strict=True))
+    degrees = events.group_by("item_id").aggregate([("user_id", "count_distinct")])
+    item_ids = degrees.sort_by([("user_id_count_distinct", "descending")])["item_id"].to_pylist()
+    recommender = Recommender.fit(events)
+    lists = {item_id: recommender.get_similar_items(item_id, 10).items for item_id in item_ids[20:5000]}
+    print(f"with the bestseller: {np.mean([item_ids[0] in similar for similar in lists.values()]):.1%}")
+    is_same = [categories.get(other) == categories.get(item_id) for item_id in lists for other in lists[item_id]]
+    print(f"in the same category: {np.mean(is_same):.1%}")
 
 
 if __name__ == "__main__":

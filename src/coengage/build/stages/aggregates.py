@@ -1,5 +1,6 @@
 """The stages that merge rows of the log into the stored aggregates, and reads of those aggregates."""
 
+import math
 from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple, TypeAlias
@@ -14,7 +15,7 @@ from coengage.build.tables import read_messages, write_columns, write_messages
 from coengage.config.build import BuildConfig
 from coengage.core.aggregates import MAX_LEVEL, RetentionRule
 from coengage.core.files import FileReference
-from coengage.core.ids import get_slots, hash_ids, hash_rows
+from coengage.core.ids import hash_ids, hash_rows
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import Rows, compute_offsets
 from coengage.core.slots import SLOT_COUNT
@@ -81,15 +82,15 @@ class GraphEvents(NamedTuple):
             parts = (remove_unused_ids(select_retained(part, self.rule, limit, self.event_types)) for part in parts)
         return select_retained(concatenate_sets(list(parts)), self.rule, self.limit, self.event_types)
 
-    def read_events(self, store: Store, slot_count: int) -> pa.Table:
-        """Return the events of the first `slot_count` slots, with the columns of EVENT_SCHEMA and `acknowledged_at`.
+    def read_events(self, store: Store, user_share: float) -> pa.Table:
+        """Return the events of the first `user_share` of users, with the columns of EVENT_SCHEMA and `acknowledged_at`.
 
         That time is the clipped timestamp. Neither the rows nor their order depend on the number of `files`.
         """
         count, tables = get_partition_count(self.event_count, BuildConfig()), []
-        for partition in range(-(-slot_count * count // SLOT_COUNT)):
+        for partition in range(math.ceil(user_share * count)):
             events = self.read_partition(store, partition, count)
-            is_sampled = get_slots(events.users.hashes)[events.entries.users] < slot_count
+            is_sampled = (events.users.hashes >> 32 < user_share * 2**32)[events.entries.users]
             is_sampled &= mark_listed_types(events, self.event_types)
             users, items, types, times, skews, _ = remove_future_copies(events.select_entries(is_sampled)).entries
             user_ids, item_ids, type_names = (vocabulary.ids.to_arrow().cast(pa.string()) for vocabulary in events[:3])

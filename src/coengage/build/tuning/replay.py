@@ -29,7 +29,7 @@ _REPLAYED_SHARE = 0.2
 _MAX_REPLAYED_EVENTS = 80_000
 _EVENTS_PER_QUERY = 10  # Keeps the replay of a small log short.
 _MAX_WEIGHT_QUERIES = 3000
-_MAX_NETWORK_QUERIES = 12_000
+_MAX_NETWORK_QUERIES = 20_000
 _NEW_USER_SHARE = 0.1  # Of the network's queries, at most.
 _MIN_QUERY_COUNT = 500
 _TRAINING_SHARE = 0.75
@@ -42,11 +42,14 @@ class ReplayInputs(NamedTuple):
     source: GraphEvents
     config: Config  # As the user wrote it.
     ranking: RankingConfig  # With the build parameters that will be served.
+    end_time_ms: int | None  # Events from this time on are ignored.
     build_graph: Callable[..., Manifest]  # Of build/pipeline.py, which imports this module.
 
 
-def _read_log(store: Store, source: GraphEvents) -> tuple[ReplayLog, float]:
-    events, share = read_user_sample(store, source)
+def _read_log(store: Store, inputs: ReplayInputs) -> tuple[ReplayLog, float]:
+    events, share = read_user_sample(store, inputs.source)
+    if inputs.end_time_ms:
+        events = events.filter(pc.field("timestamp") < inputs.end_time_ms)
     times = pc.min_element_wise(events["timestamp"], events["acknowledged_at"])
     return create_replay_log(events.drop_columns("timestamp").append_column("timestamp", times)), share
 
@@ -91,7 +94,7 @@ def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> Fusion
 def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:
     """Return `inputs.ranking` with the live parameters, or unchanged if the log's times allow no replay."""
     ranking, configured_names = inputs.ranking, inputs.config.ranking.model_fields_set
-    log, sample_share = _read_log(store, inputs.source)
+    log, sample_share = _read_log(store, inputs)
     end = len(log.times)
     cut = int(np.searchsorted(log.times, log.times[-min(int(_REPLAYED_SHARE * end), _MAX_REPLAYED_EVENTS)]))
     rows = log.sample_queries(cut, end, min(end // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)

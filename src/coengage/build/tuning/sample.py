@@ -4,15 +4,16 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.build.executor import Store
 from coengage.build.stages.aggregates import GraphEvents
+from coengage.build.tuning.feedback import find_feedback_start
 from coengage.config import Config
 from coengage.config.events import get_weight_unit
 from coengage.core.ranking_metrics import ItemLists
 from coengage.core.rows import NeighborLists, Rows
-from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
 from coengage.graph.lists import get_entry_positions, repeat_rows
 from coengage.graph.sampling import truncate_histories
@@ -26,8 +27,10 @@ MIN_VALIDATION_USERS = 300
 MAX_VALIDATION_USERS = 8000
 MAX_CLUSTERED_USERS = 50_000  # The first users get codes. The validation users are among them.
 HELD_OUT_SHARE = 0.2
-# A sample of users thins out every item's engagers. Below this median degree it no longer resembles the graph.
-MIN_SAMPLED_DEGREE = 16
+# A sample of users thins out every item's engagers. These median degrees are needed to tune the graph's parameters,
+# and to tune the live sources and the fusion. See journal/replay-tuning.md.
+MIN_GRAPH_DEGREE = 16
+MIN_REPLAY_DEGREE = 4
 _ITERATION_COUNT = 4
 _MIN_VARIANCE_RATIO = 1e-5  # The U-I matrix can have a rank below DIMENSION.
 
@@ -74,20 +77,33 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
 
 def read_user_sample(store: Store, source: GraphEvents) -> tuple[pa.Table, float]:
     """Return the events of as many users as MAX_SAMPLE_EVENTS allows, and those users' share of all."""
-    slot_count = min(SLOT_COUNT * MAX_SAMPLE_EVENTS // source.event_count, SLOT_COUNT)
-    return source.read_events(store, slot_count), slot_count / SLOT_COUNT
+    share = min(MAX_SAMPLE_EVENTS / source.event_count, 1.0)
+    return source.read_events(store, share), share
 
 
-def read_validation_sample(store: Store, source: GraphEvents, config: Config) -> ValidationSample | None:
+class SampleProperties(NamedTuple):
+    time_span: float
+    feedback_start_ms: int | None  # The sample ends before this time.
+    resembles_graph: bool
+
+
+def read_validation_sample(
+    store: Store, source: GraphEvents, config: Config
+) -> tuple[ValidationSample, SampleProperties] | None:
     """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
     events, share = read_user_sample(store, source)
     aggregate = aggregate_events(events, config.events.weights)
+    if feedback_start_ms := find_feedback_start(aggregate.histories):
+        aggregate = aggregate_events(events.filter(pc.field("timestamp") < feedback_start_ms), config.events.weights)
     aggregate.histories.weights[:] /= np.float64(get_weight_unit(config.events.weights))
     sample = hold_out_items(aggregate)
     if len(sample.users) < MIN_VALIDATION_USERS:
         return None
     items = sample.histories.items
-    return None if share < 1 and np.median(np.bincount(items)[items]) < MIN_SAMPLED_DEGREE else sample
+    degree = float(np.median(np.bincount(items)[items])) if share < 1 else np.inf
+    if degree < MIN_REPLAY_DEGREE:
+        return None
+    return sample, SampleProperties(compute_time_span(sample.histories), feedback_start_ms, degree >= MIN_GRAPH_DEGREE)
 
 
 def compute_time_span(histories: Histories) -> float:

@@ -10,13 +10,12 @@ from typing import Any
 from coengage.build.executor import Executor
 from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tuning.replay import ReplayInputs, tune_on_replay
-from coengage.build.tuning.sample import MAX_SAMPLE_EVENTS
+from coengage.build.tuning.sample import SampleProperties
 from coengage.build.tuning.trials import TrialInputs, finalize_ranking, score_rankings, write_trial_data
 from coengage.config import Config
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
-from coengage.core.slots import SLOT_COUNT
 
 Grids = Mapping[str, Sequence[Any]]
 
@@ -31,10 +30,12 @@ _GRIDS: Grids = {
 }
 _TIME_GRIDS: Grids = {
     "proximity_exponent": (0.0, 0.25, 0.5, 1.0),
-    "backward_weight": (0.2, 0.5, 1.0),
+    "backward_weight": (0.07, 0.2, 0.5, 1.0),
     "seed_recency_exponent": (0.0, 0.25, 0.5, 1.0, 1.5),
     "seed_rank_limit": (8, 16, 32, 64, 256),
 }
+# Recommended items gain co-engagements with everything, so such a log needs a stronger correction.
+_FEEDBACK_POPULARITY_EXPONENTS = 0.4, 0.5, 0.6
 _HALF_LIVES_PER_SPAN = 1 / 1024, 1 / 256, 1 / 64, 1 / 16, 1 / 4
 _JOIN_PARAMETERS = {"popularity_exponent", "user_exponent", "proximity_exponent", "backward_weight", "half_life"}
 _MIN_EVENT_COUNT = 30_000
@@ -99,26 +100,38 @@ def _run_trials(
     return dict(zip(chain(*inputs.groups), chain(*results), strict=True))
 
 
+def _tune_on_holdout(
+    executor: Executor, file: FileReference, properties: SampleProperties, ranking: RankingConfig, round_count: int
+) -> RankingConfig:
+    grids = dict(_GRIDS)
+    if properties.time_span:
+        half_lives = [max(round(properties.time_span * share), 1) for share in _HALF_LIVES_PER_SPAN]
+        grids |= {**_TIME_GRIDS, "half_life": (*half_lives, None)}
+    if properties.feedback_start_ms and "popularity_exponent" not in ranking.model_fields_set:
+        ranking = ranking.model_copy(update={"popularity_exponent": _FEEDBACK_POPULARITY_EXPONENTS[0]})
+        grids["popularity_exponent"] = _FEEDBACK_POPULARITY_EXPONENTS
+    if free_grids := {name: grid for name, grid in grids.items() if name not in ranking.model_fields_set}:
+        rankings = search_grids(ranking, free_grids, partial(_run_trials, executor, file), round_count)
+        results = executor.run_stage("tune-final", finalize_ranking, (file, rankings), len(rankings))
+        _, ranking = max(results, key=itemgetter(0))
+    return ranking
+
+
 def tune_ranking(
     executor: Executor, source: GraphEvents, config: Config, build_graph: Callable[..., Manifest]
 ) -> RankingConfig:
     """Tune the graph on held-out items, and then the live sources and the fusion on a replay."""
     ranking = config.ranking
-    if not ranking.tune or not _MIN_EVENT_COUNT <= source.event_count <= SLOT_COUNT * MAX_SAMPLE_EVENTS:
+    if not ranking.tune or source.event_count < _MIN_EVENT_COUNT:
         return ranking
     [sample] = executor.run_stage("tune-sample", write_trial_data, (source, config), 1)
     if sample is None:
         return ranking
-    half_lives = *(max(round(sample.time_span * share), 1) for share in _HALF_LIVES_PER_SPAN), None
-    grids = {**_GRIDS, **_TIME_GRIDS, "half_life": half_lives} if sample.time_span else _GRIDS
-    if free_grids := {name: grid for name, grid in grids.items() if name not in ranking.model_fields_set}:
+    if sample.file:
         round_count = _SMALL_ROUND_COUNT if source.event_count <= _MAX_SMALL_EVENT_COUNT else _ROUND_COUNT
-        rankings = search_grids(ranking, free_grids, partial(_run_trials, executor, sample.file), round_count)
-        results = executor.run_stage("tune-final", finalize_ranking, (sample.file, rankings), len(rankings))
-        _, ranking = max(results, key=itemgetter(0))
-    executor.store.delete_files([sample.file])
-    if sample.time_span:
-        [ranking] = executor.run_stage(
-            "tune-replay", tune_on_replay, ReplayInputs(source, config, ranking, build_graph), 1
-        )
+        ranking = _tune_on_holdout(executor, sample.file, sample.properties, ranking, round_count)
+        executor.store.delete_files([sample.file])
+    if sample.properties.time_span:
+        inputs = ReplayInputs(source, config, ranking, sample.properties.feedback_start_ms, build_graph)
+        [ranking] = executor.run_stage("tune-replay", tune_on_replay, inputs, 1)
     return ranking

@@ -20,6 +20,7 @@ _SEED_AGE_EXPONENTS = 0.0, 0.25, 0.6
 # Lower bounds keep every live source on, so that it can show what the replay lacked, such as a sudden trend.
 _MIN_WEIGHTS = np.array([0.05, 0.03, 0.0, 0.0, 0.0])  # Of the item queues, and of each half-life.
 _MAX_WEIGHT = 30.0
+_GRAPH_PREFERENCE = 1.4  # The likelihood is decided at the first ranks. At rank 200, the graph's sources deserve more.
 _MIN_SCALE_RATIO = 0.2  # Of a half-life's weight to the next shorter one's. The longer one orders the end of the list.
 _MIN_SINGLE_USER_GAIN = 0.01  # Share of the targets that only a trending list with `trending_min_users = 1` has.
 
@@ -77,7 +78,8 @@ def choose_live_parameters(replay: Replay, rows: Indexes, ranking: RankingConfig
         target_scores.append((scores * (items == targets[:, :1])).sum(axis=1, dtype=np.float64))
         total_scores.append(scores.sum(axis=1, dtype=np.float64))
     graph_share, *shares = fit_mixture(np.transpose(target_scores), np.transpose(total_scores))
-    unit = max(graph_share / (1 + ranking.cluster_weight + ranking.popular_weight), max(shares) / _MAX_WEIGHT)
+    graph_weight = 1 + ranking.cluster_weight + ranking.popular_weight
+    unit = max(_GRAPH_PREFERENCE * graph_share / graph_weight, max(shares) / _MAX_WEIGHT)
     weights = np.maximum(np.divide(shares, unit), _MIN_WEIGHTS)
     for scale in range(1, SCALE_COUNT):
         weights[1 + scale] = max(weights[1 + scale], _MIN_SCALE_RATIO * weights[scale])

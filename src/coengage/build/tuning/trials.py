@@ -20,9 +20,9 @@ from coengage.build.stages.codes import compute_cluster_terms, rank_cluster_item
 from coengage.build.tables import read_columns, write_columns
 from coengage.build.tuning.graph import ListBlock, SharedJoin, get_budgets, plan_item_lists, prepare_join
 from coengage.build.tuning.sample import (
+    SampleProperties,
     ValidationSample,
     cluster_users,
-    compute_time_span,
     get_clustered_histories,
     read_validation_sample,
 )
@@ -67,8 +67,8 @@ class _TrialData(NamedTuple):
 
 
 class SampleSummary(NamedTuple):
-    file: FileReference
-    time_span: float
+    properties: SampleProperties
+    file: FileReference | None  # Of the trial data, if the sample resembles the graph.
 
 
 class TrialInputs(NamedTuple):
@@ -77,13 +77,16 @@ class TrialInputs(NamedTuple):
 
 
 def write_trial_data(store: Store, inputs: tuple[GraphEvents, Config], task: int) -> SampleSummary | None:
-    sample = read_validation_sample(store, *inputs)
-    if sample is None:
+    result = read_validation_sample(store, *inputs)
+    if result is None:
         return None
+    sample, properties = result
+    if not properties.resembles_graph:
+        return SampleSummary(properties, None)
     with ThreadPoolExecutor(1) as pool:
         join = pool.submit(prepare_join, sample)
         data = _TrialData(sample, cluster_users(get_clustered_histories(sample)), join.result())
-    return SampleSummary(write_columns(store, "trial-data", task, data), compute_time_span(sample.histories))
+    return SampleSummary(properties, write_columns(store, "trial-data", task, data))
 
 
 def _encode_other_tables(
