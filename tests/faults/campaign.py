@@ -152,6 +152,9 @@ def report_history(history_path):
         faults=len(faults),
         overlapping_faults=sum(count_overlaps(fault, faults) > 0 for fault in faults),
         faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
+        replicated_list_shares=sorted(
+            {round(status.result["replicated_list_share"], 1) for status in get_statuses(history)}
+        ),
         busy_share=compute_busy_share(history),
         ingest_gap_seconds=compute_ingest_gaps(history),
         server_failover=summarize_failover(history),

@@ -12,6 +12,7 @@ from coengage import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.publication.store import SnapshotReader
 from tests.faults.history import Operation
+from tests.faults.process_faults import erase_disk
 from tests.faults.recorder import REQUEST_TIMEOUT, read_time
 from tests.faults.workload import BUILD_TIMEOUT, Workload, create_session, record_workload
 
@@ -114,3 +115,6 @@ async def run_scenario(
         start_timeout.reschedule(None)
         await wait_for_recovery(deployment)
         await inject_steps(deployment, steps, recorder, random.Random(seed))
+        async with contextlib.AsyncExitStack() as restarts:  # Without aggregates, the last build reads the whole log.
+            for worker in deployment.get_nodes("worker"):
+                await restarts.enter_async_context(erase_disk(worker, None))

@@ -147,7 +147,7 @@ class Workload:
     async def _read_status(self, _scheduled_time):
         def summarize_status(status):
             self._completed_request_id = max(self._completed_request_id, status["build"]["completed_request_id"])
-            return {name: status[name] for name in (*GRAPH_FIELDS, "graph_age_seconds")}
+            return {name: status[name] for name in (*GRAPH_FIELDS, "graph_age_seconds", "replicated_list_share")}
 
         await self._send_request("status", 0, "/v1/status", summarize=summarize_status)
 
