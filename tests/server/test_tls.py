@@ -93,3 +93,9 @@ def test_an_invalid_record_ends_only_its_own_connection(connect, data):
             while raw_socket.recv(1000):
                 pass
     assert intact.send_request(TARGET).status == 200
+
+
+def test_close_notify_is_answered(connect):
+    connection = connect()
+    connection.socket.settimeout(30)  # Shorter than `serving.idle_timeout`.
+    assert connection.socket.unwrap().recv(1) == b""

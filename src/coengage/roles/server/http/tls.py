@@ -51,7 +51,7 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
                 self._session.do_handshake()
                 early_data, self._early_data = self._early_data, None
                 self.write(early_data)
-            while self._incoming.pending and is_open:
+            while is_open and (self._incoming.pending or not records):
                 records.append(self._session.read(MAX_RECORD_BYTES))
                 is_open = bool(records[-1])
         except ssl.SSLError as error:
@@ -114,6 +114,12 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
 
     def resume_reading(self) -> None:
         self._transport.resume_reading()
+        asyncio.get_running_loop().call_soon(self._check_session)
+
+    def _check_session(self) -> None:
+        """Close the connection if a kernel has passed the client's close_notify or an invalid record to the session."""
+        if not self.is_closing():
+            self.data_received(b"")
 
     def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
         self._transport.set_write_buffer_limits(high, low)
