@@ -60,3 +60,12 @@ A refused ID is never added later. An item that the arena refused can't be serve
 
 One replica can apply a new user's event, while another reads the event and the deletion together and never learns that user's
 cluster. After a failover, a subscriber therefore searches all clusters for such users. Their counts stay until the next version.
+
+## Offsets that repeat
+
+The first writer assumed that chunks arrive in offset order, and declared an offset complete once a later one appeared. But the
+tailer reads a merged segment one stripe at a time if the shard's part exceeds 16 MB, and each stripe repeats the segment's offsets.
+Frames then lost or repeated activities, during the replays of a busy log only. Now the tailer says which offset a chunk completes,
+and the writer holds the activities until then and sorts them. That holds at most one segment's activities unsampled.
+
+Sampling could also leave a small block empty, and the next search by offset then raised an error. Empty blocks are dropped.

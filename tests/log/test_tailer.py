@@ -98,14 +98,16 @@ async def test_large_merged_segment_is_replayed_one_stripe_at_a_time(log, tailer
         await log.append_events(600)
     await log.compact_log()
     monkeypatch.setattr("coengage.log.reader._GROUP_BYTES", 1)
-    subscription, chunks = tailer.subscribe(ALL_SLOTS, 0), []
+    subscription, chunks, complete_offsets = tailer.subscribe(ALL_SLOTS, 0), [], [0]
 
     async def apply_chunk(chunk):
         chunks.append(convert_to_tuples(chunk.events))
+        complete_offsets.append(max(complete_offsets[-1], chunk.offset))
 
     async with run_in_background(subscription.run(apply_chunk)):
         await subscription.caught_up.wait()
     assert sorted(row for rows in chunks for row in rows) == log.get_expected_rows()
+    assert all(row[4] > offset for rows, offset in zip(chunks, complete_offsets, strict=False) for row in rows)
     for rows in filter(None, chunks):
         assert len({compute_slot(row[0].encode()) // SLOTS_PER_STRIPE for row in rows}) == 1
         assert rows == sorted(rows, key=lambda row: row[4])

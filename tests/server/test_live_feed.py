@@ -227,3 +227,30 @@ async def test_late_subscriber_gets_the_last_minute_and_a_sample_of_older_counts
     assert set(receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"]) == {
         item_id for _, item_id in events[1::2]
     }
+
+
+async def test_every_activity_is_sent_once_although_stripes_repeat_a_range_of_offsets(cluster):
+    """The tailer reads a large merged segment one stripe at a time."""
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    await sender.apply_log([], 1)
+    await receiver.wait_for_streams(1)
+    offsets = [2, 3, 4, 2, 3, 4]
+    for index, offset in enumerate(offsets):
+        await sender.feed.apply_chunk(create_chunk(["trend"], offset, SECOND_SHARD_USERS[40 * index :][:40]))
+    await sender.apply_log([], 4)
+    await receiver.wait_for_streams(4)
+    for server in (sender, receiver):
+        assert server.loaded.local_shard.live.counters.items.values["live_user_count"].sum() == 40 * len(offsets)
+
+
+async def test_sampling_may_leave_no_activity_of_an_offset(cluster, monkeypatch):
+    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 0)
+    sender, later_ms = await cluster.start_server(1), NOW_MS + 62_000
+    for offset in range(1, 5):
+        await sender.apply_log([create_chunk(["old"], offset, SECOND_SHARD_USERS[offset:][:1])], offset)
+    receiver = await cluster.start_server(0)
+    sender.now_ms = receiver.now_ms = later_ms
+    await sender.apply_log([], 4)
+    await sender.apply_log([create_chunk(["seed", "new"], 5, SECOND_SHARD_USERS[:1], acknowledged_at=later_ms)], 5)
+    await receiver.wait_for_streams(5)
+    assert receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]

@@ -42,7 +42,7 @@ class LogChunk(NamedTuple):
     deletions: pa.Table = DELETION_SCHEMA.empty_table()  # Of all slots, above the subscription's `log_offset`.
     events: pa.Table = LOGGED_EVENT_SCHEMA.empty_table()  # Without backfill and without deleted users' events.
     read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
-    offset: int = 0  # With `read_at`: the log is then applied up to this offset.
+    offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -172,8 +172,9 @@ class Subscription:
                 rows = await self._tombstones.remove_deleted(rows)
                 if not self.caught_up.is_set():
                     rows = self._history.correct_times(rows)
-                for chunk in _split_table(rows.select(LOGGED_EVENT_SCHEMA.names)):
-                    await apply(LogChunk(events=chunk))
+                for chunk in (chunks := _split_table(rows.select(LOGGED_EVENT_SCHEMA.names))):
+                    offset = group[-1].last_offset if group and chunk is chunks[-1] else 0
+                    await apply(LogChunk(events=chunk, offset=offset))
                 if group:
                     self._event_offset = group[-1].last_offset
         self._event_offset = max(self._event_offset, catalog.revision)

@@ -80,9 +80,13 @@ class ActivityLog:
                 self._complete_count > self._max_complete_count
                 and self._newest_times[self._sampled_block_count] < min_time
             ):
-                self._complete_count -= len(self._blocks[self._sampled_block_count].keys)
-                self._blocks[self._sampled_block_count] = _sample_block(self._blocks[self._sampled_block_count])
-                self._sampled_block_count += 1
+                index = self._sampled_block_count
+                self._complete_count -= len(self._blocks[index].keys)
+                self._blocks[index] = _sample_block(self._blocks[index])
+                if len(self._blocks[index].keys):
+                    self._sampled_block_count += 1
+                else:
+                    del self._blocks[index], self._newest_times[index]
 
     def read_frame(self, after_offset: int) -> ActivityFrame:
         end_offset, parts, length = self.complete_offset, [], 0

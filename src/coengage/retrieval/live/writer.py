@@ -74,8 +74,9 @@ class LiveWriter:
             for name, weight in event_weights.items()
         }
         self._deleted_counts = allocate_array(UInt32, shard.manifest.item_count)
-        # Deletions are applied before earlier events of other users, so their activities wait for those.
-        self._removals: list[ActivityBlock] = []
+        # The activities above the complete offset. They arrive out of order: deletions precede earlier events of other
+        # users, and each stripe of a large segment repeats that segment's offsets.
+        self._pending_blocks: list[ActivityBlock] = []
 
     def set_clock(self, now_ms: int) -> None:
         """Set the time of all readers. The first call also loads the version's counts."""
@@ -112,8 +113,7 @@ class LiveWriter:
         def write_events() -> None:
             self._reserve_activities(len(offsets))
             apply_user_events(self._users, columns)
-            self._append_activities([self._create_block(offsets)], offsets[-1])
-            self.activity_log.complete_offset = int(offsets[-1]) - 1  # More events may have the last offset.
+            self._pending_blocks.append(self._create_block(offsets))
 
         return write_events
 
@@ -135,19 +135,27 @@ class LiveWriter:
             ends = np.empty(len(offsets), np.int64)
             user_count, size = delete_users(self._users, Array(UInt8, user_ids), Array(int, ends))
             activity_counts = np.diff(ends[:user_count], prepend=0)
-            self._removals.append(self._create_block(np.repeat(offsets[:user_count], activity_counts)))
+            self._pending_blocks.append(self._create_block(np.repeat(offsets[:user_count], activity_counts)))
             user_ids, offsets = user_ids[size:], offsets[user_count:]
 
     def resolve_removals(self) -> Exchange[None]:
         """Give the removals of the version's engagements their items' numbers of users."""
-        for block in self._removals:
+        for block in self._pending_blocks:
             activities = block.activities.view(get_dtype(Activity))
             rows = np.flatnonzero((activities["flags"] & IN_VERSION != 0) & (activities["cluster"] == 0))
             activities["cluster"][rows] = yield from self._shard.read_degrees(block.keys[rows, 0])
 
     def complete_offset(self, offset: int) -> None:
-        """Record that all events and deletions up to `offset` are applied."""
-        self._append_activities([], offset)
+        """Record that all events and deletions up to `offset` are applied, and append their activities to the log."""
+        if blocks := self._pending_blocks:
+            block = blocks[0] if len(blocks) == 1 else ActivityBlock(*map(np.concatenate, zip(*blocks, strict=True)))
+            if (block.offsets[1:] < block.offsets[:-1]).any():
+                block = block.select_rows(np.argsort(block.offsets, kind="stable"))
+            complete_count = block.offsets.searchsorted(offset, "right")
+            if complete_count:
+                self.activity_log.append_block(block.select_rows(slice(complete_count)))
+            later_block = block.select_rows(slice(complete_count, None))
+            self._pending_blocks = [later_block] if len(later_block.keys) else []
         self.activity_log.complete_offset = offset
 
     def apply_frame(self, frame: ActivityFrame, now_ms: int, follows_failover: bool = False) -> None:
@@ -177,15 +185,3 @@ class LiveWriter:
         """Return the activities of the last kernel call, which have `offsets`."""
         keys, activities = self._users.keys.values.reshape(-1, KEYS_PER_ACTIVITY), self._users.activities.values
         return ActivityBlock(offsets, keys[: len(offsets)], activities.view(ACTIVITY_BYTES)[: len(offsets)])
-
-    def _append_activities(self, blocks: list[ActivityBlock], end_offset: int) -> None:
-        """Append `blocks` and the removals up to `end_offset`, in the order of their offsets."""
-        if self._removals:
-            merged = ActivityBlock(*map(np.concatenate, zip(*blocks, *self._removals, strict=True)))
-            order = np.argsort(merged.offsets, kind="stable")
-            due_rows, later_rows = np.split(order, [np.count_nonzero(merged.offsets <= end_offset)])
-            blocks, self._removals = (
-                [merged.select_rows(rows)] if len(rows) else [] for rows in (due_rows, later_rows)
-            )
-        for block in blocks:
-            self.activity_log.append_block(block)

@@ -7,7 +7,6 @@ from collections.abc import Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
 import aiohttp
-import pyarrow as pa
 import structlog
 
 from coengage.core.clock import SteadyClock, read_clock
@@ -127,12 +126,12 @@ class LiveFeed:
             await self._run_until_applied(self._writer.resolve_removals, is_inline=False)
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
             await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
-            self._pending.append(asyncio.create_task(self._apply_events(chunk.events, is_inline=False)))
+            self._pending.append(asyncio.create_task(self._apply_events(chunk, is_inline=False)))
             # The overlap takes about two cores, and delays requests. See journal/rollback.md.
             if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
                 await self._wait_for_pending_chunks(0)
         elif chunk.events.num_rows:
-            await self._apply_events(chunk.events, is_inline=True)
+            await self._apply_events(chunk, is_inline=True)
         if chunk.read_at is not None:
             await self._wait_for_pending_chunks(0)
             await self._finish_read(chunk.offset, chunk.read_at)
@@ -200,13 +199,19 @@ class LiveFeed:
         while len(self._pending) > max_count:
             await self._pending.popleft()
 
-    async def _apply_events(self, events: pa.Table, is_inline: bool) -> None:
+    async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:
         async with self._prepare_lock:
             write_events = await self._run_until_applied(
-                lambda: self._writer.prepare_events(events, self._clock.get_time_ms(), self._previous_read_ms),
+                lambda: self._writer.prepare_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms),
                 is_inline,
             )
-        await self._write(write_events, is_inline)
+
+        def write_chunk() -> None:
+            write_events()
+            if chunk.offset:
+                self._writer.complete_offset(chunk.offset)
+
+        await self._write(write_chunk, is_inline)
 
     async def _run_until_applied(self, create_exchange: Callable[[], Exchange[Result]], is_inline: bool) -> Result:
         while True:
