@@ -45,7 +45,7 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._incoming.write(data)
-        records, is_open = [], True
+        records, is_open = list[bytes](), True
         try:
             if self._early_data is not None:
                 self._session.do_handshake()
