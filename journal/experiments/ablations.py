@@ -8,11 +8,11 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pyarrow.compute as pc
+from coengage.evaluation.protocols import create_fixed_split, evaluate_rankers
 
 from benchmarks.datasets import load_dataset
 from coengage.build.local_build import build_locally
 from coengage.config import parse_config
-from coengage.evaluation.protocols import create_fixed_split, evaluate_rankers
 from coengage.evaluation.rankers import EngineRanker
 from coengage.graph import budgets
 from coengage.retrieval.local_engine import LocalEngine
