@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT
-from coengage.model.fusion import FusionInputs, _compute_gradients, _Layers, _run_layers, compute_logits, fit_network
+from coengage.model.fusion import FusionInputs, _compute_gradients, _Layers, _run_layers, compute_scores, fit_network
 
 
 def generate_inputs(generator, query_count):
@@ -33,7 +33,7 @@ def test_network_learns_what_a_linear_model_cannot_and_ignores_constant_features
     inputs.features[:, :, 5] = 0
     targets = np.abs(inputs.features[:, :, 0] - 4 - 4 * inputs.contexts[:, 1:2]).argmin(axis=1)
     network = fit_network(inputs.select_queries(slice(3000)), np.eye(32, dtype=np.float32)[targets[:3000]])
-    logits = compute_logits(network, inputs)
-    assert np.mean(logits.argmax(axis=1)[3000:] == targets[3000:]) > 0.7
+    scores = compute_scores(network, inputs)
+    assert np.mean(scores.argmax(axis=1)[3000:] == targets[3000:]) > 0.7
     inputs.features[:, :5, 5] = 9
-    np.testing.assert_allclose(compute_logits(network, inputs), logits, atol=1e-3)
+    np.testing.assert_allclose(compute_scores(network, inputs), scores, rtol=1e-3)

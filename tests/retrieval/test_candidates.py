@@ -5,11 +5,14 @@ import random
 
 import pytest
 
+from coengage.config.fusion import FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
 from coengage.index.formats import NO_INDEX
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
+from coengage.retrieval.sources import trending
+from coengage.retrieval.sources.table import SOURCES
 from tests.support.live_events import NOW_MS
 from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes, write_graph
 
@@ -273,3 +276,12 @@ def test_surplus_head_items_rank_below_other_candidates(deploy):
     deployment = deploy(graph, ranking=RankingConfig(head_limit=3 / 200))
     deployment.hide_items(["item-0"])
     assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:3] + name_items(range(1, 6)) + head[3:5]
+
+
+def test_network_that_distrusts_trends_cannot_hide_one(deploy):
+    context_weights = list(FusionNetwork().context_weights)
+    context_weights[SOURCES.index(trending)] = -5
+    deployment = deploy(ranking=RankingConfig(fusion=FusionNetwork(context_weights=context_weights)))
+    deployment.send_events([(f"visitor-{number}", "sudden") for number in range(300)])
+    assert deployment.get_items("reader", sources=U2I2I | FALLBACK)[0] == "sudden"
+    assert "sudden" in deployment.get_items("reader")[:20]

@@ -41,4 +41,5 @@ def rescore_candidates(network, candidates, idle_ms, seed_count, is_new_user):
         logits.append(interpolate_log2(score * 1024e6) + output if score else -1000)
     exponents, fractions = np.divmod(np.subtract(logits, max(logits, default=0)), 1)
     exponentials = 2**exponents * (1 + fractions)
-    return 0.99 * exponentials / (exponentials.sum() or 1)
+    sums = np.array([score for _, score, *_ in candidates])
+    return 0.99 * np.maximum(0.75 * exponentials / (exponentials.sum() or 1), 0.25 * sums / (sums.sum() or 1))

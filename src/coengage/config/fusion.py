@@ -10,6 +10,9 @@ FEATURE_COUNT = 14  # Per candidate. retrieval/scoring/features.py defines the f
 CONTEXT_COUNT = 4  # Per request.
 HIDDEN_COUNT = 16
 MAX_WEIGHT = 100.0
+# A candidate's score is the larger of its share of the weighted sums times this, and its probability in the network's
+# softmax times the rest. So the network can't hide what its replay lacked, such as a sudden trend.
+SUM_SHARE = 0.25
 
 _Weights = tuple[Annotated[float, Field(ge=-MAX_WEIGHT, le=MAX_WEIGHT)], ...]
 _CONTEXT_WEIGHT_COUNT = CONTEXT_COUNT * (FEATURE_COUNT + HIDDEN_COUNT)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, MAX_WEIGHT, FusionNetwork
+from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, MAX_WEIGHT, SUM_SHARE, FusionNetwork
 
 Floats = NDArray[np.float32]
 
@@ -45,20 +45,25 @@ def _run_layers(layers: _Layers, inputs: FusionInputs) -> tuple[Floats, Floats]:
     return np.where(inputs.totals > 0, outputs + np.log2(np.maximum(inputs.totals, 1), dtype=np.float32), -1e4), units
 
 
-def compute_logits(network: FusionNetwork, inputs: FusionInputs) -> Floats:
+def _compute_softmax(logits: Floats) -> Floats:
+    exponentials = np.exp2(np.maximum(logits - logits.max(1, keepdims=True), -40))
+    return exponentials / exponentials.sum(1, keepdims=True)
+
+
+def compute_scores(network: FusionNetwork, inputs: FusionInputs) -> Floats:
+    """Return the scores that the engine gives, up to its approximation of logarithms."""
     layers = _Layers(
         np.array(network.context_weights, np.float32).reshape(CONTEXT_COUNT, -1),
         np.array(network.hidden_weights, np.float32).reshape(FEATURE_COUNT, -1),
         np.array(network.output_weights, np.float32),
     )
-    return _run_layers(layers, inputs)[0]
+    sum_shares = inputs.totals / np.maximum(inputs.totals.sum(1, keepdims=True), 1)
+    return np.maximum((1 - SUM_SHARE) * _compute_softmax(_run_layers(layers, inputs)[0]), SUM_SHARE * sum_shares)
 
 
 def _compute_gradients(layers: _Layers, inputs: FusionInputs, labels: Floats) -> _Layers:
     logits, units = _run_layers(layers, inputs)
-    errors = np.exp2(np.maximum(logits - logits.max(1, keepdims=True), -40))
-    errors *= labels.sum(1, keepdims=True) / errors.sum(1, keepdims=True)
-    errors -= labels
+    errors = _compute_softmax(logits) * labels.sum(1, keepdims=True) - labels
     unit_errors = np.multiply(units > 0, errors[:, :, None])  # Without the factor `layers.output`.
     bias_gradients = np.ones(errors.shape[1], np.float32) @ unit_errors * layers.output
     return _Layers(

@@ -21,7 +21,7 @@ from coengage.config.fusion import FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.events.replay_log import Indexes, ReplayLog, create_replay_log
-from coengage.model.fusion import FusionInputs, compute_logits, fit_network
+from coengage.model.fusion import FusionInputs, compute_scores, fit_network
 from coengage.retrieval.replay import Replay, Variant
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 
@@ -86,7 +86,7 @@ def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> Fusion
     del result
     network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
     later_inputs, later_labels = inputs.select_queries(slice(training_count, None)), labels[training_count:]
-    order = np.argsort(-compute_logits(network, later_inputs), axis=1, kind="stable")
+    order = np.argsort(-compute_scores(network, later_inputs), axis=1, kind="stable")
     gain = score_labels(np.take_along_axis(later_labels, order, axis=1)) - score_labels(later_labels)
     return fit_network(inputs, labels) if gain > _MIN_NETWORK_GAIN else None
 

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, FusionNetwork
+from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, SUM_SHARE, FusionNetwork
 from coengage.jit.arrays import copy_elements
 from coengage.jit.float_lanes import (
     OCTAVE,
@@ -133,18 +133,23 @@ def _write_exponentials(fusion: Fusion, values: Array[Int32]) -> None:
 
 @compile_helper
 def select_rescored(context: Context, request: RequestState) -> int:
-    """Write the request's first results, and return their number. Their scores are a softmax of the logits."""
+    """Write the request's first results, and return their number."""
     accumulator, fusion = context.accumulator, context.fusion
     fusion.candidate_count = count = select_filtered(context, CANDIDATE_COUNT, fusion.keys, fusion.values)
     write_features(context, request)
     reset_accumulator(accumulator)
     stage_keys(accumulator, fusion.keys[:count])
-    _write_exponentials(fusion, accumulator.values[1:])
-    normalize_values(accumulator, 1, TOTAL_SCORE, 0.0)
-    copy_elements(accumulator.scores[1:], accumulator.values[1:], count)
-    sources, values, threshold = accumulator.sources[1:], fusion.values, accumulator.threshold
+    values, scores = accumulator.values[1:], accumulator.scores[1:]
+    copy_elements(values, fusion.totals, count)
+    normalize_values(accumulator, 1, SUM_SHARE * TOTAL_SCORE, 0.0)
+    copy_elements(scores, values, count)
+    _write_exponentials(fusion, values)
+    normalize_values(accumulator, 1, (1 - SUM_SHARE) * TOTAL_SCORE, 0.0)
+    for block in range(0, count, LANE_COUNT):
+        store_vector(scores, block, order_vectors(load_vector(scores, block), load_vector(values, block))[0])
+    sources, first_results, threshold = accumulator.sources[1:], fusion.values, accumulator.threshold
     for row in range(count):
-        sources[row] = values[row] & ALL_SOURCES
+        sources[row] = first_results[row] & ALL_SOURCES
     count = select_results(accumulator, request.options.count, request.result_keys, request.result_values)
     accumulator.threshold = threshold
     return count
