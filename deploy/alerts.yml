@@ -25,6 +25,12 @@ groups:
         labels: { severity: warning, promise: "1" }
         annotations:
           summary: A storage node is down or lacks segments, so the log tolerates fewer losses. Restore that node.
+      - alert: CoengageLogFillingUp
+        expr: min by (job) (coengage_log_days_until_full) < 30
+        for: 1h
+        labels: { severity: warning, promise: "1" }
+        annotations:
+          summary: The log will be full within 30 days, and ingest will stop. Set log.archive, or add disk space.
       - alert: CoengageBuildFailing
         expr: max by (job) (coengage_build_failures) > 0
         for: 5m

@@ -10,9 +10,9 @@ import pytest
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.log.backup import creation
-from coengage.log.backup.location import BackupLocation
 from coengage.log.backup.manifest import read_backup
 from coengage.log.catalog import read_catalog
+from coengage.log.location import Location
 from tests.support.backups import back_up, check_backup, flip_bit, read_backup_events
 from tests.support.cluster import run_cli
 from tests.support.waiting import wait_until_async
@@ -94,7 +94,7 @@ async def test_no_flipped_bit_changes_a_manifest(log, tmp_path):
     for bit in range(8 * len(content)):
         path.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))
         try:
-            assert read_backup(BackupLocation(str(tmp_path))).manifest == manifest
+            assert read_backup(Location(str(tmp_path))).manifest == manifest
         except CorruptFileError as error:
             assert "no intact manifest" in str(error)
 
@@ -114,7 +114,7 @@ async def test_overlapping_and_killed_backups_leave_a_restorable_backup(log, tmp
     """Three backups at a time advance by single file operations, in random order, while the log changes."""
     arrivals, generator = queue.Queue(), random.Random(0)
 
-    class SteppedLocation(BackupLocation):
+    class SteppedLocation(Location):
         def __getattribute__(self, name):
             if name.endswith(("_file", "_files")):
                 arrivals.put(permission := Future())
@@ -129,7 +129,7 @@ async def test_overlapping_and_killed_backups_leave_a_restorable_backup(log, tmp
 
     await log.append_events(100)
     offsets, causes, paused_steps = [(await back_up(log, tmp_path)).offset], [], []
-    monkeypatch.setattr(creation, "BackupLocation", SteppedLocation)
+    monkeypatch.setattr(creation, "Location", SteppedLocation)
     monkeypatch.setattr(creation, "_CONCURRENT_COPIES", 1)  # Makes the schedule reproducible.
     with ThreadPoolExecutor(3) as executor:
         while (is_running := len(offsets + causes) < 30) or paused_steps:

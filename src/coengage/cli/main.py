@@ -24,6 +24,7 @@ COMMANDS = {
     "hide": ("directives", "Remove items from all responses."),
     "unhide": ("directives", "Serve hidden items again."),
     "delete-user": ("directives", "Delete users and their events."),
+    "export-user": ("export_user", "Print all of a user's saved events."),
     "export": ("export", "Write edges, records, embeddings and codes as Parquet."),
     "backup": ("backup", "Copy the event log to a directory or S3."),
     "restore": ("restore", "Load a backup into a new cluster."),

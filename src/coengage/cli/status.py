@@ -10,6 +10,8 @@ from coengage.cli.output import format_cell, print_json, print_table, print_vers
 from coengage.client.blocking_client import Client
 from coengage.core.errors import UnavailableError
 
+_MAX_FORECAST_DAYS = 3650
+
 
 def require_version(client: Client) -> None:
     """Fail at once before the first version, where the client would retry until its timeout."""
@@ -28,6 +30,16 @@ def _print_history(status: dict[str, Any]) -> None:
                 median_days, max_days = events["median_age_seconds"] / 86400, events["max_age_seconds"] / 86400
                 line += f", median age {median_days:.1f} days, oldest {max_days:.1f} days"
             click.echo(line)
+
+
+def print_log_status(log: dict[str, Any]) -> None:
+    if archive := log["archive"]:
+        click.echo(f"Archive: {archive['row_count']:,} events in {archive['byte_count']:,} bytes")
+    if (forecast := log["forecast"]) and (day_count := forecast["days_until_full"]) < _MAX_FORECAST_DAYS:
+        click.echo(f"Log:   full in {day_count:,.0f} days, limited by {format_cell(forecast['limit'])}")
+    if (erasure := log["erasure"]) and erasure["due_at"]:
+        due_time = datetime.datetime.fromtimestamp(erasure["due_at"], datetime.UTC)
+        click.echo(f"Pending deletions: {erasure['pending_deletion_count']:,}, the oldest due {due_time:%F %R} UTC")
 
 
 def print_status(status: dict[str, Any]) -> None:
@@ -49,9 +61,8 @@ def print_status(status: dict[str, Any]) -> None:
     click.echo(f"Build: {build['state']}{progress}")
     if failure := build["last_error"]:
         click.echo(f"The last build failed in stage {failure['stage']}: {format_cell(failure['cause'])}")
-    if (erasure := (status["log"] or {}).get("erasure")) and erasure["due_at"]:
-        due_time = datetime.datetime.fromtimestamp(erasure["due_at"], datetime.UTC)
-        click.echo(f"Pending deletions: {erasure['pending_deletion_count']:,}, the oldest due {due_time:%F %R} UTC")
+    if status["log"]:
+        print_log_status(status["log"])
     click.echo()
     for operation in ("reads", "writes", "builds"):
         cause = status[operation]["cause"]

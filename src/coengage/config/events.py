@@ -1,10 +1,11 @@
 """The [events] and [log] sections."""
 
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Self
 
-from pydantic import Field, PositiveFloat, model_validator
+from pydantic import Field, PositiveFloat, field_validator, model_validator
 
 from coengage.config.base import Duration, Section
 
@@ -46,3 +47,12 @@ class LogConfig(Section):
     """Time between a busy server's commits. Longer saves CPU and etcd writes, and delays acknowledgements."""
     merged_directory: Path | None = None
     """Where a storage node keeps merged segments, which are most of the log. In node.data_directory if unset."""
+    archive: str | None = None
+    """An s3:// URL or an absolute directory that all nodes reach. Events that versions have read move there."""
+
+    @field_validator("archive")
+    @classmethod
+    def _check_archive(cls, location: str | None) -> str | None:
+        if location is not None and not re.match(r"s3://[^/]|/", location):
+            raise ValueError("expected an s3:// URL or an absolute directory")
+        return location

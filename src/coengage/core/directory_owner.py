@@ -32,12 +32,16 @@ class _OwnerFile(msgspec.Struct):
     checksum: str
 
 
-def read_owner(directory: Path) -> DirectoryOwner | None:
-    """Return None if the owner file is missing or damaged."""
-    path = directory / OWNER_FILE_NAME
+def encode_owner(owner: DirectoryOwner) -> bytes:
+    data = msgspec.json.encode(owner)
+    return msgspec.json.encode(_OwnerFile(msgspec.Raw(data), compute_checksum([data])))
+
+
+def decode_owner(data: bytes, path: Path | str) -> DirectoryOwner | None:
+    """Return None if `data`, the content of the owner file at `path`, is damaged."""
     try:
-        content = msgspec.json.decode(path.read_bytes(), type=_OwnerFile)
-    except (FileNotFoundError, ValueError, msgspec.DecodeError):
+        content = msgspec.json.decode(data, type=_OwnerFile)
+    except (ValueError, msgspec.DecodeError):
         return None
     if compute_checksum([bytes(content.owner)]) != content.checksum:
         return None
@@ -47,12 +51,19 @@ def read_owner(directory: Path) -> DirectoryOwner | None:
         raise CorruptFileError(f"{path} has an unsupported format: {error}") from error
 
 
+def read_owner(directory: Path) -> DirectoryOwner | None:
+    """Return None if the owner file is missing or damaged."""
+    path = directory / OWNER_FILE_NAME
+    try:
+        return decode_owner(path.read_bytes(), path)
+    except FileNotFoundError:
+        return None
+
+
 def write_owner(directory: Path, owner: DirectoryOwner) -> None:
     """An unchanged file is not rewritten, so that a node starts on a full disk."""
     if read_owner(directory) != owner:
-        data = msgspec.json.encode(owner)
-        content = _OwnerFile(msgspec.Raw(data), compute_checksum([data]))
-        write_atomically(directory / OWNER_FILE_NAME, [msgspec.json.encode(content)])
+        write_atomically(directory / OWNER_FILE_NAME, [encode_owner(owner)])
 
 
 @contextlib.contextmanager

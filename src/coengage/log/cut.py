@@ -13,6 +13,7 @@ from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
 from coengage.events.schema import LOGGED_EVENT_SCHEMA
+from coengage.log.archive.store import Archive
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.epoch import get_name_revision
 from coengage.log.hash_key import get_hash_key
@@ -79,8 +80,8 @@ class LogCut:
                 loop.run_until_complete(tables.aclose())
 
     async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
-        async with FileClient(self.process_config or self.config) as files:
-            reader = SegmentReader(files, self.config.cluster.storage_nodes, slots)
+        async with FileClient(config := self.process_config or self.config) as files:
+            reader = SegmentReader(files, self.config.cluster.storage_nodes, slots, archive=Archive(config))
             async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
                 async for _, rows in groups:
                     yield rows
@@ -131,7 +132,7 @@ async def open_cut(
             now = await ClusterClock(config, files).read_time()
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
-        window, event_segments = select_window(config, catalog.event_segments, published_log_offset, now.expiry_ms)
+        window, event_segments = select_window(config, catalog.history_segments, published_log_offset, now.expiry_ms)
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
         pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + deletion_segments)

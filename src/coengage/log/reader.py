@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import math
 from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
@@ -11,7 +12,9 @@ import pyarrow as pa
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
-from coengage.core.tasks import cancel_tasks
+from coengage.core.tasks import cancel_tasks, map_concurrently
+from coengage.log.archive.bundle import expand_bundles
+from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
 from coengage.log.legacy_directives import convert_directives
 from coengage.log.records import ROW_SCHEMAS, RecordType
 from coengage.log.relay_channel import RangeContents
@@ -44,9 +47,14 @@ class Window(NamedTuple):
 
 class SegmentReader:
     def __init__(
-        self, files: FileClient, storage_nodes: Sequence[str], slots: range, prefetched: RangeContents | None = None
+        self,
+        files: FileClient,
+        storage_nodes: Sequence[str],
+        slots: range,
+        prefetched: RangeContents | None = None,
+        archive: Archive | None = None,
     ) -> None:
-        self._files, self._slots, self._prefetched = files, slots, prefetched
+        self._files, self._slots, self._prefetched, self._archive = files, slots, prefetched, archive
         first_index = slots.start // len(slots) % len(storage_nodes)  # Spreads the readers of adjacent ranges evenly.
         self._addresses = (*storage_nodes[first_index:], *storage_nodes[:first_index])
 
@@ -74,7 +82,9 @@ class SegmentReader:
 
         The next group is fetched meanwhile. No read fails between the parts of a segment.
         """
-        groups = list(self._group_segments(segments))
+        groups = list(
+            self._group_segments(await expand_bundles(self._archive, segments) if self._archive else segments)
+        )
         next_fetch = None
         try:
             for index, group in enumerate(groups, 1):
@@ -113,20 +123,31 @@ class SegmentReader:
         return await self.read_rows(segments, RecordType.DELETION, hash_key)
 
     async def _fetch_blocks(self, group: Sequence[Segment], is_bulk: bool) -> tuple[list[Block], list[memoryview]]:
-        """Return the blocks and their contents. Those that were not prefetched take one hedged request."""
+        """Return the blocks and their contents."""
         runs = [run for segment in group if (run := segment.find_blocks(self._slots))]
         prefetched = [self._get_prefetched(run) for run in runs]
         missing_runs = [run for run, data in zip(runs, prefetched, strict=True) if data is None]
-        requests = [(run[0].segment.get_file(self._addresses), run[0].start, run[-1].end) for run in missing_runs]
-
-        def verify_response(index: int, data: memoryview) -> None:
-            _verify_run(missing_runs[index], data)
-
-        responses = iter(await self._files.read_ranges(requests, verify_response, is_bulk) if requests else ())
+        responses = iter(await self._fetch_runs(missing_runs, is_bulk) if missing_runs else ())
         contents = []
         for run, data in zip(runs, prefetched, strict=True):
             contents += _split_run(run, data or next(responses))
         return [block for run in runs for block in run], contents
+
+    async def _fetch_runs(self, runs: Sequence[Sequence[Block]], is_bulk: bool) -> list[memoryview]:
+        """Return the verified bytes of each run of adjacent blocks. The storage nodes get one hedged request."""
+
+        def verify_response(index: int, data: memoryview) -> None:
+            _verify_run(runs[index], data)
+
+        async def read_archived(index: int) -> memoryview:
+            assert self._archive is not None
+            file, start, end = requests[index]
+            return await self._archive.read_range(file.name, start, end, functools.partial(verify_response, index))
+
+        requests = [(run[0].segment.get_file(self._addresses), run[0].start, run[-1].end) for run in runs]
+        if runs[0][0].segment.is_archived:
+            return await map_concurrently(read_archived, range(len(runs)), CONCURRENT_REQUESTS)
+        return await self._files.read_ranges(requests, verify_response, is_bulk)
 
     def _get_prefetched(self, run: Sequence[Block]) -> memoryview | None:
         if self._prefetched and (data := self._prefetched.get((run[0].segment.name, run[0].start, run[-1].end))):
@@ -136,8 +157,8 @@ class SegmentReader:
         return None
 
 
-def _get_format(segment: Segment) -> tuple[RecordType, bool]:
-    return segment.record_type, segment.is_merged
+def _get_format(segment: Segment) -> tuple[RecordType, bool, bool]:
+    return segment.record_type, segment.is_merged, segment.is_archived
 
 
 def _find_stripe_bounds(blocks: Sequence[Block]) -> Iterator[tuple[int, int]]:

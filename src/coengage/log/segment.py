@@ -30,6 +30,7 @@ from coengage.log.parquet_blocks import decode_parquet, encode_parquet
 from coengage.log.records import ROW_SCHEMAS, RecordType
 
 WRITTEN_DIRECTORY, MERGED_DIRECTORY = "log", "merged"  # The first component of a segment's file name.
+BUNDLE_PREFIX, INDEX_SUFFIX = "bundle-", ".index"  # Of names in the archive. See archive/bundle.py.
 _INDEX_ENTRY = struct.Struct("<II")  # A block's end position and checksum.
 
 _Columns: TypeAlias = dict[str, pa.Array]
@@ -69,7 +70,16 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_merged(self) -> bool:
-        return self.name.startswith(MERGED_DIRECTORY)
+        return self.name.startswith((MERGED_DIRECTORY, BUNDLE_PREFIX))
+
+    @property
+    def is_archived(self) -> bool:
+        return self.name.startswith(BUNDLE_PREFIX)
+
+    @property
+    def is_bundle(self) -> bool:
+        """Whether this descriptor has the totals of several archived segments, and no blocks of its own."""
+        return self.name.endswith(INDEX_SUFFIX)
 
     @property
     def is_packed(self) -> bool:

@@ -11,6 +11,7 @@ import msgspec
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import Catalog
+from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit
 from coengage.transport.files.client import FileClient
 
 STATUS_KEY = "/log/status"
@@ -18,19 +19,30 @@ STATUS_KEY = "/log/status"
 
 @dataclass(frozen=True)
 class ErasureStatus:
-    erased_offset: int  # No storage node has an ID or an event of the user deletions up to this offset.
+    erased_offset: int  # No storage node or archive has an ID or event of the user deletions up to this offset.
     pending_deletion_count: int = 0
     due_at: float | None = None  # The Unix time by which the oldest pending deletion must be erased.
 
 
 @dataclass(frozen=True)
-class LogStatus:
-    segment_count: int
+class ArchiveStatus:
+    bundle_count: int
     row_count: int
-    byte_count: int  # Of one copy.
+    byte_count: int
+    error: str | None
+
+
+@dataclass(frozen=True)
+class LogStatus:
+    segment_count: int  # On the storage nodes.
+    row_count: int  # Including the archive.
+    byte_count: int  # Of one storage node.
     missing_segment_counts: dict[str, int | None]  # By storage node address. None: no current measurement.
     unmerged_byte_count: int = 0
     erasure: ErasureStatus | None = None
+    archive: ArchiveStatus | None = None
+    growth: LogGrowth | None = None  # Only without an archive.
+    forecast: LogForecast | None = None
     format_version: Literal[1] = 1
 
 
@@ -43,12 +55,13 @@ class StorageHealth:
     outage_reason: str | None  # Names the nodes without which the cluster forms no quorum.
     log: LogStatus | None
     missing_segment_count: int | None
+    free_bytes: int | None = None  # For merged segments.
 
 
 def summarize_catalog(catalog: Catalog) -> LogStatus:
     return LogStatus(
         segment_count=len(catalog.segments),
-        row_count=sum(segment.row_count for segment in catalog.event_segments),
+        row_count=sum(segment.row_count for segment in catalog.history_segments),
         byte_count=sum(segment.size for segment in catalog.segments),
         unmerged_byte_count=sum(segment.size for segment in catalog.segments if not segment.is_merged),
         missing_segment_counts={},
@@ -68,11 +81,16 @@ async def read_storage_health(files: FileClient, timeouts: Mapping[str, float]) 
 
 
 def combine_log_status(health: Mapping[str, StorageHealth | None], stored: LogStatus | None) -> LogStatus | None:
-    """Return the storage nodes' current figures, with the erasure status of the controller's `stored` status."""
+    """Return the storage nodes' current figures, and those that only the controller's `stored` status has."""
     if (log := next((node.log for node in health.values() if node and node.log), None)) is None:
         return None
     missing_counts = {address: node.missing_segment_count if node else None for address, node in health.items()}
-    return replace(log, missing_segment_counts=missing_counts, erasure=stored.erasure if stored else None)
+    log = replace(log, missing_segment_counts=missing_counts)
+    if stored is None:
+        return log
+    free_bytes = {node.name: node.free_bytes for node in health.values() if node and node.free_bytes is not None}
+    forecast = forecast_limit(stored.growth, log.segment_count, free_bytes) if stored.growth else None
+    return replace(log, erasure=stored.erasure, archive=stored.archive, growth=stored.growth, forecast=forecast)
 
 
 async def read_log_status(etcd: EtcdClient) -> LogStatus | None:

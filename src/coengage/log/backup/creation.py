@@ -11,8 +11,9 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import EtcdClient
+from coengage.log.archive.bundle import expand_bundles
+from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_events
-from coengage.log.backup.location import BackupLocation
 from coengage.log.backup.manifest import (
     SEGMENT_SUFFIX,
     BackupFile,
@@ -26,6 +27,7 @@ from coengage.log.backup.manifest import (
 from coengage.log.backup.verification import ReportProgress, read_segment
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.hash_key import get_hash_key
+from coengage.log.location import Location
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import KEY_COLUMNS, RecordType
 from coengage.log.restore_state import check_no_restore
@@ -38,7 +40,7 @@ _CONCURRENT_COPIES = 4
 
 async def back_up_log(config: Config, destination: str, report_progress: ReportProgress) -> BackupManifest:
     """Copy what `destination` lacks or has damaged. Its previous backup stays usable until the new one is complete."""
-    location = BackupLocation(destination)
+    location = Location(destination)
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         cluster_id = await etcd.read_cluster_id()
         _read_own_manifest(location, cluster_id)
@@ -58,7 +60,7 @@ async def back_up_log(config: Config, destination: str, report_progress: ReportP
     return newest
 
 
-def _read_own_manifest(location: BackupLocation, cluster_id: str) -> BackupManifest:
+def _read_own_manifest(location: Location, cluster_id: str) -> BackupManifest:
     """Return the newest manifest, or an empty one."""
     backup = find_backup(location)
     if backup and backup.manifest.cluster_id != cluster_id:
@@ -69,7 +71,7 @@ def _read_own_manifest(location: BackupLocation, cluster_id: str) -> BackupManif
 class _SegmentStore:
     """The files that a generation may use, by checksum: those of `previous`, of interrupted runs, and its own."""
 
-    def __init__(self, location: BackupLocation, generation: str, previous: BackupManifest) -> None:
+    def __init__(self, location: Location, generation: str, previous: BackupManifest) -> None:
         self.previous = previous
         self._location, self._generation = location, generation
         self._names = {file.segment.checksum: file.name for file in previous.files}
@@ -117,7 +119,7 @@ class _LogCopier:
     def __init__(
         self, config: Config, etcd: EtcdClient, files: FileClient, store: _SegmentStore, report_progress: ReportProgress
     ) -> None:
-        self._storage_nodes = config.cluster.storage_nodes
+        self._storage_nodes, self._archive = config.cluster.storage_nodes, Archive(config)
         self._etcd, self._files, self._store, self._report_progress = etcd, files, store, report_progress
         self._previous_segments = {file.source_name: file.segment for file in store.previous.files}
         self._copies: dict[str, BackupFile] = {}  # Of event segments, by source name.
@@ -129,16 +131,18 @@ class _LogCopier:
                 hash_key = await get_hash_key(self._etcd) if catalog.deletion_segments else b""
                 records = {kind: await self._read_records(catalog, kind, hash_key) for kind in KEY_COLUMNS}
                 event_filter = _EventFilter(hash_key, records[RecordType.DELETION], self._store.previous)
-                event_files = await self._copy_event_segments(catalog.event_segments, event_filter)
+                event_segments = await expand_bundles(self._archive, catalog.history_segments)
+                event_files = await self._copy_event_segments(event_segments, event_filter)
                 return hash_key, [
                     self._save_records(kind, rows) for kind, rows in records.items() if rows
                 ] + event_files
             except MissingFileError:
-                segments = (await read_catalog(self._etcd)).segments
-                segments = [segment for segment in segments if segment.first_offset <= catalog.revision]
-                if segments == catalog.segments:
+                current = await read_catalog(self._etcd)
+                segments = [segment for segment in current.segments if segment.first_offset <= catalog.revision]
+                bundles = tuple(bundle for bundle in current.bundles if bundle.first_offset <= catalog.revision)
+                if (segments, bundles) == (catalog.segments, catalog.bundles):
                     raise
-                catalog = catalog._replace(segments=segments)
+                catalog = Catalog(catalog.revision, segments, bundles)
 
     async def _read_records(self, catalog: Catalog, record_type: RecordType, hash_key: bytes) -> pa.Table:
         segments = [segment for segment in catalog.segments if segment.holds_records(record_type)]
@@ -162,12 +166,15 @@ class _LogCopier:
         await map_concurrently(copy_segment, segments[::-1], _CONCURRENT_COPIES)  # Merges replace the newest soonest.
         return [self._copies[segment.name] for segment in segments]
 
+    async def _fetch_segment(self, segment: Segment) -> Buffer:
+        if segment.is_archived:
+            return await self._archive.read_file(segment.name, segment.checksum)
+        return await self._files.get(segment.get_file(self._storage_nodes))
+
     async def _copy_events(self, source: Segment, event_filter: _EventFilter) -> BackupFile:
         previous = self._previous_segments.get(source.name)
         stored = await asyncio.to_thread(self._store.read_intact, previous or source)
-        content = stored or SegmentContent.verify_blocks(
-            source, await self._files.get(source.get_file(self._storage_nodes))
-        )
+        content = stored or SegmentContent.verify_blocks(source, await self._fetch_segment(source))
         segment, data = await asyncio.to_thread(event_filter.remove_deleted, content, bool(stored and previous))
         if not stored or segment != stored.segment:
             await asyncio.to_thread(self._store.save_segment, segment, data)

@@ -14,8 +14,8 @@ import msgspec
 
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
-from coengage.log.backup.location import BackupLocation
 from coengage.log.legacy_directives import ACTION_NAMES
+from coengage.log.location import Location
 from coengage.log.records import RecordType
 from coengage.log.segment import Segment
 
@@ -77,14 +77,14 @@ def get_generation(file_name: str) -> str:
     return match[0] if match else ""
 
 
-def start_generation(location: BackupLocation) -> str:
+def start_generation(location: Location) -> str:
     number = int(_find_newest_generation(location.list_files()).partition("-")[0] or 0) + 1
     generation = f"{number:010d}-{secrets.token_hex(4)}"
     location.write_file(generation + _MARKER_SUFFIX, b"")
     return generation
 
 
-def find_backup(location: BackupLocation) -> Backup | None:
+def find_backup(location: Location) -> Backup | None:
     """Return the newest complete backup, or None if `location` has no manifest."""
     manifests, causes = [], {}
     for name in filter(_is_manifest, sorted(location.list_files())):
@@ -97,17 +97,17 @@ def find_backup(location: BackupLocation) -> Backup | None:
     return Backup(max(manifests, key=lambda manifest: manifest.generation), list(causes)) if manifests else None
 
 
-def read_backup(location: BackupLocation) -> Backup:
+def read_backup(location: Location) -> Backup:
     if backup := find_backup(location):
         return backup
     raise InvalidInputError(f"{location.directory} holds no backup: {_MANIFEST_COPY_NAME} is missing")
 
 
-def write_manifest(location: BackupLocation, manifest: BackupManifest) -> None:
+def write_manifest(location: Location, manifest: BackupManifest) -> None:
     location.write_file(manifest.generation + _MANIFEST_SUFFIX, _encode_manifest(manifest))
 
 
-def finish_generation(location: BackupLocation, manifest: BackupManifest) -> bool:
+def finish_generation(location: Location, manifest: BackupManifest) -> bool:
     """Duplicate the written `manifest`, and delete the files that it doesn't name. Return False if a run is newer."""
     # A listing can miss a generation that another run replaces meanwhile, so both of two listings count.
     names = location.list_files()

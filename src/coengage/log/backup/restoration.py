@@ -17,14 +17,16 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
+from coengage.log.archive.bundle import get_directory
+from coengage.log.archive.state import read_archive_state
 from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_events
-from coengage.log.backup.location import BackupLocation
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
 from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
-from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX
-from coengage.log.epoch import Epoch, start_epoch
+from coengage.log.catalog import BUNDLES_PREFIX, COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX, read_catalog
+from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
 from coengage.log.legacy_directives import convert_directives
+from coengage.log.location import Location
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
 from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, replace_column
@@ -50,7 +52,7 @@ class BackupReader:
     """Reads the newest backup at `source`. With `skip_damaged`, it leaves out the damaged blocks. Methods block."""
 
     def __init__(self, source: str, *, skip_damaged: bool = False) -> None:
-        self._location, self._skip_damaged = BackupLocation(source), skip_damaged
+        self._location, self._skip_damaged = Location(source), skip_damaged
         self.manifest, self.damaged_manifest_names = read_backup(self._location)
 
     def read_files(self, files: Sequence[BackupFile]) -> list[SegmentContent]:
@@ -128,7 +130,11 @@ async def _begin_restore(etcd: EtcdClient, manifest: BackupManifest, part_count:
             raise InvalidInputError("the cluster already has another key for deleted users: restore into a new cluster")
         is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", stored[1].mod_revision if stored else 0)
         is_empty = Compare(COMMIT_COUNTER_KEY, "version", "==", 0)
-        await etcd.txn([is_unchanged, is_empty], [Delete(SEGMENTS_PREFIX, prefix=True), initial_state], idempotent=True)
+        archive_state, catalog = await read_archive_state(etcd), await read_catalog(etcd)
+        archive_state.mark_directories(map(get_directory, catalog.bundles), catalog.revision)
+        deletions = [Delete(prefix, prefix=True) for prefix in (SEGMENTS_PREFIX, BUNDLES_PREFIX)]
+        with contextlib.suppress(CommitRejectedError):
+            await archive_state.commit_changes([*deletions, initial_state], [is_unchanged, is_empty])
 
 
 class _Restorer:

@@ -4,8 +4,8 @@ from collections.abc import Callable
 from typing import NamedTuple, TypeAlias
 
 from coengage.log.backup.contents import SegmentContent
-from coengage.log.backup.location import BackupLocation
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
+from coengage.log.location import Location
 
 ReportProgress: TypeAlias = Callable[[int, int], None]  # The finished and the total amount.
 
@@ -16,7 +16,7 @@ class Verification(NamedTuple):
     lost_counts: dict[str, int]  # By record type.
 
 
-def read_segment(location: BackupLocation, file: BackupFile) -> SegmentContent:
+def read_segment(location: Location, file: BackupFile) -> SegmentContent:
     return SegmentContent.verify_blocks(file.segment, location.read_file(file.name))
 
 
@@ -32,7 +32,7 @@ def add_losses(lost_counts: dict[str, int], content: SegmentContent) -> dict[str
 
 
 def verify_backup(source: str, report_progress: ReportProgress) -> Verification:
-    location = BackupLocation(source)
+    location = Location(source)
     manifest, damaged_names = read_backup(location)
     lost_counts: dict[str, int] = {}
     finished_size, total_size = 0, manifest.byte_count

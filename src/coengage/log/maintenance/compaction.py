@@ -1,8 +1,6 @@
 """The controller's changes to the catalog: merges, removal of deleted users' events, and retention."""
 
-import asyncio
 import contextlib
-import random
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 
@@ -10,7 +8,6 @@ import msgspec
 import structlog
 
 from coengage.config import Config
-from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put
 from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
@@ -19,7 +16,8 @@ from coengage.log.hash_key import get_hash_key
 from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT, plan_conversion, plan_merges
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state, read_erasure_state
 from coengage.log.maintenance.merge import MergeRequest
-from coengage.log.maintenance.merge_client import request_merge
+from coengage.log.maintenance.merge_client import distribute_runs, request_merge
+from coengage.log.maintenance.retention import select_expired_segments
 from coengage.log.reader import Window
 from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, Segment
@@ -71,6 +69,8 @@ class Compactor:
             await self._save_erasure_state(state)
         self._purged_offset = state.purged_offset
         segments = state.select_due_segments(catalog, now_ms, period)[: _PURGES_PER_NODE * len(addresses)]
+        if segments and segments[0].is_bundle:  # The Archiver moves the cursor past the bundles.
+            return
         runs = [[segment] for segment in segments]
         if runs and await self._replace_runs(catalog, addresses, runs, is_purge=True):
             await self._save_erasure_state(msgspec.structs.replace(state, cursor=segments[-1].last_offset))
@@ -79,14 +79,9 @@ class Compactor:
         await self._etcd.txn([self._fence], [encode_erasure_state(state)], idempotent=True)
 
     async def _expire_segments(self, catalog: Catalog, retained_offset: int) -> Catalog:
-        """Remove the segments that are past retention, and that no build or replay from `retained_offset` reads."""
-        retention, history_window = self._config.log.retention, self._config.build.history_window
-        if retention is None or history_window is None:
+        expired = set(await select_expired_segments(self._config, self._clock, catalog.event_segments, retained_offset))
+        if not expired:
             return catalog
-        max_age = max(retention, history_window * (1 + 1 / EPOCHS_PER_WINDOW), self._config.serving.pool_window)
-        start_time_ms = (await self._clock.read_time()).expiry_ms - max_age * 1000
-        retained = Window(retained_offset, start_time_ms).select_segments(catalog.event_segments)
-        expired = set(catalog.event_segments) - set(retained)
         deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in expired]
         for start in range(0, len(deletions), MAX_INPUT_COUNT):
             await self._etcd.txn([self._fence], deletions[start : start + MAX_INPUT_COUNT], idempotent=True)
@@ -98,20 +93,10 @@ class Compactor:
         """Merge the runs, and return whether all succeeded."""
         pending_runs, deletion_segments = deque(runs), catalog.deletion_segments
 
-        async def use_node(address: str) -> None:
-            while pending_runs:
-                run = pending_runs.popleft()
-                try:
-                    await self._replace_run(address, await self._create_request(run, deletion_segments, is_purge))
-                except UnavailableError as error:
-                    logger.warning("segment merge failed", address=address, error=str(error))
-                    pending_runs.append(run)
-                    return
+        async def merge_run(address: str, run: list[Segment]) -> None:
+            await self._replace_run(address, await self._create_request(run, deletion_segments, is_purge))
 
-        # The first node runs the relay, so it gets one run at a time, and only when the others are busy.
-        other_addresses = addresses[1:]
-        ordered_addresses = [*random.sample(other_addresses, len(other_addresses)) * _MERGES_PER_NODE, *addresses[:1]]
-        await asyncio.gather(*map(use_node, ordered_addresses))
+        await distribute_runs(pending_runs, addresses, merge_run, merges_per_node=_MERGES_PER_NODE)
         return not pending_runs
 
     async def _create_request(

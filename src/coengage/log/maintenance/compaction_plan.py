@@ -32,10 +32,10 @@ def plan_merges(segments: Sequence[Segment], overdue_offset: int) -> list[list[S
 
 def plan_conversion(directive_segments: Sequence[Segment]) -> list[list[Segment]]:
     """Return the next run of directive segments to convert to typed records, if any is left."""
-    return [next(_split_runs(directive_segments, MAX_MERGED_BYTES))] if directive_segments else []
+    return [next(split_runs(directive_segments, MAX_MERGED_BYTES))] if directive_segments else []
 
 
-def _split_runs(segments: Iterable[Segment], max_size: int) -> Iterator[list[Segment]]:
+def split_runs(segments: Iterable[Segment], max_size: int) -> Iterator[list[Segment]]:
     """Yield the longest runs within `max_size`. Only the last could take more segments."""
     run: list[Segment] = []
     run_size = 0
@@ -49,14 +49,14 @@ def _split_runs(segments: Iterable[Segment], max_size: int) -> Iterator[list[Seg
 
 
 def _plan_written_runs(segments: list[Segment], overdue_offset: int) -> Iterator[list[Segment]]:
-    *full_runs, last_run = _split_runs(segments, MAX_MERGED_BYTES)
+    *full_runs, last_run = split_runs(segments, MAX_MERGED_BYTES)
     yield from full_runs
     if last_run[0].first_offset <= overdue_offset:
         yield last_run
 
 
 def _plan_old_runs(segments: Iterable[Segment]) -> Iterator[list[Segment]]:
-    *full_runs, _ = _split_runs(segments, MAX_OLD_SEGMENT_BYTES)
+    *full_runs, _ = split_runs(segments, MAX_OLD_SEGMENT_BYTES)
     return (run for run in full_runs if len(run) > 1)
 
 

@@ -56,7 +56,7 @@ class ErasureState(msgspec.Struct, frozen=True):
         return due_segments
 
     def _select_segments(self, catalog: Catalog) -> list[Segment]:
-        return [segment for segment in catalog.event_segments if segment.first_offset < self.target_offset]
+        return [segment for segment in catalog.history_segments if segment.first_offset < self.target_offset]
 
     def _get_elapsed_share(self, segments: Sequence[Segment], now_ms: int, max_period: float) -> float:
         period = min(max_period, max(sum(segment.size for segment in segments), 1) / MIN_BYTES_PER_SECOND)

@@ -1,4 +1,4 @@
-"""Measures which deletions have left the disks of all storage nodes."""
+"""Measures which deletions have left the disks of all storage nodes, and the archive."""
 
 import itertools
 from collections.abc import Collection, Mapping
@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.log.archive.state import read_archive_state
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.epoch import get_name_revision
 from coengage.log.hash_key import get_hash_key
@@ -74,6 +75,9 @@ class ErasureMonitor:
             get_name_revision(name) <= f"{self._clean_revision:012d}" for name in uncommitted_names
         )
         if has_replaced_files or len(listings) < len(self._config.cluster.storage_nodes):
+            return erased_offset
+        dirty_revisions = (await read_archive_state(self._etcd)).dirty_directories.values()
+        if any(revision <= self._clean_revision for revision in dirty_revisions):
             return erased_offset
         await self._etcd.txn([self._fence], [encode_erased_offset(self._clean_offset)], idempotent=True)
         return self._clean_offset

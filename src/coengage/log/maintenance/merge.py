@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
+from coengage.log.archive.store import Archive
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType, remove_superseded
 from coengage.log.segment import CommittedRows, MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
@@ -32,7 +33,7 @@ class MergeRequest(msgspec.Struct, frozen=True):
 
 
 async def merge_segments(
-    files: FileClient, storage_nodes: Sequence[str], request: MergeRequest
+    files: FileClient, storage_nodes: Sequence[str], request: MergeRequest, archive: Archive | None = None
 ) -> tuple[Segment, list[Buffer]]:
     """Return the merged segment, without deleted users' events and superseded records."""
     inputs, record_type = request.inputs, request.record_type
@@ -46,7 +47,7 @@ async def merge_segments(
     committed_count, checksum = map(sum, zip(*committed, strict=True))
     for first_slot in range(0, SLOT_COUNT, step):
         slots = range(first_slot, first_slot + step)
-        reader = SegmentReader(files, storage_nodes, slots)
+        reader = SegmentReader(files, storage_nodes, slots, archive=archive)
         rows = await reader.read_rows(inputs, record_type, request.hash_key)
         if record_type != RecordType.EVENT:
             rows = await asyncio.to_thread(remove_superseded, record_type, rows)
@@ -78,7 +79,9 @@ def _sum_new_hashes(events: pa.Table, inputs: Sequence[Segment]) -> int:
     return int(hash_events(events)[is_new].sum()) if is_new.any() else 0
 
 
-async def is_merge_needed(files: FileClient, storage_nodes: Sequence[str], request: MergeRequest) -> bool:
+async def is_merge_needed(
+    files: FileClient, storage_nodes: Sequence[str], request: MergeRequest, archive: Archive
+) -> bool:
     """Evaluate the condition of `request.purged_offset`, reading only the blocks of the deleted users."""
     if request.purged_offset is None:
         return True
@@ -88,7 +91,7 @@ async def is_merge_needed(files: FileClient, storage_nodes: Sequence[str], reque
     tombstones = await asyncio.to_thread(Tombstones, request.hash_key, deletions)
     width = max(segment.block_width for segment in request.inputs)
     for first_slot in {slot - slot % width for slot in pc.unique(deletions["slot"]).to_pylist()}:
-        reader = SegmentReader(files, storage_nodes, range(first_slot, first_slot + width))
+        reader = SegmentReader(files, storage_nodes, range(first_slot, first_slot + width), archive=archive)
         events = await reader.read_rows(request.inputs)
         if len(await asyncio.to_thread(tombstones.remove_deleted, events)) < len(events):
             return True

@@ -1,9 +1,13 @@
-"""The controller's request to a storage node for a merge."""
+"""The controller's requests to the storage nodes for merges."""
 
 import asyncio
+import random
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
 
 import aiohttp
 import msgspec
+import structlog
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
@@ -16,9 +20,40 @@ MERGE_PATH = "/v2/log/merges"
 MERGE_HEARTBEAT, _HEARTBEAT_TIMEOUT = b"\0", 4.0
 _MERGE_TIMEOUT = 120.0
 
+logger = structlog.get_logger(__name__)
+
+
+async def distribute_runs(
+    pending_runs: deque[list[Segment]],
+    addresses: Sequence[str],
+    merge_run: Callable[[str, list[Segment]], Awaitable[None]],
+    *,
+    merges_per_node: int,
+) -> UnavailableError | None:
+    """Merge and remove `pending_runs`, until none is left or every node has failed. Return the last failure."""
+    last_error = None
+
+    async def use_node(address: str) -> None:
+        nonlocal last_error
+        while pending_runs:
+            run = pending_runs.popleft()
+            try:
+                await merge_run(address, run)
+            except UnavailableError as error:
+                logger.warning("segment merge failed", address=address, error=str(error))
+                pending_runs.append(run)
+                last_error = error
+                return
+
+    # The first node runs the relay, so it gets one run at a time, and only when the others are busy.
+    other_addresses = addresses[1:]
+    ordered_addresses = [*random.sample(other_addresses, len(other_addresses)) * merges_per_node, *addresses[:1]]
+    await asyncio.gather(*map(use_node, ordered_addresses))
+    return last_error
+
 
 async def request_merge(config: Config, address: str, request: MergeRequest) -> Segment | None:
-    """Return the merged segment, synced on a majority but not committed, or None if no merge was needed."""
+    """Return the merged segment, durable but not committed, or None if no merge was needed."""
     try:
         async with (
             asyncio.timeout(_MERGE_TIMEOUT),

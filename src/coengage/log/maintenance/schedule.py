@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
@@ -13,11 +14,14 @@ import structlog
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.log.archive.archiver import Archiver
+from coengage.log.forecast import measure_growth
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import SECONDS_PER_SEGMENT, list_segment_files
+from coengage.log.maintenance.retention import get_max_age
 from coengage.log.status import STATUS_KEY, LogStatus, summarize_catalog
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
@@ -32,7 +36,7 @@ logger = structlog.get_logger(__name__)
 async def run_maintenance(
     config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, get_retained_offset: Callable[[], int]
 ) -> NoReturn:
-    """Compact and collect garbage until cancelled.
+    """Compact, archive and collect garbage until cancelled.
 
     `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
     """
@@ -51,17 +55,19 @@ async def _log_failure(step: Awaitable[None]) -> None:
 
 
 class _Maintenance:
-    """A pass reads the listings and the catalog once. Compaction continues across passes."""
+    """A pass reads the listings and the catalog once. Compaction and archiving each continue across passes."""
 
     def __init__(
         self, config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, tasks: asyncio.TaskGroup
     ) -> None:
         self._etcd, self._files, self._fence, self._tasks = etcd, files, fence, tasks
         self._addresses = config.cluster.storage_nodes
-        self._compactor = Compactor(config, etcd, fence, ClusterClock(config, files))
+        self._config, clock = config, ClusterClock(config, files)
+        self._compactor, self._archiver = Compactor(config, etcd, fence, clock), Archiver(config, etcd, fence, clock)
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
         self._erasure_monitor = ErasureMonitor(config, etcd, files, fence)
         self._compaction_task: asyncio.Task[None] | None = None
+        self._archive_task: asyncio.Task[None] | None = None
         self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
         self._segment_count = 0
         self._status: LogStatus | None = None
@@ -73,6 +79,7 @@ class _Maintenance:
 
     async def run_pass(self, retained_offset: int) -> None:
         is_compacting = self._compaction_task and not self._compaction_task.done()
+        is_archiving = self._archive_task and not self._archive_task.done()
         listings = await list_segment_files(self._files, self._addresses, self._segment_count)
         catalog = await self._collector.collect_garbage(listings)
         if not is_compacting:
@@ -85,11 +92,19 @@ class _Maintenance:
                 overdue_offset=self._past_revisions[0],
             )
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
+        archive = growth = None
+        if self._config.log.archive or catalog.bundles:
+            archive = self._archiver.get_status(catalog)
+            if not is_archiving:
+                archiving = self._archiver.maintain_archive(catalog, list(listings), retained_offset)
+                self._archive_task = self._tasks.create_task(archiving)
+        else:
+            growth = measure_growth(catalog, time.time_ns() // 1_000_000, get_max_age(self._config))
         self._past_revisions.append(catalog.revision)
         self._segment_count, erasure = len(catalog.segments), None
         with contextlib.suppress(UnavailableError):  # An unreadable segment must not hide the rest of the status.
             erasure = await self._erasure_monitor.measure_erasure(catalog, listings)
-        await self._publish_status(replace(summarize_catalog(catalog), erasure=erasure))
+        await self._publish_status(replace(summarize_catalog(catalog), erasure=erasure, archive=archive, growth=growth))
 
     async def _publish_status(self, status: LogStatus) -> None:
         if status != self._status:

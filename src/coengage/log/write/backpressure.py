@@ -10,7 +10,7 @@ import msgspec
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import count_segments, read_catalog
+from coengage.log.catalog import MAX_SEGMENT_COUNT, count_segments, read_catalog
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.segment import WRITTEN_DIRECTORY
 from coengage.log.status import STATUS_KEY, LogStatus
@@ -19,8 +19,6 @@ MAX_UNMERGED_BYTES = 8 * MAX_MERGED_BYTES  # Enough to keep all merges busy.
 REFUSAL_BYTES = 2 * MAX_UNMERGED_BYTES  # Many concurrent batches can outrun compaction despite the delay.
 MAX_DELAY = 1.5  # Per batch.
 MAX_UNMERGED_COUNT = 10_000  # Backfill is refused above it, which bounds the descriptors that a server reads.
-# Their descriptors take 40% of etcd's quota, and their names fit into one request, which a cut's pin needs.
-MAX_SEGMENT_COUNT = 200_000
 COUNT_INTERVAL = 60.0
 _STATUS_INTERVAL = 0.25
 
@@ -41,7 +39,8 @@ class Backpressure:
     def check_segment_count(self) -> None:
         if self._segment_count >= MAX_SEGMENT_COUNT:
             raise UnavailableError(
-                f"the log is full: segment_count={self._segment_count}; set build.history_window and log.retention"
+                f"the log is full: segment_count={self._segment_count}; "
+                "set log.archive, or build.history_window and log.retention"
             )
 
     async def wait_for_compaction(self) -> None:

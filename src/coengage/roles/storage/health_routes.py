@@ -52,7 +52,9 @@ class HealthRoutes:
             pending_step = ": ".join(filter(None, [f"copying {missing_count} segments", repairer.last_error]))
         else:
             pending_step = member.wait_reason or "catching up"
-        health = StorageHealth(self._name, pending_step, member.describe_outage(), log, missing_count)
+        health = StorageHealth(
+            self._name, pending_step, member.describe_outage(), log, missing_count, repairer.free_bytes
+        )
         return web.Response(body=msgspec.msgpack.encode(health))
 
     async def _give_up_nodes(self, request: web.Request) -> web.Response:

@@ -12,6 +12,7 @@ from coengage.config import Config
 from coengage.core.errors import CoengageError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
+from coengage.log.archive.store import Archive
 from coengage.log.maintenance.merge import MergeRequest, is_merge_needed, merge_segments
 from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH
 from coengage.log.relay import AppendRelay, TailRelay
@@ -29,16 +30,20 @@ Result = TypeVar("Result")
 
 
 def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient) -> None:
-    storage_nodes = config.cluster.storage_nodes
+    storage_nodes, archive = config.cluster.storage_nodes, Archive(config)
     # A large merged segment must not count toward the backlog at which commits skip a node.
     uploader, merge_uploader = QuorumUploader(files), QuorumUploader(files)
 
     async def run_merge(request: MergeRequest) -> Segment | str | None:
         try:
-            if not await is_merge_needed(files, storage_nodes, request):
+            if not await is_merge_needed(files, storage_nodes, request, archive):
                 return None
-            segment, blocks = await merge_segments(files, storage_nodes, request)
-            await merge_uploader.upload_file(segment.get_file(storage_nodes), blocks)
+            segment, blocks = await merge_segments(files, storage_nodes, request, archive)
+            if segment.is_archived:
+                await archive.check_owner(await etcd.read_cluster_id())
+                await archive.write_file(segment.name, await asyncio.to_thread(b"".join, blocks), segment.checksum)
+            else:
+                await merge_uploader.upload_file(segment.get_file(storage_nodes), blocks)
         except CoengageError as error:
             return str(error)
         return segment

@@ -51,6 +51,7 @@ class SegmentRepairer:
         # The node has copied what was committed before its start, and before the last `request_catch_up`.
         self.has_caught_up = asyncio.Event()
         self.last_error: str | None = None
+        self.free_bytes: int | None = None  # For merged segments, at the last pass.
 
     def request_catch_up(self) -> None:
         self.has_caught_up.clear()
@@ -91,6 +92,7 @@ class SegmentRepairer:
         self._expiry_time = read_clock() + 2 * self._interval + _COPY_SECONDS
         if await self._copy_segments(missing_segments) and not self._is_catch_up_requested.is_set():
             self.has_caught_up.set()
+        self.free_bytes = await asyncio.to_thread(self._store.get_free_bytes, MERGED_DIRECTORY)
         # Unmerged segments are verified, and soon replaced, by their merge.
         await self._scrub_segments([segment for segment in catalog.segments if segment.is_merged])
 

@@ -11,9 +11,9 @@ from msgspec import Struct
 from coengage.config import Config
 from coengage.config.cluster import Role
 from coengage.etcd.membership import Members, NodeInfo
+from coengage.log.catalog import MAX_SEGMENT_COUNT
 from coengage.log.restore_state import RestoreState
 from coengage.log.status import LogStatus, StorageHealth
-from coengage.log.write.backpressure import MAX_SEGMENT_COUNT
 from coengage.publication.progress import INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
 
@@ -117,6 +117,8 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
         yield Problem(f"the log is full: segment_count={state.log.segment_count}", ("writes",))
     if state.log and (erasure := state.log.erasure) and erasure.due_at and erasure.due_at < time.time():
         yield Problem(f"the erasure of deleted users is overdue: {erasure.pending_deletion_count} are pending")
+    if state.log and state.log.archive and state.log.archive.error:
+        yield Problem(f"the archive is failing: {state.log.archive.error}")
 
 
 def _check_serving(state: ClusterState) -> Iterator[Problem]:

@@ -12,6 +12,8 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.membership import read_members
+from coengage.log.archive.bundle import expand_bundles
+from coengage.log.archive.store import Archive
 from coengage.log.catalog import read_catalog
 from coengage.log.hash_key import get_hash_key
 from coengage.log.reader import SegmentReader
@@ -90,10 +92,12 @@ async def get_example_user(context: ServerContext) -> ExampleUser:
     """Return the ID of a user with a recently saved event, or null."""
     catalog = await read_catalog(context.etcd)
     hash_key = await get_hash_key(context.etcd) if catalog.deletion_segments else b""
-    blocks = (block for segment in reversed(catalog.event_segments) for block in segment.find_blocks(range(SLOT_COUNT)))
+    archive = Archive(context.config)
+    segments = catalog.event_segments or await expand_bundles(archive, catalog.bundles[-1:])
+    blocks = (block for segment in reversed(segments) for block in segment.find_blocks(range(SLOT_COUNT)))
     for block in itertools.islice(blocks, _MAX_EXAMPLE_BLOCKS):
         slots = range(block.first_slot, block.first_slot + block.segment.block_width)
-        reader = SegmentReader(context.files, context.config.cluster.storage_nodes, slots)
+        reader = SegmentReader(context.files, context.config.cluster.storage_nodes, slots, archive=archive)
         deletions = await reader.read_deletions(catalog.deletion_segments, hash_key)
         tombstones = await asyncio.to_thread(Tombstones, hash_key, deletions)
         if events := await asyncio.to_thread(tombstones.remove_deleted, await reader.read_rows([block.segment])):

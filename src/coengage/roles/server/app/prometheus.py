@@ -89,9 +89,13 @@ def collect_log_metrics(log: LogStatus) -> Iterator[Metric]:
     missing_count = sum(
         max(log.segment_count, 1) if count is None else count for count in log.missing_segment_counts.values()
     )
-    yield create_gauge("log_bytes", "The size of one copy of the event log.", log.byte_count)
+    yield create_gauge("log_bytes", "The size of the event log on one storage node.", log.byte_count)
     yield create_gauge("log_segments", "Segments in the event log.", log.segment_count)
     yield create_gauge("log_missing_copies", "Segment copies that are missing or unreachable.", missing_count)
+    if log.archive:
+        yield create_gauge("archive_bytes", "The size of the archived events.", log.archive.byte_count)
+    if log.forecast:
+        yield create_gauge("log_days_until_full", "At the last week's rate of events.", log.forecast.days_until_full)
     if log.erasure:
         yield create_gauge("pending_deletions", "Deleted users that are on disk.", log.erasure.pending_deletion_count)
 

@@ -7,6 +7,7 @@ from coengage.roles.server.app import event_routes as events
 from coengage.roles.server.app import monitoring_routes as monitoring
 from coengage.roles.server.app import page_routes as page
 from coengage.roles.server.app import retrieval_routes as retrieval
+from coengage.roles.server.app import user_routes as users
 from coengage.roles.server.app import version_routes as versions
 from coengage.roles.server.http.route import ADMIN, ANY_KEY, PUBLIC, READ, WRITE, Route
 from coengage.roles.server.metrics import UNKNOWN_ROUTE
@@ -46,6 +47,7 @@ ROUTES = (
     Route("POST", "/v1/items/hide", WRITE, events.hide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/items/unhide", WRITE, events.unhide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/users/delete", ADMIN, events.delete_users, body_limit=_ID_LIST_BYTES),
+    Route("POST", "/v1/users/export", ADMIN, users.export_user),
     Route("POST", "/v1/builds", ADMIN, versions.start_build, status=202),
     Route("POST", "/v1/rollback", ADMIN, versions.roll_back_version, error_statuses=(409,)),
     Route("GET", "/v1/export", ADMIN, versions.get_manifest, error_statuses=(409,)),

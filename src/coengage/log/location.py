@@ -1,4 +1,4 @@
-"""A backup's directory, on a file system or on S3. Methods block."""
+"""The directory of a backup or of the archive, on a file system or on S3. Methods block."""
 
 import contextlib
 import errno
@@ -13,7 +13,7 @@ from coengage.core.files import write_atomically
 from coengage.core.rows import Buffer
 
 
-class BackupLocation:
+class Location:
     def __init__(self, location: str) -> None:
         if location.startswith("s3://"):
             try:
@@ -25,9 +25,12 @@ class BackupLocation:
         else:
             self._filesystem, self.directory = fs.LocalFileSystem(), str(Path(location).absolute())
 
+    def list_entries(self, subdirectory: str = "") -> list[fs.FileInfo]:
+        directory = f"{self.directory}/{subdirectory}" if subdirectory else self.directory
+        return self._filesystem.get_file_info(fs.FileSelector(directory, allow_not_found=True))
+
     def list_files(self) -> list[str]:
-        entries = self._filesystem.get_file_info(fs.FileSelector(self.directory, allow_not_found=True))
-        return [entry.base_name for entry in entries if entry.is_file]
+        return [entry.base_name for entry in self.list_entries() if entry.is_file]
 
     def write_file(self, name: str, content: Buffer) -> None:
         if isinstance(self._filesystem, fs.LocalFileSystem):
@@ -39,11 +42,14 @@ class BackupLocation:
             with self._filesystem.open_output_stream(f"{self.directory}/{name}") as stream:
                 stream.write(content)
 
+    def read_range(self, name: str, start: int = 0, end: int | None = None) -> bytes:
+        with self._filesystem.open_input_file(f"{self.directory}/{name}") as stream:
+            return stream.read_at((stream.size() if end is None else end) - start, start)
+
     def read_file(self, name: str) -> bytes:
         """Return the content. A file that is missing or has a bad sector is empty, so it fails its checksum."""
         try:
-            with self._filesystem.open_input_file(f"{self.directory}/{name}") as stream:
-                return stream.read()
+            return self.read_range(name)
         except OSError as error:
             if isinstance(error, FileNotFoundError) or error.errno == errno.EIO:
                 return b""
@@ -52,3 +58,7 @@ class BackupLocation:
     def delete_file(self, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             self._filesystem.delete_file(f"{self.directory}/{name}")
+
+    def delete_directory(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._filesystem.delete_dir(f"{self.directory}/{name}")

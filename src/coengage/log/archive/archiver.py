@@ -1,0 +1,187 @@
+"""The leading controller's changes to the archive: new bundles, erasure of deleted users' events, and retention."""
+
+import itertools
+from collections import deque
+from collections.abc import Awaitable, Sequence
+
+import msgspec
+import structlog
+
+from coengage.config import Config
+from coengage.core.errors import CoengageError, UnavailableError
+from coengage.etcd.client import Compare, Delete, EtcdClient
+from coengage.log.archive.bundle import (
+    MAX_BUNDLE_INPUTS,
+    generate_directory_name,
+    generate_segment_name,
+    get_directory,
+    list_missing_names,
+    plan_bundle,
+    read_index,
+    write_index,
+)
+from coengage.log.archive.garbage import ArchiveCollector
+from coengage.log.archive.state import ArchiveState, read_archive_state
+from coengage.log.archive.store import Archive
+from coengage.log.catalog import BUNDLES_PREFIX, Catalog, read_catalog
+from coengage.log.epoch import CommitRejectedError
+from coengage.log.hash_key import get_hash_key
+from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, split_runs
+from coengage.log.maintenance.erasure import ERASURE_KEY, ErasureState, encode_erasure_state, read_erasure_state
+from coengage.log.maintenance.merge import MergeRequest
+from coengage.log.maintenance.merge_client import distribute_runs, request_merge
+from coengage.log.maintenance.retention import select_expired_segments
+from coengage.log.reader import Window
+from coengage.log.restore_state import read_restore_state
+from coengage.log.segment import Segment
+from coengage.log.status import ArchiveStatus
+from coengage.transport.cluster_clock import ClusterClock
+
+logger = structlog.get_logger(__name__)
+
+
+class Archiver:
+    def __init__(self, config: Config, etcd: EtcdClient, fence: Compare, clock: ClusterClock) -> None:
+        self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
+        self._archive = Archive(config)
+        self._collector = ArchiveCollector(self._archive, etcd, fence)
+        self.last_error: str | None = None  # Of the last `maintain_archive`.
+
+    def get_status(self, catalog: Catalog) -> ArchiveStatus:
+        return ArchiveStatus(
+            bundle_count=len(catalog.bundles),
+            row_count=sum(bundle.row_count for bundle in catalog.bundles),
+            byte_count=sum(bundle.size for bundle in catalog.bundles),
+            error=self.last_error or next(iter(self._collector.problems.values()), None),
+        )
+
+    async def maintain_archive(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
+        """Have the nodes at `addresses` add at most one bundle, and erase deleted users from at most one."""
+        errors = [await _capture_error(self._claim_archive(catalog))]
+        if not any(errors):  # The steps are independent, so that one damaged bundle doesn't fill the storage disks.
+            errors += [
+                await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
+                await _capture_error(self._continue_erasure(catalog, addresses)),
+                await _capture_error(self._expire_bundles(catalog, retained_offset)),
+                await _capture_error(self._collector.collect_garbage(catalog)),
+            ]
+        self.last_error = next(filter(None, errors), None)
+
+    async def _claim_archive(self, catalog: Catalog) -> None:
+        """Write a missing owner file, if the location is empty or has this log's newest bundle."""
+        cluster_id = await self._etcd.read_cluster_id()
+        if await self._archive.has_owner(cluster_id):
+            return
+        if catalog.bundles:
+            await read_index(self._archive, catalog.bundles[-1].name)  # Fails if the directory is not mounted.
+        elif not await self._archive.is_empty():
+            raise UnavailableError("log.archive is not empty, and names no cluster: choose an empty location")
+        await self._archive.write_owner(cluster_id)
+
+    async def _add_bundle(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
+        """Archive the oldest merged events that neither an incremental build nor a server's replay reads."""
+        if await read_restore_state(self._etcd):  # The backup may be larger than the storage disks.
+            retained_offset = catalog.revision
+        replay_start_ms = (await self._clock.read_time()).expiry_ms - 1000 * self._config.serving.pool_window
+
+        def is_covered(segment: Segment) -> bool:
+            is_replayed = segment.holds_live_events and segment.acknowledged_at >= replay_start_ms
+            return segment.is_merged and segment.last_offset <= retained_offset and not is_replayed
+
+        if not (inputs := plan_bundle(list(itertools.takewhile(is_covered, catalog.event_segments)), catalog.bundles)):
+            return
+        directory = generate_directory_name(inputs[0].first_offset)
+        state = await self._mark_directory(directory, catalog)
+        try:
+            segments = await self._write_segments(
+                state, directory, addresses, list(split_runs(inputs, MAX_MERGED_BYTES))
+            )
+        except UnavailableError as error:
+            if set(inputs) <= set((await read_catalog(self._etcd)).segments):
+                raise
+            raise CommitRejectedError("a merge has replaced a segment while it was archived") from error
+        row_count, expected_count = (sum(segment.row_count for segment in run) for run in (segments, inputs))
+        if row_count != expected_count:
+            raise UnavailableError(f"the archived segments have {row_count=}, but their inputs {expected_count}")
+        await self._commit_segments(state, segments, inputs)
+        logger.info("archived segments", input_count=len(inputs), row_count=row_count, directory=directory)
+
+    async def _continue_erasure(self, catalog: Catalog, addresses: Sequence[str]) -> None:
+        """Advance the pass over its next bundle. The Compactor starts and ends passes, and purges local segments."""
+        erasure, now_ms = await read_erasure_state(self._etcd), (await self._clock.read_time()).earliest_ms
+        due_segments = erasure.select_due_segments(catalog, now_ms, self._config.log.erasure_period)
+        if not due_segments or not (bundle := due_segments[0]).is_bundle:
+            return
+        segments = {segment.first_offset: segment for segment in await read_index(self._archive, bundle.name)}
+        state = await self._mark_directory(directory := get_directory(bundle), catalog)
+        runs = [[segment] for segment in Window(erasure.cursor).select_segments(segments.values())]
+        if outputs := await self._write_segments(state, directory, addresses, runs, erasure):
+            segments |= {output.first_offset: output for output in outputs}
+            await self._commit_segments(state, list(segments.values()), [bundle])
+        is_same_pass = Compare(ERASURE_KEY, "value", "==", encode_erasure_state(erasure).value)
+        advanced = msgspec.structs.replace(erasure, cursor=bundle.last_offset)
+        await self._etcd.txn([self._fence, is_same_pass], [encode_erasure_state(advanced)], idempotent=True)
+
+    async def _expire_bundles(self, catalog: Catalog, retained_offset: int) -> None:
+        expired = await select_expired_segments(self._config, self._clock, catalog.bundles, retained_offset)
+        if directories := [get_directory(bundle) for bundle in expired[:MAX_BUNDLE_INPUTS]]:
+            state = await read_archive_state(self._etcd, self._fence)
+            state.mark_directories(directories, catalog.revision)
+            await state.commit_changes([Delete(f"{BUNDLES_PREFIX}{name}/", prefix=True) for name in directories])
+
+    async def _mark_directory(self, directory: str, catalog: Catalog) -> ArchiveState:
+        """Record that `directory` gets new files, so that any leader deletes them if they are not committed."""
+        state = await read_archive_state(self._etcd, self._fence)
+        state.mark_directories([directory], catalog.revision)
+        await state.commit_changes()
+        return state
+
+    async def _write_segments(
+        self,
+        state: ArchiveState,
+        directory: str,
+        addresses: Sequence[str],
+        runs: list[list[Segment]],
+        erasure: ErasureState | None = None,
+    ) -> list[Segment]:
+        """Merge each run into `directory`. With `erasure`, only the runs from which its pass removes an event."""
+
+        async def merge_run(address: str, run: list[Segment]) -> None:
+            name = generate_segment_name(directory, state.revision)
+            request = msgspec.structs.replace(template, name=name, inputs=run)
+            if output := await request_merge(self._config, address, request):
+                outputs.append(output)
+
+        outputs: list[Segment] = []
+        pending_runs = deque(runs)
+        while pending_count := len(pending_runs):  # Repeats while runs succeed, with the current deletion segments.
+            template = await self._create_purge_request(erasure) if erasure else MergeRequest("", [], [])
+            error = await distribute_runs(pending_runs, addresses, merge_run, merges_per_node=1)
+            if len(pending_runs) == pending_count:
+                raise error or UnavailableError("no storage node answers")
+        return sorted(outputs, key=lambda segment: segment.first_offset)
+
+    async def _create_purge_request(self, erasure: ErasureState) -> MergeRequest:
+        """Return a request without name and inputs."""
+        unapplied = Window(erasure.purged_offset).select_segments((await read_catalog(self._etcd)).deletion_segments)
+        deletion_segments = [segment for segment in unapplied if segment.first_offset <= erasure.target_offset]
+        return MergeRequest("", [], deletion_segments, erasure.purged_offset, hash_key=await get_hash_key(self._etcd))
+
+    async def _commit_segments(self, state: ArchiveState, segments: list[Segment], replaced: list[Segment]) -> None:
+        bundle = await write_index(self._archive, segments, state.revision)
+        if names := list_missing_names(segments, await self._archive.list_files(get_directory(bundle))):
+            raise UnavailableError(
+                f"the controller does not see {names[0]}, which a storage node wrote to log.archive: "
+                "every node must reach the same directory or bucket"
+            )
+        await state.commit_bundle(bundle, replaced)
+
+
+async def _capture_error(step: Awaitable[None]) -> str | None:
+    """Return the cause of a failure that needs attention."""
+    try:
+        await step
+    except CoengageError as error:
+        logger.warning("archive maintenance failed", error=str(error))
+        return None if isinstance(error, CommitRejectedError) else str(error)
+    return None

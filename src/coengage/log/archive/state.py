@@ -1,0 +1,58 @@
+"""The etcd key through which every change of the archive's bundles is committed."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put
+from coengage.log.archive.bundle import get_directory
+from coengage.log.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX
+from coengage.log.epoch import CommitRejectedError
+from coengage.log.segment import Segment
+
+_STATE_KEY = "/log/archive"
+
+
+class _StoredState(msgspec.Struct):
+    dirty_directories: dict[str, int]
+    format_version: Literal[1] = 1
+
+
+@dataclass
+class ArchiveState:
+    """A commit requires that the key still has `revision`. So it applies once, and rejects all delayed commits."""
+
+    etcd: EtcdClient
+    fences: Sequence[Compare]
+    revision: int
+    # The directories that may hold uncommitted or replaced files, with the catalog's revision when each was marked.
+    dirty_directories: dict[str, int]
+
+    def mark_directories(self, directories: Iterable[str], catalog_revision: int) -> None:
+        """The next commit stores the marks."""
+        self.dirty_directories = dict.fromkeys(directories, catalog_revision) | self.dirty_directories
+
+    async def commit_changes(self, operations: Sequence[Operation] = (), conditions: Sequence[Compare] = ()) -> None:
+        """Store `dirty_directories` with `operations`. After an error, the outcome is unknown: read the state again."""
+        is_unchanged = Compare(_STATE_KEY, "mod_revision", "==", self.revision)
+        put = Put(_STATE_KEY, msgspec.json.encode(_StoredState(self.dirty_directories)))
+        result = await self.etcd.txn([*self.fences, is_unchanged, *conditions], [put, *operations], idempotent=True)
+        if not result.succeeded:
+            raise CommitRejectedError("the log has changed during a change of its archive")
+        self.revision = result.revision
+
+    async def commit_bundle(self, bundle: Segment, replaced: Sequence[Segment]) -> None:
+        """Replace local segments, or an earlier version of `bundle`, if all of them are still committed."""
+        assert get_directory(bundle) in self.dirty_directories
+        keys = [(BUNDLES_PREFIX if segment.is_bundle else SEGMENTS_PREFIX) + segment.name for segment in replaced]
+        put = Put(BUNDLES_PREFIX + bundle.name, msgspec.msgpack.encode(bundle))
+        await self.commit_changes([put, *map(Delete, keys)], [Compare(key, "version", ">", 0) for key in keys])
+
+
+async def read_archive_state(etcd: EtcdClient, *fences: Compare) -> ArchiveState:
+    if item := await etcd.get(_STATE_KEY):
+        stored = msgspec.json.decode(item.value, type=_StoredState)
+        return ArchiveState(etcd, fences, item.mod_revision, stored.dirty_directories)
+    return ArchiveState(etcd, fences, 0, {})

@@ -1,0 +1,56 @@
+"""The route that returns a user's saved events."""
+
+import asyncio
+import contextlib
+from typing import Annotated
+
+from msgspec import Meta, Struct, convert
+
+from coengage.core.clock import read_clock
+from coengage.events.schema import UNKNOWN_TIMESTAMP
+from coengage.events.validation import validate_id
+from coengage.log.user_events import read_user_events
+from coengage.roles.server.context import ServerContext
+from coengage.roles.server.http.parameters import NodeId
+
+# A page ends with the first group of segments that reaches either limit.
+_PAGE_SECONDS, _PAGE_EVENT_COUNT = 1.0, 10_000
+
+
+class UserEventsQuery(Struct, forbid_unknown_fields=True):
+    user_id: NodeId
+    after_offset: Annotated[int, Meta(ge=0, le=1 << 62, description="The previous page's next_offset.")] = 0
+
+
+class SavedEvent(Struct):
+    user_id: str
+    item_id: str
+    event_type: str
+    timestamp: Annotated[int | None, Meta(description="Unix milliseconds, or null if the import had none.")]
+    acknowledged_at: Annotated[int, Meta(description="Unix milliseconds.")]
+    offset: int
+    backfill: bool
+
+    def __post_init__(self) -> None:
+        if self.timestamp == UNKNOWN_TIMESTAMP:
+            self.timestamp = None
+
+
+class UserEventsPage(Struct):
+    events: list[SavedEvent]
+    next_offset: Annotated[int | None, Meta(description="Null on the last page. Any page can be empty.")] = None
+
+
+async def export_user(context: ServerContext, body: UserEventsQuery) -> UserEventsPage:
+    """Return a page of a user's saved events in log order, including archived events and the copies of retries."""
+    user_id = validate_id(body.user_id, "user_id")
+    page, deadline = UserEventsPage([]), None
+    tables = read_user_events(context.config, context.etcd, context.files, user_id, body.after_offset)
+    async with contextlib.aclosing(tables):
+        async for events, offset in tables:
+            page.events += convert(await asyncio.to_thread(events.to_pylist), list[SavedEvent])
+            deadline = deadline or read_clock() + _PAGE_SECONDS  # Excludes the read of the catalog.
+            if len(page.events) >= _PAGE_EVENT_COUNT or read_clock() >= deadline:
+                page.next_offset = offset
+                break
+    return page
