@@ -9,6 +9,10 @@ from coengage.log.catalog import Catalog
 from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit, measure_growth
 from coengage.log.records import RecordType
 from coengage.log.segment import Segment
+from coengage.log.status import combine_log_status, read_log_status, read_storage_health
+from coengage.roles.server.app.prometheus import collect_log_metrics
+from tests.support.event_log import open_log, start_maintenance
+from tests.support.waiting import wait_until_async
 
 HOUR_MS, DAY = 3_600_000, 86_400
 
@@ -41,6 +45,22 @@ def test_forecast_names_the_first_limit(day_count):
     assert forecast_limit(measure_growth(catalog, now_ms, (day_count + 11) * DAY), 10, free_bytes)
     assert forecast_limit(measure_growth(catalog, now_ms, (day_count + 5) * DAY), 10, free_bytes) is None
     assert forecast_limit(measure_growth(catalog, now_ms + 8000 * DAY, None), 10, free_bytes) is None
+
+
+async def test_status_of_a_cluster_without_an_archive_has_a_forecast(storage_cluster):
+    async def read_status():
+        health = await read_storage_health(log.files, dict.fromkeys(log.addresses, 5))
+        status = combine_log_status(health, await read_log_status(log.etcd))
+        return status if status and status.forecast and "disk" in status.forecast.limit else None
+
+    async with open_log(storage_cluster.config) as log:
+        await log.append_events(1000)
+        await log.compact_log()
+        async with start_maintenance(log):
+            status = await wait_until_async(read_status, "the forecast")
+    assert status.archive is None
+    metrics = {metric.name: metric.samples[0].value for metric in collect_log_metrics(status)}
+    assert metrics["coengage_log_days_until_full"] == status.forecast.days_until_full > 0
 
 
 def test_forecast_of_the_segment_limit():

@@ -15,6 +15,7 @@ from coengage.log.cut import open_cut
 from coengage.log.epoch import CommitRejectedError
 from coengage.log.location import Location
 from coengage.log.user_events import read_user_events
+from coengage.roles.server.app import user_routes
 from tests.support.archived_log import ALL_OFFSETS, open_empty_log
 from tests.support.backups import back_up, restore
 from tests.support.event_log import FUTURE_MS, LEADER_KEY, convert_to_tuples, read_cut
@@ -113,6 +114,21 @@ async def test_user_events_come_from_every_tier_without_deleted_ones(log):
             assert rows == sorted(rows, key=lambda row: row[4])
         await log.delete_user("user-1")
         await log.append_events(20, user_id="user-1")
+
+
+async def test_pages_of_user_events_survive_a_merge_into_the_archive(log, monkeypatch):
+    monkeypatch.setattr(user_routes, "_PAGE_EVENT_COUNT", 1)
+    await log.append_merged_events(5, user_id="user-1")
+    await log.append_events(7, user_id="user-1", backfill=True)
+    offset, pages = 0, []
+    while offset is not None:
+        pages.append(await user_routes.export_user(log, user_routes.UserEventsQuery("user-1", offset)))
+        offset = pages[-1].next_offset
+        await log.compact_log()
+        await log.maintain_archive()
+    assert [len(page.events) for page in pages] == [5, 7, 0]
+    item_ids = sorted(event.item_id for page in pages for event in page.events)
+    assert item_ids == [row[1] for row in log.get_expected_rows()]
 
 
 async def test_backup_has_its_own_copies_and_a_restore_is_archived_meanwhile(log, tmp_path, monkeypatch):
