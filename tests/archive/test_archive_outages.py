@@ -79,16 +79,19 @@ async def test_storage_node_is_killed_after_its_upload(log, storage, monkeypatch
 
 
 async def test_reads_are_exact_while_leaders_change_during_merges_moves_and_erasures(log, monkeypatch):
-    monkeypatch.setattr(schedule, "PASS_INTERVAL", 0.01)
-    monkeypatch.setattr(schedule, "MAX_UNMERGED_PASSES", 1)
-    generator = random.Random(0)
-    while len((await read_catalog(log.etcd)).bundles) < 8:
+    async def run_term():
         maintenance = schedule.run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: ALL_OFFSETS)
         async with run_in_background(maintenance):
             for _ in range(generator.randrange(1, 6)):
                 await log.append_events(300, backfill=True, timestamp=1)
                 await log.delete_user(f"user-{generator.randrange(100)}")
                 assert await log.read_all_rows() == log.get_expected_rows()
+        return len((await read_catalog(log.etcd)).bundles) >= 8
+
+    monkeypatch.setattr(schedule, "PASS_INTERVAL", 0.01)
+    monkeypatch.setattr(schedule, "MAX_UNMERGED_PASSES", 1)
+    generator = random.Random(0)
+    await wait_until_async(run_term, "8 bundles", timeout=240)
     await log.finish_erasure()
     await log.maintain_archive()
     assert await log.check_archived_files() <= {row[0] for row in log.get_expected_rows()}

@@ -3,8 +3,9 @@
 import pytest
 
 from coengage.config import parse_config
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.log.archive.bundle import MAX_BUNDLE_BYTES, plan_bundle
+from coengage.log.archive.store import Archive
 from coengage.log.catalog import Catalog
 from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit, measure_growth
 from coengage.log.records import RecordType
@@ -66,6 +67,12 @@ async def test_status_of_a_cluster_without_an_archive_has_a_forecast(storage_clu
 def test_forecast_of_the_segment_limit():
     forecast = forecast_limit(LogGrowth(10**12, 40 * 10**9 * 82, None), 0, {"a": 10**15})
     assert forecast == LogForecast(pytest.approx(92, abs=1), "200,000 segments")
+
+
+async def test_error_for_a_malformed_url_omits_its_secret(s3_server):
+    url = s3_server.get_url("archive").replace("s3://", "s3://key:a secret@")
+    with pytest.raises(UnavailableError, match=r"^log\.archive is not a valid S3 URL$"):
+        await Archive(parse_config({"log": {"archive": url}})).is_empty()
 
 
 @pytest.mark.parametrize("location", ["", "relative/directory", "gs://bucket", "s3://"])

@@ -156,7 +156,7 @@ class Archiver:
         pending_runs = deque(runs)
         while pending_count := len(pending_runs):  # Repeats while runs succeed, with the current deletion segments.
             template = await self._create_purge_request(erasure) if erasure else MergeRequest("", [], [])
-            error = await distribute_runs(pending_runs, addresses, merge_run, merges_per_node=1)
+            error = await distribute_runs(pending_runs, addresses, merge_run)
             if len(pending_runs) == pending_count:
                 raise error or UnavailableError("no storage node answers")
         return sorted(outputs, key=lambda segment: segment.first_offset)

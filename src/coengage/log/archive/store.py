@@ -6,9 +6,11 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+import pyarrow as pa
+
 from coengage.config import Config
 from coengage.core.directory_owner import OWNER_FILE_NAME, DirectoryOwner, decode_owner, encode_owner
-from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
 from coengage.core.identity import ClusterIdentity
 from coengage.core.rows import Buffer
@@ -103,5 +105,7 @@ class Archive:
             return await asyncio.get_running_loop().run_in_executor(_THREAD_POOL, lambda: function(_open_location(url)))
         except FileNotFoundError as error:
             raise MissingFileError(f"log.archive lacks a file: {error}") from error
-        except (OSError, CoengageError) as error:
+        except InvalidInputError:  # Its message quotes the URL, which may hold a secret key.
+            raise UnavailableError("log.archive is not a valid S3 URL") from None
+        except (OSError, pa.ArrowException, CoengageError) as error:
             raise UnavailableError(f"cannot use log.archive: {error}") from error

@@ -23,7 +23,6 @@ from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, Segment
 from coengage.transport.cluster_clock import ClusterClock
 
-_MERGES_PER_NODE = 2
 _PURGES_PER_NODE = 4  # Segments per call, so that a purge of the whole log doesn't hold up merges.
 
 logger = structlog.get_logger(__name__)
@@ -96,7 +95,7 @@ class Compactor:
         async def merge_run(address: str, run: list[Segment]) -> None:
             await self._replace_run(address, await self._create_request(run, deletion_segments, is_purge))
 
-        await distribute_runs(pending_runs, addresses, merge_run, merges_per_node=_MERGES_PER_NODE)
+        await distribute_runs(pending_runs, addresses, merge_run)
         return not pending_runs
 
     async def _create_request(

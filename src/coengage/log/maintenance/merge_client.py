@@ -19,6 +19,7 @@ MERGE_PATH = "/v2/log/merges"
 # A running merge sends heartbeats, so that the request times out quickly if the node is paused or has lost power.
 MERGE_HEARTBEAT, _HEARTBEAT_TIMEOUT = b"\0", 4.0
 _MERGE_TIMEOUT = 120.0
+_MERGES_PER_NODE = 2
 
 logger = structlog.get_logger(__name__)
 
@@ -27,8 +28,6 @@ async def distribute_runs(
     pending_runs: deque[list[Segment]],
     addresses: Sequence[str],
     merge_run: Callable[[str, list[Segment]], Awaitable[None]],
-    *,
-    merges_per_node: int,
 ) -> UnavailableError | None:
     """Merge and remove `pending_runs`, until none is left or every node has failed. Return the last failure."""
     last_error = None
@@ -47,7 +46,7 @@ async def distribute_runs(
 
     # The first node runs the relay, so it gets one run at a time, and only when the others are busy.
     other_addresses = addresses[1:]
-    ordered_addresses = [*random.sample(other_addresses, len(other_addresses)) * merges_per_node, *addresses[:1]]
+    ordered_addresses = [*random.sample(other_addresses, len(other_addresses)) * _MERGES_PER_NODE, *addresses[:1]]
     await asyncio.gather(*map(use_node, ordered_addresses))
     return last_error
 
