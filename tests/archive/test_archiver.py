@@ -232,6 +232,28 @@ async def test_delayed_commit_is_rejected_once_its_files_are_collected(log, monk
         await ArchiveState.commit_bundle(*delayed_calls[0])
 
 
+async def test_move_of_a_segment_that_an_erasure_has_replaced_is_rejected(log):
+    await log.append_merged_events(10, user_id="user-1")
+    stale_catalog = await read_catalog(log.etcd)
+    await log.delete_user("user-1")
+    await log.compact_log()
+    leader = archiver.Archiver(log.config, log.etcd, log.fence, log.clock)
+    await leader.maintain_archive(stale_catalog, log.addresses, ALL_OFFSETS)
+    assert (await log.check_archived_files(), leader.last_error) == (set(), None)
+
+
+async def test_cut_keeps_a_bundle_that_is_replaced_before_its_name_is_pinned(log, monkeypatch):
+    async def erase_after_reading(etcd):
+        catalog = await read_catalog(etcd)
+        await log.maintain_archive()
+        assert catalog.bundles[0] not in (await read_catalog(etcd)).bundles
+        return catalog
+
+    await log.prepare_move_and_erasure()
+    monkeypatch.setattr("coengage.log.cut.read_catalog", erase_after_reading)
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
 async def test_former_leader_neither_archives_nor_deletes(log):
     await log.maintain_archive()
     await log.append_merged_events(10)
