@@ -1,10 +1,12 @@
 """Compares responses with the plain reference, while benchmarks.remote_load sends requests and events.
 
-It runs sessions of users whom the load never uses, drawn by activity, so it knows all their live events. Each session
-ends with requests to rotating servers. The U2I2I response must equal the reference's items, scores and order. That
-covers the history, the live seeds, the item lists, the exclusions and the item IDs. The default response must omit the
-seen items, and flag exactly the reference's U2I2I candidates as such. Its fused scores are not compared, because they
-depend on all other users' events at that instant.
+It runs sessions of users whom the load never uses, drawn by activity, so it knows all their live events. A session
+ends with three new items, whose queues hold only that user's own items, and then with requests to rotating servers.
+
+The U2I2I response must equal the reference's items, scores and order. That covers the history, the live seeds, the
+item lists, the exclusions and the item IDs. The default response must omit the seen items, and flag exactly the
+reference's U2I2I candidates as such. Its scores are not compared: the pool, the item queues and the counters depend on
+all other users' events at that instant.
 """
 
 import asyncio
@@ -23,6 +25,7 @@ from unittest.mock import patch
 
 import click
 import numpy as np
+import pyarrow as pa
 
 from benchmarks.pool_workload import COHORT_COUNT, IDLE_COHORT
 from benchmarks.reference_check import send_logged_events
@@ -39,6 +42,8 @@ from tests.support.retrieval_reference import ReferenceEngine
 
 USERS_PER_ROUND, EVENTS_PER_ROUND = 8, 120
 MAX_RUN_COUNT = 16
+QUEUE_SEED_COUNT = 3
+CLOCK_LAGS_MS = 0, 300, 1000  # Of a server's live state. Seed weights fall in steps with their age.
 EVENT_AGE_MS = 3000  # Exceeds the clock skew, because a server lowers timestamps that are in its future.
 TRAFFIC = LiveTraffic(viral_share=0.01, new_trend_share=0.05)
 
@@ -48,10 +53,11 @@ class Sample(NamedTuple):
     batch_count: int  # The event batches that preceded the request.
     request: Request
     body: bytes
+    time_ms: int
 
 
 def generate_round(population, generator, run_index):
-    """Return some idle users, and events of all but one of them."""
+    """Return some idle users, and their sessions. The first user's session has only the new items."""
     stride = MAX_RUN_COUNT * COHORT_COUNT
     users = population.draw_active_users(generator, np.zeros(USERS_PER_ROUND))
     users = np.minimum(users // stride, population.user_count // stride - 2) * stride
@@ -64,7 +70,10 @@ def generate_round(population, generator, run_index):
     events = RoundPopulation(**vars(population)).generate_live_events(
         EVENTS_PER_ROUND, get_time_ms() - EVENT_AGE_MS, 1000, get_time_ms(), TRAFFIC
     )
-    return users.tolist(), events
+    steps, time_ms = np.arange(QUEUE_SEED_COUNT * len(users)), get_time_ms() - EVENT_AGE_MS + 1000
+    new_items = time_ms * len(steps) + steps
+    columns = users.repeat(QUEUE_SEED_COUNT), new_items, events["event_type"][: len(steps)], time_ms + steps
+    return users.tolist(), pa.concat_tables([events, pa.table(columns, schema=events.schema)])
 
 
 def collect_samples(client, population, run_index, max_lag, batches, samples):
@@ -81,7 +90,7 @@ def collect_samples(client, population, run_index, max_lag, batches, samples):
                 manifests[version] = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
             request = Request(str(user).encode(), **({} if is_default else {"sources": U2I2I}))
             if not response["pool_degraded"]:
-                samples.put(Sample(manifests[version], len(batches), request, body))
+                samples.put(Sample(manifests[version], len(batches), request, body, get_time_ms()))
 
 
 def load_reference(manifest, config, directory):
@@ -98,15 +107,15 @@ def load_reference(manifest, config, directory):
         return ReferenceEngine(manifest, directory)
 
 
-def check_sample(reference, sample):
+def check_sample(reference, sample, now_ms):
     if sample.request.sources == U2I2I:
-        reference.check_response(sample.request, sample.body, get_time_ms())
+        reference.check_response(sample.request, sample.body, now_ms)
         return
     response, user_id = json.loads(sample.body), sample.request.user_id.decode()
     seen_items = {entry.item_id for entry in reference.graph.read_history(user_id)}
     seen_items.update(reference.users[user_id].engagements if user_id in reference.users else ())
     assert len(set(response["items"]) - seen_items) == sample.request.count, sample.request
-    candidates = next(reference.score_tiers(sample.request._replace(sources=U2I2I), get_time_ms()))
+    candidates, _ = next(reference.score_tiers(sample.request._replace(sources=U2I2I), now_ms, []))
     for item_id, score, sources in zip(response["items"], response["scores"], response["sources"], strict=True):
         assert score <= 1e-6 or bool(sources & U2I2I) == (item_id in candidates), (sample.request, item_id)
 
@@ -132,11 +141,15 @@ def main(endpoints, config_path, directory, nodes, user_share, run_index):
         for events in batches[applied_count : sample.batch_count]:
             reference.apply_events(events, get_time_ms())
         applied_count, outcome = sample.batch_count, "equal" if sample.request.sources == U2I2I else "consistent"
-        try:
-            check_sample(reference, sample)
-        except AssertionError as error:
+        for lag_ms in CLOCK_LAGS_MS:
+            try:
+                check_sample(reference, sample, sample.time_ms - lag_ms)
+                break
+            except AssertionError as error:
+                message = f"wrong response at time_ms={sample.time_ms}: {error!s:.1000}"
+        else:
             outcome = "wrong"
-            click.echo(f"wrong response: {error!s:.1000}", err=True)
+            click.echo(message, err=True)
         outcomes[f"version {json.loads(sample.body)['version']} {outcome}"] += 1
         if outcomes.total() % 100 == 0:
             print(json.dumps({"time": round(time.time()), "pending": samples.qsize()} | outcomes), flush=True)
