@@ -75,7 +75,7 @@ class ProfilingExecutor(LocalExecutor):
         super().__init__(store, thread_count)
         self.stages = []
 
-    def run_stage(self, name, task, inputs, task_count):
+    def run_stage(self, name, task, inputs, task_count, **options):
         with STAGE_LOCK:
             return self._profile_stage(name, task, inputs, task_count)
 

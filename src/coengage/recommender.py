@@ -142,7 +142,7 @@ class Recommender:
             previous_files = []
         for file in files:
             write_atomically(directory / file.name, [(self._directory / file.name).read_bytes()])
-        manifest = self.manifest.model_copy(update={"export_files": []})
+        manifest = self.manifest.model_copy(update={"export_files": [], "models": None})
         write_atomically(directory / _MANIFEST_NAME, [manifest.model_dump_json().encode()])
         for file in set(previous_files) - set(files):
             (directory / file.name).unlink(missing_ok=True)

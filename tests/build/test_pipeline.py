@@ -70,7 +70,7 @@ def test_output_is_independent_of_workers_retries_and_event_order(tmp_path, defa
     stage_names = []
 
     class RepeatingExecutor(LocalExecutor):
-        def run_stage(self, name, task, inputs, task_count):
+        def run_stage(self, name, task, inputs, task_count, **options):
             stage_names.append(name)
             task(self.store, inputs, task_count - 1)
             return super().run_stage(name, task, inputs, task_count)
@@ -97,7 +97,7 @@ def test_partial_manifests_hold_each_serving_file_once(tmp_path):
 
 def test_only_the_manifests_files_remain(default_build):
     directory, manifest = default_build
-    groups = manifest.common_files, manifest.export_files, *manifest.shard_files
+    groups = manifest.common_files, manifest.export_files, manifest.trained_files, *manifest.shard_files
     expected = {directory / file.name for files in groups for file in files}
     assert {path for path in directory.rglob("*") if path.is_file()} == expected
 

@@ -4,20 +4,22 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from scipy.linalg import sqrtm
 from scipy.sparse import csr_array
 from scipy.special import log_softmax
 
+from coengage.config.build import BuildConfig
 from coengage.core.errors import InvalidInputError
-from coengage.core.rows import NeighborLists, compute_offsets
-from coengage.graph.records import EdgeRecords, NodeFeatures
+from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.graph.records import EdgeRecords, NodeFeatures, attach_ids
 from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors, select_anchors
 from coengage.model.encoder import (
     TEMPERATURE,
     NeighborEncoder,
     compute_contrastive_gradient,
-    encode_nodes,
-    load_encoder_class,
+    propagate_table,
 )
+from coengage.model.interface import encode_nodes, load_encoder_class
 
 seeds = st.integers(0, 2**32)
 
@@ -39,6 +41,7 @@ def generate_records(seed, node_count, edge_count, group_count=20):
     items = (indexes[:, None] % group_count * 100 + generator.integers(100, size=(node_count, 4))).astype(np.uint32)
     lists = NeighborLists(compute_offsets([4] * node_count), items.ravel(), np.ones(items.size, np.float32))
     nodes = NodeFeatures(np.zeros(node_count, bool), indexes, np.full(node_count, 4, np.uint32), lists, lists)
+    nodes = attach_ids(nodes, lambda keys: Rows.from_buffers([b"%d" % key for key in keys]))
     sources, shifts = generator.integers(max(node_count, 1), size=(2, edge_count), dtype=np.uint32)
     targets = (sources + group_count * shifts) % max(node_count, 1)
     return EdgeRecords(np.ones(edge_count, np.uint8), np.ones(edge_count, np.float32), sources, targets, nodes)
@@ -91,9 +94,27 @@ def test_gradient_matches_finite_differences(seed):
     assert np.sum(compute_contrastive_gradient(vectors) * direction) == pytest.approx(expected, abs=1e-4)
 
 
+@given(seeds)
+def test_propagation_matches_dense_reference(seed):
+    def normalize_vectors(vectors):
+        return vectors / np.maximum(np.linalg.norm(vectors, axis=1, keepdims=True), 1e-30)
+
+    generator = np.random.default_rng(seed)
+    lists, table = generate_lists(generator, 40, 30), generator.standard_normal((30, 5), np.float32)
+    matrix = to_dense(lists, 30)
+    embeddings = normalize_vectors(matrix @ table)
+    whitened = embeddings @ np.linalg.inv(sqrtm(embeddings.T @ embeddings + np.eye(5)))
+    np.testing.assert_allclose(propagate_table(lists, table), normalize_vectors(matrix.T @ whitened), atol=1e-3)
+
+
+def test_many_interests_are_learned_from_few_edges_each():
+    records, held_out_records = generate_records(0, 100_000, 2000, 1000), generate_records(1, 5000, 5000, 1000)
+    assert compute_auc(NeighborEncoder.fit(records, 0), held_out_records) > 0.95
+
+
 def test_training_improves_the_ranking_of_edges_between_unseen_nodes():
     records, held_out_records = generate_records(0, 4000, 50_000), generate_records(1, 2000, 5000)
-    assert compute_auc(NeighborEncoder.initialize(records.nodes, 0), held_out_records) < 0.65
+    assert compute_auc(NeighborEncoder.initialize(records, 0), held_out_records) < 0.65
     assert compute_auc(NeighborEncoder.fit(records, 0), held_out_records) > 0.9
 
 
@@ -109,7 +130,7 @@ def test_training_is_reproducible_and_survives_a_round_trip(node_count, edge_cou
 @pytest.mark.parametrize("name", ["missing_module:Encoder", "pathlib:Missing", "pathlib:Path", "math:pi", ""])
 def test_invalid_encoder_name_is_refused(name):
     with pytest.raises(InvalidInputError, match=r"build\.encoder"):
-        load_encoder_class(name)
+        load_encoder_class(BuildConfig(encoder=name))
 
 
 @pytest.mark.parametrize(

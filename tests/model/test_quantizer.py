@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from coengage.model.quantizer import (
     CAPACITY_FACTOR,
+    ERROR_TOLERANCE,
     NO_CODE,
     PROBE_COUNT,
     Quantizer,
@@ -14,6 +15,7 @@ from coengage.model.quantizer import (
     assign_user_codes,
     balance_clusters,
     find_nearest_codes,
+    train_codebook,
     train_quantizer,
 )
 
@@ -24,6 +26,19 @@ def generate_users(user_count):
     generator = np.random.default_rng(0)
     hashes = generator.integers(2**64, size=user_count, dtype=np.uint64)
     return generator.standard_normal((user_count, 8), np.float32), hashes
+
+
+@given(seeds, st.integers(1, 12), st.sampled_from([0, 0.1, 1, 10]))
+def test_codebook_from_any_previous_one_is_within_the_tolerance(seed, previous_size, noise):
+    def compute_error(centroids):
+        return np.sum((vectors[:, None] - centroids) ** 2, axis=2).min(axis=1).sum()
+
+    vectors, shifts = np.random.default_rng(seed).standard_normal((2, 200, 4), np.float32)
+    previous = train_codebook(vectors + noise * shifts, previous_size, 0)
+    centroids = train_codebook(vectors, 8, 0, previous)
+    assert centroids.shape == (8, 4)
+    assert compute_error(centroids) <= (1.001 + ERROR_TOLERANCE) * compute_error(train_codebook(vectors, 8, 0))
+    np.testing.assert_array_equal(train_codebook(vectors, 8, 0, centroids), centroids)
 
 
 @given(seeds)

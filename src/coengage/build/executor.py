@@ -46,12 +46,18 @@ class Executor(Protocol):
         """The store for the code that drives the stages."""
 
     def run_stage(
-        self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
+        self,
+        name: str,
+        task: Callable[[Store, Inputs, int], Result],
+        inputs: Inputs,
+        task_count: int,
+        *,
+        speculate: bool = True,
     ) -> list[Result]:
         """Return `task(store, inputs, index)` for each index below `task_count`.
 
         A task is a deterministic module-level function, and may run several times. `inputs` and
-        the results are small and picklable.
+        the results are small and picklable. Without `speculate`, only a task whose attempt or worker fails runs again.
         """
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:

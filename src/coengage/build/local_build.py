@@ -23,11 +23,22 @@ def build_locally(
     shard_count: int = 1,
     thread_count: int | None = None,
     cut_time_ms: int | None = None,
+    previous: Manifest | None = None,
 ) -> Manifest:
-    """Build the graph of validated `events` (EVENT_SCHEMA). Each file is at `directory / file.name`."""
+    """Build the graph of validated `events` (EVENT_SCHEMA). Each file is at `directory / file.name`.
+
+    Training starts from the models of `previous`, an earlier build in `directory`.
+    """
     cut_time_ms = time.time_ns() // 1_000_000 if cut_time_ms is None else cut_time_ms
     executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or read_core_count())
     source = MemoryEventSource(events, cut_time_ms)
     return build_graph(
-        executor, source, config, build_id=_BUILD_ID, log_offset=0, cut_time_ms=cut_time_ms, shard_count=shard_count
+        executor,
+        source,
+        config,
+        build_id=_BUILD_ID,
+        log_offset=0,
+        cut_time_ms=cut_time_ms,
+        shard_count=shard_count,
+        previous_models=previous.models if previous else None,
     )

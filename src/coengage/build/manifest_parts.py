@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from coengage.build.stages.lists import ShardFile
 from coengage.core.files import FileReference
-from coengage.core.manifest import Manifest
+from coengage.core.manifest import Manifest, ModelFiles
 
 
 class ManifestParts:
@@ -14,6 +14,7 @@ class ManifestParts:
         """`header` is the manifest without files."""
         self.shard_count, self.version_memory = header.shard_count, version_memory
         self.export_files: list[FileReference] = []
+        self.models: ModelFiles | None = None
         self.header, self._on_partial_manifest = header, on_partial_manifest
         self._serving_files: dict[str, tuple[Sequence[FileReference], Sequence[ShardFile]]] = {}  # By stage.
 
@@ -30,7 +31,8 @@ class ManifestParts:
             self.add_serving_files(stage, sharded=items)
 
     def merge_parts(self) -> Manifest:
-        return self._create_manifest(sorted(self._serving_files), self.export_files)
+        manifest = self._create_manifest(sorted(self._serving_files), self.export_files)
+        return manifest.model_copy(update={"models": self.models})
 
     def _create_manifest(self, stages: Sequence[str], export_files: list[FileReference]) -> Manifest:
         manifest = self.header.model_copy(update={"export_files": export_files}, deep=True)

@@ -46,6 +46,8 @@ from coengage.build.stages.models import (
     RecordInputs,
     ResidualInputs,
     TrainInputs,
+    check_encoder,
+    compute_fingerprint,
     train_codebooks,
     train_encoder,
     write_records,
@@ -64,7 +66,7 @@ from coengage.config.events import get_weight_unit
 from coengage.config.ranking import StoredRanking
 from coengage.core.aggregates import RetentionRule, StoredAggregates
 from coengage.core.errors import InvalidInputError
-from coengage.core.manifest import Manifest
+from coengage.core.manifest import Manifest, ModelFiles
 from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
@@ -179,20 +181,26 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     return [user_graphs, [join.graph for join in item_joins]], [sample.histories for sample in samples]
 
 
-def _train_models(executor: Executor, inputs: RecordInputs) -> Models:
+def _train_models(executor: Executor, inputs: RecordInputs, previous: ModelFiles | None) -> Models:
     plan = inputs.plan
     records = executor.run_stage("records", write_records, inputs, min(plan.partition_count, MAX_MODEL_TASKS))
-    [trained] = executor.run_stage("train", train_encoder, TrainInputs(inputs, records), 1)
+    train_inputs = TrainInputs(inputs, records, previous)
+    [trained] = executor.run_stage(
+        "train", train_encoder, train_inputs, 1, speculate=not plan.config.has_custom_encoder
+    )
     parent_count, branch_count = get_level_sizes(plan.get_node_count(NodeType.USER))
     boundaries = split_evenly(parent_count, len(records))
     task_count = len(boundaries) - 1
     residuals = executor.run_stage(
         "residuals", write_residuals, ResidualInputs(inputs, trained, boundaries), task_count
     )
-    codebook_inputs = CodebookInputs(residuals, boundaries, branch_count, plan.config.seed)
+    codebook_inputs = CodebookInputs(
+        residuals, trained.previous_second_level, boundaries, branch_count, plan.config.seed
+    )
     codebooks = executor.run_stage("codebooks", train_codebooks, codebook_inputs, task_count)
-    executor.store.delete_files([*records, *residuals])
-    return Models(*trained, codebooks, parent_count * branch_count, branch_count)
+    executor.store.delete_files([*records, *residuals, trained.previous_second_level])
+    files = ModelFiles(compute_fingerprint(plan.config), trained.encoder, trained.first_level, codebooks)
+    return Models(files, parent_count * branch_count, branch_count)
 
 
 def _write_common(executor: Executor, graph: ListInputs, inputs: CommonInputs, parts: ManifestParts) -> Replication:
@@ -223,9 +231,10 @@ def _write_codes(
 ) -> None:
     plan, models = inputs.graph.plan, inputs.models
     results = executor.run_stage("encode", encode_slots, inputs, min(plan.partition_count, SLOT_COUNT))
-    executor.store.delete_files([*models.encoder, *(file for files in inputs.graph.histories for file in files)])
+    executor.store.delete_files([file for files in inputs.graph.histories for file in files])
+    parts.models = models.files
     parts.export_files += [file for part in results for file in part.embeddings]
-    parts.export_files += [models.first_level, *models.second_level]
+    parts.export_files += [models.files.first_level, *models.files.second_level]
     user_ids, item_ids = ([file for part in results for file in part.ids[node_type]] for node_type in NodeType)
     parts.add_serving_files("user-ids", sharded=user_ids)
     parts.add_item_files("item-ids", item_ids, replication.result().has_item_ids)
@@ -240,7 +249,9 @@ def _write_codes(
     executor.store.delete_files(cluster_inputs.terms)
 
 
-def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestParts) -> None:
+def _write_outputs(
+    executor: Executor, inputs: SampleInputs, parts: ManifestParts, previous_models: ModelFiles | None
+) -> None:
     """Run the stages after `index`. Those with few tasks run beside those with many."""
     plan = inputs.plan
     graphs, histories = _build_edges(executor, inputs)
@@ -249,10 +260,10 @@ def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestPart
     with threadpool_limits(1), ThreadPoolExecutor(2) as pool:  # A stage that ends must not lift the BLAS limit.
         training = None
         if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES:
-            training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None))
+            training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None), previous_models)
         ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
         parts.export_files += [file for rank in ranks for files in rank.neighbors for file in files]
-        training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks))
+        training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks), previous_models)
 
         nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
         statistics = [result.statistics for result in inputs.indexes]
@@ -269,8 +280,8 @@ def _write_outputs(executor: Executor, inputs: SampleInputs, parts: ManifestPart
         executor.store.delete_files(
             [file for graph in all_graphs for file in (*graph.transitions, graph.degrees, graph.sampled_edges)]
         )
-        _write_codes(executor, EncodeInputs(list_inputs, models), parts, common)
-    executor.store.delete_files(statistics)
+        _write_codes(executor, EncodeInputs(list_inputs, models, RecordInputs(plan, graphs, None)), parts, common)
+    executor.store.delete_files(statistics + [graph.ids for graph in all_graphs])
 
 
 def build_graph(
@@ -284,6 +295,7 @@ def build_graph(
     shard_count: int,
     budget_scale: float = 1.0,
     version_memory: int | None = None,
+    previous_models: ModelFiles | None = None,
     on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
     """Build the graph of the events in `source`. A `budget_scale` below 1 lowers the event, sampling and list budgets.
@@ -291,6 +303,8 @@ def build_graph(
     `version_memory` is what a server has for the graph and its live state, if `serving.replicated_memory` is unset.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
+    if config.build.has_custom_encoder:
+        executor.run_stage("check-encoder", check_encoder, config.build, 1)
     aggregates = source if isinstance(source, StoredAggregates) else merge_source(executor, source, config, cut_time_ms)
     event_budget = config.build.event_budget
     events = select_events(aggregates, config, event_budget)
@@ -325,5 +339,5 @@ def build_graph(
         export_files=[],
     )
     parts = ManifestParts(header, version_memory, on_partial_manifest)
-    _write_outputs(executor, indexed, parts)
+    _write_outputs(executor, indexed, parts, previous_models)
     return parts.merge_parts()

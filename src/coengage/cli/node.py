@@ -19,6 +19,7 @@ import structlog
 import threadpoolctl
 import uvloop
 
+from coengage.cli.encoder_check import check_custom_encoder
 from coengage.cli.joining import run_member
 from coengage.config import load_config
 from coengage.config.cluster import Role
@@ -54,9 +55,12 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGCONT)  # A paused node must resume to read its stdin.
         threading.Thread(target=_exit_with_supervisor, daemon=True).start()
     config = load_config(config_path, os.environ)
-    check_credentials(config, role)
     _configure_process()
     configure_logging(config.node.name)
+    if role == "worker":
+        check_custom_encoder(config)
+        _detach_signals_in_forks()  # A custom encoder may use multiprocessing.
+    check_credentials(config, role)
     if not supervised:  # `up` gives every role the same settings, so each has its effect.
         for warning in describe_unused_settings(config, role):
             structlog.get_logger(__name__).warning(warning)
@@ -79,6 +83,22 @@ def _configure_process() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)  # For libraries and child processes that are loaded later.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _detach_signals_in_forks() -> None:
+    """A fork inherits the event loop's wakeup descriptor, through which the fork's SIGTERM would stop this node."""
+    signal_numbers = signal.SIGINT, signal.SIGTERM
+    # The signals are blocked during a fork, so that none arrives before the reset.
+    block_signals = functools.partial(signal.pthread_sigmask, signal.SIG_BLOCK, signal_numbers)
+    unblock_signals = functools.partial(signal.pthread_sigmask, signal.SIG_UNBLOCK, signal_numbers)
+
+    def reset_signals() -> None:
+        signal.set_wakeup_fd(-1)
+        for signal_number in signal_numbers:
+            signal.signal(signal_number, signal.SIG_DFL)
+        unblock_signals()
+
+    os.register_at_fork(before=block_signals, after_in_parent=unblock_signals, after_in_child=reset_signals)
 
 
 def _exit_with_supervisor() -> None:

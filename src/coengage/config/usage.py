@@ -10,6 +10,8 @@ _READERS = {
     "build": _BUILDERS,
     "build.refresh_interval": ("controller", "server"),
     "build.history_window": ("controller",),
+    "build.encoder": (*_BUILDERS, "worker"),
+    "build.encoder_options": (*_BUILDERS, "worker"),
     "build.task_memory": (*_BUILDERS, "worker"),
     "build.exportable_versions": ("controller",),
     "build.freshness_deadline": ("controller",),

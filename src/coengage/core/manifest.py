@@ -27,6 +27,16 @@ class RetainedEvents:
     max_age_seconds: int | None
 
 
+@dataclass(frozen=True)
+class ModelFiles:
+    """The encoder and the quantizer, from which the next build starts."""
+
+    fingerprint: str  # The files' format version, and a checksum of the settings that define the encoder.
+    encoder: list[FileReference]
+    first_level: FileReference
+    second_level: list[FileReference]  # For consecutive ranges of first-level centroids.
+
+
 class Manifest(BaseModel, frozen=True):
     """A graph's files and provenance. A version number is assigned only at publication."""
 
@@ -53,6 +63,11 @@ class Manifest(BaseModel, frozen=True):
     common_files: list[FileReference]  # Loaded by every server.
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.
+    models: ModelFiles | None = None  # Absent in a graph of release 0.4.0.
+
+    @property
+    def trained_files(self) -> list[FileReference]:
+        return [*self.models.encoder, self.models.first_level, *self.models.second_level] if self.models else []
 
     @property
     def serving_files(self) -> list[FileReference]:

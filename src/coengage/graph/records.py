@@ -2,16 +2,22 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
-from typing import NamedTuple
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists
+from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.lists import concatenate_lists, get_entry_rows, take_rows
 from coengage.graph.pagerank import NodeType, SourceNodes
 from coengage.graph.products import NO_INDEX
-from coengage.graph.sorting import find_distinct, sort_lexically
+from coengage.graph.sorting import Integers, find_distinct, sort_lexically
+
+_MIN_RECORD_COUNT = 300_000
+_NODES_PER_RECORD = 40
+_BYTES_PER_RECORD = 3000  # Peak memory of training.
 
 
 class EdgeType(IntEnum):
@@ -26,6 +32,36 @@ class NodeFeatures(NamedTuple):
     degrees: NDArray[np.uint32]  # In the unsampled U-I graph.
     item_neighbors: NeighborLists  # By Personalized PageRank.
     user_neighbors: NeighborLists
+
+
+class NodesWithIds(NodeFeatures):
+    """Reads IDs on demand, during the call that receives these nodes. Unlike indexes, IDs outlast a build."""
+
+    fetch_ids: Callable[[NDArray[np.int64]], Rows]  # Receives sorted, distinct node keys.
+
+    @cached_property
+    def ids(self) -> pa.LargeStringArray:
+        return self._read_ids(self.is_item.astype(np.int64) << 32 | self.indexes)
+
+    def read_item_ids(self, indexes: Integers) -> pa.LargeStringArray:
+        return self._read_ids(NodeType.ITEM << 32 | np.asarray(indexes, np.int64))
+
+    def read_user_ids(self, indexes: Integers) -> pa.LargeStringArray:
+        return self._read_ids(NodeType.USER << 32 | np.asarray(indexes, np.int64))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Pickle only the arrays, because another process can't read the build's files."""
+        return NodeFeatures, tuple(self)
+
+    def _read_ids(self, keys: NDArray[np.int64]) -> pa.LargeStringArray:
+        distinct_keys, positions = find_distinct(keys)
+        return self.fetch_ids(distinct_keys).to_arrow().cast(pa.large_string()).take(positions)
+
+
+def attach_ids(features: NodeFeatures, fetch_ids: Callable[[NDArray[np.int64]], Rows]) -> NodesWithIds:
+    nodes = NodesWithIds(*features)
+    nodes.fetch_ids = fetch_ids
+    return nodes
 
 
 class EdgeRecords(NamedTuple):
@@ -47,6 +83,11 @@ class Edges(NamedTuple):
 
 
 _EDGE_TYPE_BY_ITEM_COUNT = np.array([EdgeType.USER_USER, EdgeType.USER_ITEM, EdgeType.ITEM_ITEM], np.uint8)
+
+
+def get_record_count(node_count: int, task_memory: int) -> int:
+    """Return how many edges the encoder trains on by default."""
+    return max(min(node_count // _NODES_PER_RECORD, task_memory // _BYTES_PER_RECORD), _MIN_RECORD_COUNT)
 
 
 def _take_edges(

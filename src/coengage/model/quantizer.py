@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from itertools import chain, repeat
 from typing import NamedTuple
 
 import faiss
@@ -20,7 +21,9 @@ SAMPLES_PER_CENTROID = 128
 _MAX_BRANCHES = 250
 _BATCH_SIZE = 1024
 _MAX_SAMPLE_SIZE = 1_000_000
-_BEAM_WIDTH = 3  # First-level clusters whose second level is searched.
+_MIN_BEAM_WIDTH, _MAX_BEAM_WIDTH = 3, 16  # First-level clusters whose second level is searched.
+_CLUSTERS_PER_BEAM_ENTRY = 2000
+ERROR_TOLERANCE = 0.1  # A share of a new codebook's error, or of the variance that it explains if that is less.
 _CANDIDATE_COUNT = 8  # Nearest clusters that a user may join.
 _MIN_RELATED_SCORE = 0.5  # Relative to the nearest cluster's score. A user never joins a less similar cluster.
 _MIN_INTEREST_COSINE = 0.25  # Two standard deviations of the cosine of unrelated vectors with 64 dimensions.
@@ -40,14 +43,19 @@ class Quantizer(NamedTuple):
     def cluster_count(self) -> int:
         return len(self.first_level) * self.branch_count
 
+    @property
+    def beam_width(self) -> int:
+        """The more interests share a first-level centroid, the less it predicts where the nearest cluster is."""
+        return min(max(self.cluster_count // _CLUSTERS_PER_BEAM_ENTRY, _MIN_BEAM_WIDTH), _MAX_BEAM_WIDTH)
+
 
 def get_sample_size(user_count: int) -> int:
     return min(user_count, _MAX_SAMPLE_SIZE)
 
 
-def train_codebook(vectors: NDArray[np.float32], size: int, seed: int) -> NDArray[np.float32]:
-    if len(vectors) <= size:
-        return np.resize(vectors, (size, vectors.shape[1]))
+def _run_kmeans(
+    vectors: NDArray[np.float32], size: int, seed: int, initial_centroids: NDArray[np.float32] | None = None
+) -> NDArray[np.float32]:
     faiss.omp_set_num_threads(1)
     kmeans = faiss.Kmeans(
         vectors.shape[1],
@@ -57,8 +65,31 @@ def train_codebook(vectors: NDArray[np.float32], size: int, seed: int) -> NDArra
         min_points_per_centroid=1,
         max_points_per_centroid=SAMPLES_PER_CENTROID,
     )
-    kmeans.train(vectors)
+    kmeans.train(vectors, init_centroids=initial_centroids)
     return np.asarray(kmeans.centroids)
+
+
+def train_codebook(
+    vectors: NDArray[np.float32], size: int, seed: int, previous: NDArray[np.float32] | None = None
+) -> NDArray[np.float32]:
+    """Return `previous`, or else k-means from it, if its error is within ERROR_TOLERANCE of a new codebook's."""
+
+    def compute_error(centroids: NDArray[np.float32]) -> float:
+        return float(faiss.knn(vectors, centroids, 1)[0].sum())
+
+    if len(vectors) <= size:
+        return np.resize(vectors, (size, vectors.shape[1]))
+    new_centroids = _run_kmeans(vectors, size, seed)
+    if previous is None:
+        return new_centroids
+    new_error = compute_error(new_centroids)
+    explained_variance = max(compute_error(vectors.mean(axis=0, keepdims=True)) - new_error, 0)
+    max_error = new_error + ERROR_TOLERANCE * min(new_error, explained_variance)
+    centroids = np.concatenate([previous[:size], new_centroids[len(previous) :]])
+    if compute_error(centroids) <= max_error:
+        return centroids
+    centroids = _run_kmeans(vectors, size, seed, centroids)
+    return centroids if compute_error(centroids) <= max_error else new_centroids
 
 
 @compile_kernel(_nrt=False)
@@ -119,11 +150,32 @@ def find_parents(first_level: NDArray[np.float32], vectors: NDArray[np.float32],
     return _search_codebooks(vectors, [(np.arange(len(vectors)), first_level)], min(count, len(first_level)))[0]
 
 
+def train_first_level(
+    vectors: NDArray[np.float32], parent_count: int, seed: int, previous: Quantizer | None
+) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+    """Return the first level, and the clusters of `previous` as residuals of it, for `train_second_level`.
+
+    `previous` is ignored if it has another dimension, or at most half as many first-level centroids.
+    """
+    previous_count, dimension = previous.first_level.shape if previous else (0, 0)
+    if previous is None or dimension != vectors.shape[1] or 2 * previous_count <= parent_count:
+        return train_codebook(vectors, parent_count, seed), np.empty(0, np.float32)
+    first_level = train_codebook(vectors, parent_count, seed, previous.first_level)
+    shifts = previous.first_level[:parent_count] - first_level[: len(previous.first_level)]
+    return first_level, previous.second_level[:parent_count] + shifts[:, None]
+
+
 def train_second_level(
-    residuals: NDArray[np.float32], parents: NDArray[np.uint32], parent_count: int, branch_count: int, seed: int
+    residuals: NDArray[np.float32],
+    parents: NDArray[np.uint32],
+    parent_count: int,
+    branch_count: int,
+    seed: int,
+    previous: Iterable[NDArray[np.float32]] = (),
 ) -> NDArray[np.float32]:
-    members = _group_positions(parents, parent_count)
-    return np.stack([train_codebook(residuals[rows], branch_count, seed) for rows in members])
+    """`previous` holds the previous version's codebooks of the first parents."""
+    groups = zip(_group_positions(parents, parent_count), chain(previous, repeat(None)), strict=False)
+    return np.stack([train_codebook(residuals[rows], branch_count, seed, codebook) for rows, codebook in groups])
 
 
 def train_quantizer(sample: NDArray[np.float32], user_count: int, seed: int) -> Quantizer:
@@ -137,9 +189,9 @@ def train_quantizer(sample: NDArray[np.float32], user_count: int, seed: int) -> 
 
 
 def _search_clusters(
-    quantizer: Quantizer, embeddings: NDArray[np.float32], count: int
+    quantizer: Quantizer, embeddings: NDArray[np.float32], count: int, beam_width: int
 ) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
-    parents = find_parents(quantizer.first_level, embeddings, _BEAM_WIDTH)
+    parents = find_parents(quantizer.first_level, embeddings, beam_width)
     searches = (
         (positions // parents.shape[1], quantizer.first_level[parent] + quantizer.second_level[parent])
         for parent, positions in enumerate(_group_positions(parents, len(quantizer.first_level)))
@@ -151,7 +203,7 @@ def _search_clusters(
 
 def find_nearest_codes(quantizer: Quantizer, embeddings: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
     """Return `count` codes per embedding by beam search, nearest first and padded with NO_CODE."""
-    return _search_clusters(quantizer, embeddings, count)[0]
+    return _search_clusters(quantizer, embeddings, count, quantizer.beam_width)[0]
 
 
 @compile_kernel()
@@ -210,7 +262,7 @@ def assign_user_codes(
 
     A user's codes are distinct, and padded with NO_CODE. Capacity applies within one call.
     """
-    candidates, scores = _search_clusters(quantizer, embeddings, _CANDIDATE_COUNT)
+    candidates, scores = _search_clusters(quantizer, embeddings, _CANDIDATE_COUNT, quantizer.beam_width)
     is_related = (scores >= np.minimum(scores[:, :1], _MIN_RELATED_SCORE * scores[:, :1])) & (candidates != NO_CODE)
     capacity = CAPACITY_FACTOR * math.ceil(len(embeddings) / quantizer.cluster_count)
     balance_clusters(candidates, is_related.sum(axis=1), hashes, quantizer.cluster_count, capacity)
@@ -223,4 +275,5 @@ def assign_user_codes(
 
 
 def assign_item_codes(quantizer: Quantizer, embeddings: NDArray[np.float32]) -> NDArray[np.uint32]:
-    return find_nearest_codes(quantizer, embeddings, 1).ravel()
+    """The narrowest beam suffices, because an item's embedding rarely mixes interests."""
+    return _search_clusters(quantizer, embeddings, 1, _MIN_BEAM_WIDTH)[0].ravel()

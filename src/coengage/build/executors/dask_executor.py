@@ -40,6 +40,7 @@ class FilesLostError(BuildError):
 class _StageRun:
     stage: Stage
     progress: StageProgress
+    speculate: bool
     outcomes: dict[int, TaskOutcome] = field(default_factory=dict)
     durations: list[float] = field(default_factory=list)  # Of the attempts in `outcomes`, dispatch included.
     running: dict[AttemptTask, Attempt] = field(default_factory=dict)
@@ -85,10 +86,16 @@ class DaskExecutor:
             self.store.exchange.disk.delete(prefix=f"{self.store.build_id}/")
 
     def run_stage(
-        self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
+        self,
+        name: str,
+        task: Callable[[Store, Inputs, int], Result],
+        inputs: Inputs,
+        task_count: int,
+        *,
+        speculate: bool = True,
     ) -> list[Result]:
         stage = Stage(self.store.build_id, zlib.compress(pickle.dumps((task, inputs)), level=1))
-        run = _StageRun(stage, StageProgress(name, task_count, time.time()))
+        run = _StageRun(stage, StageProgress(name, task_count, time.time()), speculate)
         asyncio.run_coroutine_threadsafe(self._run_stage(run), self.store.exchange.loop).result()
         return [pickle.loads(run.outcomes[index].pickled_result) for index in range(task_count)]
 
@@ -158,6 +165,8 @@ class DaskExecutor:
         # Ranges of tasks share a home, so that a task that covers adjacent partitions runs where their files are.
         homes = [self._home_workers[index * worker_count // task_count] for index in range(task_count)]
         indexes = set(range(task_count)) - run.outcomes.keys()
+        if not run.speculate:  # Missed heartbeats cause no duplicate either, because a task may hold the GIL.
+            indexes -= {attempt.index for attempt in running}
         # Quarantined workers get the tasks that still wait, so that they can show that they have recovered.
         for workers in healthy, free_threads.keys() - healthy:
             threads = {worker: usable_threads[worker] for worker in workers}

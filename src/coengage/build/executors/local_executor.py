@@ -49,7 +49,13 @@ class LocalExecutor:
         self._task_semaphore = threading.Semaphore(thread_count)  # Concurrent stages share `thread_count`.
 
     def run_stage(
-        self, name: str, task: Callable[[Store, Inputs, int], Result], inputs: Inputs, task_count: int
+        self,
+        name: str,
+        task: Callable[[Store, Inputs, int], Result],
+        inputs: Inputs,
+        task_count: int,
+        *,
+        speculate: bool = True,
     ) -> list[Result]:
         def run_task(index: int) -> Result:
             with self._task_semaphore:

@@ -10,7 +10,14 @@ from coengage.build.executor import Store
 from coengage.build.stages.edges import read_histories
 from coengage.build.stages.indexes import Nodes
 from coengage.build.stages.lists import ListInputs, ShardFile, split_shards
-from coengage.build.stages.models import Models, create_encoder_features, read_encoder, read_quantizer
+from coengage.build.stages.models import (
+    Models,
+    RecordInputs,
+    add_node_ids,
+    create_encoder_features,
+    read_encoder,
+    read_quantizer,
+)
 from coengage.build.tables import (
     read_columns,
     read_lists,
@@ -41,7 +48,7 @@ from coengage.index.encoders import (
     encode_item_ids,
     encode_user_ids,
 )
-from coengage.model.encoder import Encoder, encode_nodes
+from coengage.model.interface import Encoder, encode_nodes
 from coengage.model.quantizer import NO_CODE, assign_item_codes, assign_user_codes
 
 
@@ -59,6 +66,7 @@ class ClusterTerms(NamedTuple):
 class EncodeInputs(NamedTuple):
     graph: ListInputs
     models: Models
+    records: RecordInputs
 
 
 class TermFile(NamedTuple):
@@ -106,15 +114,16 @@ def _write_cluster_terms(store: Store, inputs: EncodeInputs, codes: NDArray[np.u
 
 
 def _embed_partition(
-    store: Store, graph: ListInputs, encoder: Encoder, node_type: NodeType, partition: int
+    store: Store, inputs: EncodeInputs, encoder: Encoder, node_type: NodeType, partition: int
 ) -> tuple[Nodes, NDArray[np.float32]]:
     """Return a partition's nodes and their embeddings."""
+    graph = inputs.graph
     nodes = read_columns(store, graph.nodes[node_type][partition], Nodes)
     neighbors = [read_lists(store, file) for file in graph.ranks[partition].neighbors[node_type]]
     features = create_encoder_features(
         node_type, graph.plan.get_indexes(node_type, partition), nodes.degrees, neighbors
     )
-    return nodes, encode_nodes(encoder, features)
+    return nodes, encode_nodes(encoder, add_node_ids(store, inputs.records, features))
 
 
 def _write_id_files(
@@ -137,12 +146,12 @@ def encode_slots(store: Store, inputs: EncodeInputs, task: int) -> EncodeResult:
     """Encode one partition, or all partitions of one slot, because an ID table covers whole slots."""
     partition_count = max(inputs.graph.plan.partition_count // SLOT_COUNT, 1)
     partitions = range(task * partition_count, (task + 1) * partition_count)
-    encoder = read_encoder(store, inputs.graph.plan, inputs.models.encoder)
-    quantizer, result = read_quantizer(store, inputs.models), EncodeResult([], [], [])
+    encoder = read_encoder(store, inputs.graph.plan, inputs.models.files.encoder)
+    quantizer, result = read_quantizer(store, inputs.models.files), EncodeResult([], [], [])
     for node_type in NodeType:
         parts, codes = [], []
         for partition in partitions:
-            nodes, vectors = _embed_partition(store, inputs.graph, encoder, node_type, partition)
+            nodes, vectors = _embed_partition(store, inputs, encoder, node_type, partition)
             parts.append(nodes)
             if node_type == NodeType.USER:
                 codes.append(assign_user_codes(quantizer, vectors, hash_rows(nodes.ids, 0)))

@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import Store
 from coengage.build.plan import Plan
-from coengage.build.stages.indexes import AggregateResult, IndexResult
+from coengage.build.stages.indexes import AggregateResult, IndexResult, Nodes
 from coengage.build.tables import (
     concatenate_columns,
     fetch_rows,
+    read_columns,
     read_lists,
     read_messages,
     select_columns,
@@ -27,11 +28,9 @@ from coengage.graph.aggregation import Histories
 from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import Operand, References
-from coengage.graph.records import sample_edges
+from coengage.graph.records import get_record_count, sample_edges
 from coengage.graph.sampling import Engagements, ItemFeatures, sample_users
 from coengage.graph.sorting import sort_lexically
-
-_RECORDS_PER_EDGE_DIRECTION = 75_000
 
 
 def get_table_name(source_type: NodeType, target_type: NodeType, kind: str) -> str:
@@ -127,6 +126,7 @@ class GraphFiles(NamedTuple):
     edges: list[FileReference]
     transitions: list[FileReference]
     degrees: FileReference  # A row file.
+    ids: FileReference  # A row file.
     sampled_edges: FileReference
 
 
@@ -150,12 +150,15 @@ def _write_graph(
     ]
     degree_rows = Rows(np.arange(len(nodes.degrees) + 1) * nodes.degrees.itemsize, nodes.degrees.view(np.uint8))
     generator = np.random.default_rng([plan.config.seed, partition, nodes.node_type])
-    record_count = -(-_RECORDS_PER_EDGE_DIRECTION // plan.partition_count)
+    node_count = sum(map(plan.get_node_count, NodeType))
+    total_record_count = plan.config.record_count or get_record_count(node_count, plan.config.task_memory)
+    record_count = -(-total_record_count // (len(NodeType) ** 2 * plan.partition_count))
     edges = concatenate_columns([sample_edges(nodes, target_type, record_count, generator) for target_type in NodeType])
     type_name = nodes.node_type.name.lower()
     degree_file = write_columns(store, f"{type_name}-degrees", partition, degree_rows)
+    id_file = write_columns(store, f"{type_name}-id-rows", partition, read_columns(store, node_file, Nodes).ids)
     sample_file = write_messages(store, f"{type_name}-sampled-edges", partition, [edges])
-    return GraphFiles(node_file, edge_files, transitions, degree_file, sample_file)
+    return GraphFiles(node_file, edge_files, transitions, degree_file, id_file, sample_file)
 
 
 class ItemJoinInputs(NamedTuple):

@@ -1,10 +1,12 @@
 """The stages that write edge-centric records and train the encoder and the quantizer on them."""
 
+import json
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+import structlog
 from numpy.typing import NDArray
 
 from coengage.build.executor import Store
@@ -24,34 +26,64 @@ from coengage.build.tables import (
     write_messages,
     write_pieces,
 )
-from coengage.core.files import FileReference
+from coengage.config.build import BuildConfig
+from coengage.core.files import FileReference, compute_checksum
+from coengage.core.manifest import ModelFiles
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.lists import truncate_rows
 from coengage.graph.packing import unpack_lists
 from coengage.graph.pagerank import NodeType, SourceNodes
-from coengage.graph.records import EdgeRecords, Edges, NodeFeatures, join_records, merge_records
+from coengage.graph.records import (
+    EdgeRecords,
+    Edges,
+    NodeFeatures,
+    NodesWithIds,
+    attach_ids,
+    join_records,
+    merge_records,
+)
 from coengage.graph.sorting import sort_lexically
-from coengage.model.encoder import Encoder, encode_nodes, load_encoder_class
+from coengage.model.interface import Encoder, encode_nodes, fit_encoder, load_encoder_class, restore_encoder
 from coengage.model.quantizer import (
     SAMPLES_PER_CENTROID,
     Quantizer,
     find_parents,
     get_level_sizes,
     get_sample_size,
-    train_codebook,
+    train_first_level,
     train_second_level,
 )
 
+FORMAT_VERSION = 1  # Of the model files. A build ignores those of another version.
 MAX_MODEL_TASKS = 16
 _ENCODER_ITEM_NEIGHBORS = 32
 _ENCODER_USER_NEIGHBORS = 8
+
+logger = structlog.get_logger(__name__)
 
 
 class RecordInputs(NamedTuple):
     plan: Plan
     graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
     ranks: Sequence[PageRankResult] | None  # If None, tasks compute the PageRank lists that they need.
+
+
+def check_encoder(store: Store, config: BuildConfig, task: int) -> None:
+    load_encoder_class(config)
+
+
+def compute_fingerprint(config: BuildConfig) -> str:
+    """A build starts from the previous version's models only if their fingerprint is its own."""
+    settings = config.model_dump(mode="json", include={"encoder", "encoder_options", "seed"})
+    return f"{FORMAT_VERSION}-{compute_checksum([json.dumps(settings, sort_keys=True).encode()])}"
+
+
+def add_node_ids(store: Store, inputs: RecordInputs, features: NodeFeatures) -> NodesWithIds:
+    files = [graph.ids for graphs in inputs.graphs for graph in graphs]
+    user_boundaries, item_boundaries = inputs.plan.boundaries
+    key_boundaries = np.append(user_boundaries[:-1], NodeType.ITEM << 32 | item_boundaries)
+    return attach_ids(features, lambda keys: copy_rows(fetch_rows(store, files, key_boundaries, keys)))
 
 
 def create_encoder_features(
@@ -73,16 +105,20 @@ def _fetch_features(
     def fetch_table(files: Sequence[FileReference]) -> Rows:
         return copy_rows(fetch_rows(store, files, inputs.plan.boundaries[node_type], indexes))
 
-    def fetch_lists(files: Sequence[Sequence[FileReference]]) -> list[NeighborLists]:
-        return [unpack_lists(fetch_table(typed_files)) for typed_files in zip(*files, strict=True)]
-
     plan, graphs, ranks = inputs
     degrees = fetch_table([graph.degrees for graph in graphs[node_type]]).data.view(np.uint32)
+    # The default encoder reads no user neighbors.
+    targets = list(NodeType) if plan.config.has_custom_encoder else [NodeType.ITEM]
+    empty_lists = NeighborLists(np.zeros(len(indexes) + 1, np.int64), np.empty(0, np.uint32), np.empty(0, np.float32))
+    neighbors = [empty_lists] * len(NodeType)
     if ranks is None:
-        nodes = SourceNodes(node_type, indexes, degrees, fetch_lists([graph.edges for graph in graphs[node_type]]))
-        neighbors = [compute_neighbors(store, PageRankInputs(plan, graphs), nodes, target) for target in NodeType]
+        edges = [unpack_lists(fetch_table([graph.edges[target] for graph in graphs[node_type]])) for target in NodeType]
+        nodes = SourceNodes(node_type, indexes, degrees, edges)
+        for target in targets:
+            neighbors[target] = compute_neighbors(store, PageRankInputs(plan, graphs), nodes, target)
     else:
-        neighbors = fetch_lists([result.neighbors[node_type] for result in ranks])
+        for target in targets:
+            neighbors[target] = unpack_lists(fetch_table([result.neighbors[node_type][target] for result in ranks]))
     return create_encoder_features(node_type, indexes, degrees, neighbors)
 
 
@@ -95,17 +131,17 @@ def write_records(store: Store, inputs: RecordInputs, task: int) -> FileReferenc
 class TrainInputs(NamedTuple):
     graph: RecordInputs
     records: Sequence[FileReference]
+    previous: ModelFiles | None
 
 
 class TrainResult(NamedTuple):
-    encoder: Sequence[FileReference]
+    encoder: list[FileReference]
     first_level: FileReference
+    previous_second_level: FileReference  # The previous version's clusters, relative to `first_level`. May be empty.
 
 
 class Models(NamedTuple):
-    encoder: Sequence[FileReference]
-    first_level: FileReference
-    second_level: Sequence[FileReference]  # For consecutive ranges of first-level centroids.
+    files: ModelFiles
     cluster_count: int
     branch_count: int
 
@@ -120,33 +156,47 @@ class _Residuals(NamedTuple):
 
 
 def read_encoder(store: Store, plan: Plan, pieces: Sequence[FileReference]) -> Encoder:
-    return load_encoder_class(plan.config.encoder).from_arrays(read_pieces(store, pieces))
+    return restore_encoder(plan.config, read_pieces(store, pieces))
 
 
-def read_quantizer(store: Store, models: Models) -> Quantizer:
+def read_quantizer(store: Store, models: ModelFiles) -> Quantizer:
     second_level = concatenate_columns([Codebook(**arrays) for arrays in read_shared_files(store, models.second_level)])
     return Quantizer(read_columns(store, models.first_level, Codebook).centroids, second_level.centroids)
 
 
 def _embed_users(store: Store, graph: RecordInputs, encoder: Encoder, start: int, end: int) -> NDArray[np.float32]:
     """Return the nonzero embeddings of a range of users. Indexes are in hash order, so a range is a random sample."""
-    vectors = encode_nodes(
-        encoder, _fetch_features(store, graph, NodeType.USER, np.arange(start, end, dtype=np.uint32))
-    )
+    features = _fetch_features(store, graph, NodeType.USER, np.arange(start, end, dtype=np.uint32))
+    vectors = encode_nodes(encoder, add_node_ids(store, graph, features))
     return vectors[vectors.any(axis=1)]
 
 
+def _read_previous_models(
+    store: Store, plan: Plan, files: ModelFiles | None
+) -> tuple[Encoder, Quantizer] | tuple[None, None]:
+    if files is not None and files.fingerprint == compute_fingerprint(plan.config):
+        try:
+            return read_encoder(store, plan, files.encoder), read_quantizer(store, files)
+        except Exception as error:  # The files are lost, or a custom `from_arrays` has changed.
+            logger.warning("training without the previous version's models", error=repr(error))
+    return None, None
+
+
 def train_encoder(store: Store, inputs: TrainInputs, task: int) -> TrainResult:
-    """Train the encoder, and the quantizer's first level on its output."""
-    config, user_count = inputs.graph.plan.config, inputs.graph.plan.get_node_count(NodeType.USER)
-    encoder = load_encoder_class(config.encoder).fit(
-        merge_records(iterate_messages(store, inputs.records, 0, EdgeRecords)), config.seed
-    )
+    """Train the encoder, and the quantizer's first level on its output. No other task reads `inputs.previous`."""
+    plan, user_count = inputs.graph.plan, inputs.graph.plan.get_node_count(NodeType.USER)
+    previous_encoder, previous_quantizer = _read_previous_models(store, plan, inputs.previous)
+    records = merge_records(iterate_messages(store, inputs.records, 0, EdgeRecords))
+    records = records._replace(nodes=add_node_ids(store, inputs.graph, records.nodes))
+    encoder = fit_encoder(plan.config, records, previous_encoder)
+    del records, previous_encoder
     parent_count, _ = get_level_sizes(user_count)
     sample = _embed_users(store, inputs.graph, encoder, 0, min(user_count, parent_count * SAMPLES_PER_CENTROID))
+    first_level, previous_second_level = train_first_level(sample, parent_count, plan.config.seed, previous_quantizer)
     return TrainResult(
         write_pieces(store, "encoder", encoder.to_arrays()),
-        write_columns(store, "first-level", task, Codebook(train_codebook(sample, parent_count, config.seed))),
+        write_columns(store, "first-level", task, Codebook(first_level)),
+        write_columns(store, "previous-second-level", task, Codebook(previous_second_level)),
     )
 
 
@@ -170,6 +220,7 @@ def write_residuals(store: Store, inputs: ResidualInputs, task: int) -> FileRefe
 
 class CodebookInputs(NamedTuple):
     residuals: Sequence[FileReference]
+    previous_second_level: FileReference
     parent_boundaries: NDArray[np.int64]
     branch_count: int
     seed: int
@@ -178,5 +229,6 @@ class CodebookInputs(NamedTuple):
 def train_codebooks(store: Store, inputs: CodebookInputs, task: int) -> FileReference:
     parents, vectors = concatenate_columns(read_messages(store, inputs.residuals, task, _Residuals))
     start, end = inputs.parent_boundaries[task : task + 2].tolist()
-    centroids = train_second_level(vectors, parents - start, end - start, inputs.branch_count, inputs.seed)
+    previous = Codebook(**store.read_arrays(inputs.previous_second_level)).centroids[start:end]
+    centroids = train_second_level(vectors, parents - start, end - start, inputs.branch_count, inputs.seed, previous)
     return write_columns(store, "second-level", task, Codebook(centroids))

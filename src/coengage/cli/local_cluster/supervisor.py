@@ -17,6 +17,7 @@ from pathlib import Path
 
 import click
 
+from coengage.cli.encoder_check import check_custom_encoder
 from coengage.cli.local_cluster.layout import (
     LocalClusterOptions,
     add_credentials,
@@ -46,6 +47,7 @@ _MIN_SECONDS_BETWEEN_STARTS = 2.0
 def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
     """Yield once the cluster accepts events, and stop it afterwards."""
     config = load_config(options.config_path, os.environ)
+    check_custom_encoder(config)
     with lock_directory(options.data_directory), tempfile.TemporaryDirectory(prefix="coengage-") as socket_directory:
         config = add_credentials(config, options.data_directory)
         check_credentials(config, "server")

@@ -18,7 +18,7 @@ from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.manifest import Manifest
+from coengage.core.manifest import Manifest, ModelFiles
 from coengage.etcd.membership import list_nodes, read_members
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
@@ -30,6 +30,7 @@ from coengage.publication.store import (
     encode_manifest,
     get_build_suffix,
     read_aggregates,
+    read_manifest,
 )
 from coengage.roles.controller.aggregate_copies import locate_parts
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
@@ -195,6 +196,11 @@ class BuildRunner:
         client, workers = self._scheduler.exchange.client, self._scheduler.get_free_threads()
         return await locate_parts(stored, client, workers, verify=has_failed)
 
+    async def _read_served_models(self) -> ModelFiles | None:
+        if (current := self._publication_loop.publication.current) is None:
+            return None
+        return (await read_manifest(self._etcd, current.graph.build_id, with_export_files=False)).models
+
     async def _build_graph(
         self,
         attempt_id: str,
@@ -226,6 +232,7 @@ class BuildRunner:
             shard_count=self._config.serving.shards,
             budget_scale=budget.scale,
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
+            previous_models=await self._read_served_models(),
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
         manifest = await self._run_stages(attempt_id, build, aggregates, check_deadline)

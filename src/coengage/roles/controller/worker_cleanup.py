@@ -27,7 +27,7 @@ logger = structlog.get_logger(__name__)
 class _BuildFiles(NamedTuple):
     """A published build's files, by worker and name."""
 
-    serving: dict[str, dict[str, FileReference]]
+    serving: dict[str, dict[str, FileReference]]  # Also the models, from which a later build starts.
     export: dict[str, dict[str, FileReference]]
     aggregates: dict[str, dict[str, FileReference]]
     absent_names: dict[str, set[str]]  # The export files that each worker no longer has.
@@ -114,7 +114,9 @@ class WorkerCleanup:
     async def _read_build_files(self, build_id: str) -> _BuildFiles:
         manifest = await read_manifest(self._leadership.etcd, build_id)
         stored = await read_aggregates(self._leadership.etcd, build_id)
-        serving, export = map(_group_by_worker, (manifest.serving_files, manifest.export_files))
+        serving, export = map(
+            _group_by_worker, (manifest.serving_files + manifest.trained_files, manifest.export_files)
+        )
         return _BuildFiles(serving, export, _group_by_worker(stored.files if stored else ()), defaultdict(set))
 
     async def _clean_worker(self, worker: str, running_ids: Collection[str]) -> bool:
