@@ -258,30 +258,30 @@ def _must_reflect(read, write):
     return read.start > write.end + dataset.POOL_MAX_LAG and not read.result.get("pool_degraded")
 
 
-def _check_pool_reads(history, reads):
-    writes = group_by_key(history, "live")
-    for read in reads:
-        attempts = writes[read.key]
-        if _must_reflect(read, attempts[-1]) and read.end < attempts[-1].start + _ACTIVE_SECONDS:
-            yield read, read.result["has_item"]
+def _select_active_reads(history, kind):
+    """Return the reads of `kind` for which the user of their live events must be in the pool."""
+    writes = {key: attempts[-1] for key, attempts in group_by_key(history, "live").items()}
+    return [
+        read
+        for read in select_successes(history, kind)
+        if _must_reflect(read, writes[read.key]) and read.end < writes[read.key].start + _ACTIVE_SECONDS
+    ]
 
 
 def check_pool(history):
-    return _check_pool_reads(history, select_successes(history, "pool"))
+    for read in _select_active_reads(history, "pool"):
+        yield read, read.result["has_item"]
 
 
 def check_broadcast(history):
     """On every server, a visitor of an active user's cluster gets that user's item."""
-    writes = group_by_key(history, "live")
     clusters = {
         (read.key, read.result["version"], read.result["cluster"])
-        for read in select_successes(history, "active_cluster")
-        if _must_reflect(read, writes[read.key][-1])
+        for read in _select_active_reads(history, "active_cluster")
     }
-    reads = select_successes(history, "visitor_pool")
-    return _check_pool_reads(
-        history, [read for read in reads if (read.key, read.result["version"], read.result["cluster"]) in clusters]
-    )
+    for read in _select_active_reads(history, "visitor_pool"):
+        if (read.key, read.result["version"], read.result["cluster"]) in clusters:
+            yield read, read.result["has_item"]
 
 
 def compute_min_ages(history, reads):
