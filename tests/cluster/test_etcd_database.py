@@ -9,6 +9,7 @@ import pytest
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
+from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_hashes import Verdict, judge_hashes
 from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values
 from tests.support.waiting import wait_until
@@ -106,3 +107,17 @@ async def test_member_that_could_not_restart_is_replaced(cluster, client, index,
         for path in cluster.get_data_directory(index).glob(f"etcd/member/{pattern}"):
             damage_file(path)
     assert await read_values(cluster, range(3)) == [b"new value"] * 3
+
+
+async def test_damaged_member_and_a_half_excluded_node_do_not_wait_for_each_other(cluster, client):
+    cluster.pause_node(2)
+    try:
+        for path in cluster.get_data_directory(1).glob("etcd/member/wal/*.wal"):
+            path.unlink()
+        wait_until(lambda: EtcdDisk(cluster.nodes[0].config).record.removal, "the start of the exclusion", 90)
+        await client.put("/key", b"last value", timeout=30)
+    finally:
+        cluster.resume_node(2)
+    wait_until(lambda: not EtcdDisk(cluster.nodes[0].config).record.removal, "the end of the exclusion", 90)
+    cluster.wait_until_ready()
+    assert await read_values(cluster, range(3)) == [b"last value"] * 3

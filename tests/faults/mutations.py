@@ -18,6 +18,7 @@ from tests.faults.history import read_history
 from tests.faults.host_faults import (
     partition_from_servers,
     partition_from_storage,
+    partition_node,
     start_with_clock_ahead,
     suspend_node,
 )
@@ -129,7 +130,8 @@ MUTATIONS = {
         "roles/server/retriever.py",
         '"pool_degraded": is_degraded',
         '"pool_degraded": False',
-        node_groups=ALL_SERVERS * 2,
+        fault=partition_node,
+        node_groups=EACH_SERVER,
     ),
     "deleted_neighbor": Mutation(
         "deleted_ids",

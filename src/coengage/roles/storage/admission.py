@@ -152,6 +152,18 @@ def can_remove_member(record: VoterRecord, position: LogPosition, states: States
     return record.removal is not None and _is_synced(record, running_states, majority, record.removal.node_index)
 
 
+def can_stop_during_removal(observation: Observation) -> bool:
+    """Return whether the quorum would form again by itself if the own, damaged member stopped during an exclusion.
+
+    A damaged log prevents `can_remove_member`, and the node under removal doesn't start while the others have a quorum.
+    """
+    removal, states, own_index = observation.record.removal, observation.states, observation.own_index
+    if removal is None or removal.node_index not in states or states[removal.node_index].is_running:
+        return False
+    own_state = msgspec.structs.replace(states[own_index], is_running=False, has_crashed=True)
+    return not find_awaited_nodes(observation._replace(states={**states, own_index: own_state}))
+
+
 def _is_synced(record: VoterRecord, states: States, majority: int, changed_index: int) -> bool:
     """Return whether a majority without `changed_index` has saved `record`, so that no old minority can hide it."""
     peer_indexes = states.keys() - record.nonvoters - {changed_index}

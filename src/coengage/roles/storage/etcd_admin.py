@@ -12,7 +12,7 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.identity import process_membership
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, Range, RangeResult
-from coengage.roles.storage.admission import can_remove_member
+from coengage.roles.storage.admission import can_remove_member, can_stop_during_removal
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_process import get_peer_url
 from coengage.roles.storage.etcd_wal import LogPosition
@@ -102,7 +102,7 @@ class EtcdAdmin:
         return await self._replace_record(mod_revision, plan_readmission(record, self._peers.own_index))
 
     async def acquire_restart_lock(self) -> bool:
-        """Return whether the own member can stop: the others are a majority, and none of them is about to stop."""
+        """Return whether the own member can stop: the others keep or regain a quorum, and none is about to stop."""
 
         async def is_voting(member: EtcdClient) -> bool:
             with contextlib.suppress(UnavailableError):
@@ -114,7 +114,10 @@ class EtcdAdmin:
             lease = await self._etcd.grant_lease(_RESTART_LOCK_TTL_SECONDS)
             if (await self._etcd.txn([is_free], [Put(_RESTART_LOCK_KEY, b"", lease)])).succeeded:
                 peers = set(self.member_clients) - {self.member_clients[self._peers.own_index]}
-                return sum(await asyncio.gather(*map(is_voting, peers))) >= self._config.cluster.majority
+                if sum(await asyncio.gather(*map(is_voting, peers))) >= self._config.cluster.majority:
+                    return True
+                reports = await self._peers.collect_reports(needs_position=True)
+                return can_stop_during_removal(self._peers.create_observation(reports))
         return False
 
     def _adopt_record(self, result: RangeResult) -> tuple[VoterRecord, int]:
