@@ -8,11 +8,11 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pyarrow.compute as pc
-from coengage.evaluation.protocols import create_fixed_split, evaluate_rankers
 
 from benchmarks.datasets import load_dataset
 from coengage.build.local_build import build_locally
 from coengage.config import parse_config
+from coengage.evaluation.fixed_split import Split, evaluate_rankers
 from coengage.evaluation.rankers import EngineRanker
 from coengage.graph import budgets
 from coengage.retrieval.local_engine import LocalEngine
@@ -31,7 +31,7 @@ VARIANTS = {
     "no balancing": ({}, patch("coengage.model.quantizer.CAPACITY_FACTOR", 10**6)),
 }
 
-split = create_fixed_split(*load_dataset(Path(sys.argv[1]), sys.argv[2]))
+split = Split(*load_dataset(Path(sys.argv[1]), sys.argv[2]))
 users = [user.encode() for user in pc.unique(split.train["user_id"]).to_pylist()]
 for name, (ranking, patched) in VARIANTS.items():
     with patched, tempfile.TemporaryDirectory() as directory:

@@ -7,7 +7,9 @@ import pytest
 from coengage import Recommender
 from coengage.build.tuning.feedback import find_feedback_start
 from coengage.build.tuning.source_weights import fit_mixture
+from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
+from coengage.events.tables import read_event_table
 from tests.support.graph_reference import aggregate_table, create_events
 
 END_TIME = 1_700_000_000
@@ -124,3 +126,12 @@ def test_tuning_ignores_traffic_that_follows_recommendations():
     config = {"ranking": {name: GRAPH_VALUES[name] for name in GRAPH_VALUES.keys() - {"popularity_exponent"}}}
     ranking = Recommender.fit(pa.concat_tables([organic, feed]), config).manifest.ranking
     assert ranking.popularity_exponent >= 0.4 and max(ranking.trending_weight, ranking.item_queue_weight) < 0.2
+
+
+def test_replay_starts_after_an_import_without_timestamps():
+    log = generate_log(choose_by_interest)
+    events = pa.concat_tables(
+        [read_event_table(log[:35_000].drop_columns("timestamp")), read_event_table(log[35_000:])]
+    )
+    ranking = Recommender.fit(events, {"ranking": GRAPH_VALUES}).manifest.ranking
+    assert ranking.trending_shares != RankingConfig().trending_shares

@@ -204,7 +204,7 @@ class ReferenceEngine:
         for seed_id, seed_weight in seeds:
             cells = filter(None, map(self.queue_cells.get, itertools.product([self._get_queue(seed_id)], range(128))))
             entries = [(target, level**2) for _, source, target, level in cells if source == seed_id]
-            total = max(sum(weight for _, weight in entries), 8 * 255**2)
+            total = max(sum(weight for _, weight in entries), 32 * 255**2)
             yield from ((item_id, seed_weight / total_weight * weight / total) for item_id, weight in entries)
 
     def _add_engagement(self, user, event, weight, time_ms):
@@ -297,7 +297,7 @@ class ReferenceEngine:
             }
             totals.append(sum(top.values()))
             weights += {item_id: share * count / max(totals[-1], 180) for item_id, count in top.items()}
-        return weights.most_common(512), totals[2] >= 180
+        return weights.most_common(512), totals[2] >= 16 and totals[3] >= 180
 
     def _sum_counts(self, item_id, scale, now):
         half_life, terms = 3600 * (0.25, 4, 72, 720)[scale], self.count_terms.get(item_id, [])

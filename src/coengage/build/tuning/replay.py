@@ -96,7 +96,10 @@ def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConf
     ranking, configured_names = inputs.ranking, inputs.config.ranking.model_fields_set
     log, sample_share = _read_log(store, inputs)
     end = len(log.times)
-    cut = int(np.searchsorted(log.times, log.times[-min(int(_REPLAYED_SHARE * end), _MAX_REPLAYED_EVENTS)]))
+    cut_time_ms = log.times[-min(int(_REPLAYED_SHARE * end), _MAX_REPLAYED_EVENTS)]
+    cut = int(
+        np.searchsorted(log.times, max(cut_time_ms, log.times[0] + 1))
+    )  # Most times may be unknown, and so equal.
     rows = log.sample_queries(cut, end, min(end // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)
     if len(rows) < _MIN_QUERY_COUNT or len(np.unique(log.users[rows])) < MIN_VALIDATION_USERS // 2:
         return ranking

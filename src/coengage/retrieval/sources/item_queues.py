@@ -13,7 +13,7 @@ from coengage.retrieval.seeds import MAX_QUEUE_SEEDS
 
 BIT = U2I2I
 MAX_ENTRIES = 2 * MAX_QUEUE_SEEDS * QUEUE_LENGTH
-MIN_QUEUE_WEIGHT = 8  # A lighter queue is normalized as if it had this many full entries, so that a few weigh little.
+MIN_QUEUE_WEIGHT = 32  # A lighter queue is normalized as if it had this many full entries, so that a few weigh little.
 
 
 @compile_inline

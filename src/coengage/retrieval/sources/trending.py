@@ -23,7 +23,7 @@ _ENTRIES_PER_WEIGHT = 200  # A request reads this many, and as many again for ea
 # Lower counts are normalized as if they had this sum, that of about 256 clicks, so that a few users weigh little.
 MIN_TOTAL_COUNT = 180.0
 MIN_COUNT_OCTAVES = -1.0  # One recent click of an established user passes, and those of 20 new accounts don't.
-_TRAFFIC_SCALE = 2  # A log has traffic while its counts at this half-life reach MIN_TOTAL_COUNT.
+_MIN_TRAFFIC_COUNTS = 0.0, 0.0, 16.0, MIN_TOTAL_COUNT  # By half-life, for `Context.has_traffic`.
 
 
 @compile_inline
@@ -68,12 +68,11 @@ def _append_leaders(context: Context, scale: int) -> float:
 @compile_helper
 def refresh_trending(context: Context) -> None:
     accumulator, leaders, trending = context.accumulator, context.leaders, context.trending
-    leaders.length, threshold = 0, accumulator.threshold
+    leaders.length, context.has_traffic, threshold = 0, True, accumulator.threshold
     for scale in range(SCALE_COUNT):
         share, start = context.trending_shares[scale], leaders.length
-        total = _append_leaders(context, scale) if share > 0 or scale == _TRAFFIC_SCALE else 0.0
-        if scale == _TRAFFIC_SCALE:
-            context.has_traffic = total >= MIN_TOTAL_COUNT
+        total = _append_leaders(context, scale)
+        context.has_traffic &= total >= _MIN_TRAFFIC_COUNTS[scale]
         leaders.length = leaders.length if share > 0 else start
         for row in range(start, leaders.length):
             leaders.weights[row] *= share / max(total, MIN_TOTAL_COUNT)
