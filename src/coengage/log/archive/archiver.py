@@ -1,5 +1,6 @@
 """The leading controller's changes to the archive: new bundles, erasure of deleted users' events, and retention."""
 
+import asyncio
 import itertools
 from collections import deque
 from collections.abc import Awaitable, Sequence
@@ -36,6 +37,8 @@ from coengage.log.restore_state import read_restore_state
 from coengage.log.segment import Segment
 from coengage.log.status import ArchiveStatus
 from coengage.transport.cluster_clock import ClusterClock
+
+_STEP_TIMEOUT = 3600.0  # A request to a stalled network file system never fails by itself.
 
 logger = structlog.get_logger(__name__)
 
@@ -180,7 +183,10 @@ class Archiver:
 async def _capture_error(step: Awaitable[None]) -> str | None:
     """Return the cause of a failure that needs attention."""
     try:
-        await step
+        async with asyncio.timeout(_STEP_TIMEOUT):
+            await step
+    except TimeoutError:
+        return f"an operation on log.archive has not finished within {_STEP_TIMEOUT:.0f} s"
     except CoengageError as error:
         logger.warning("archive maintenance failed", error=str(error))
         return None if isinstance(error, CommitRejectedError) else str(error)

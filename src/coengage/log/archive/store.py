@@ -42,7 +42,8 @@ class Archive:
         """Return whether the owner file is valid, and raise UnavailableError if it names another cluster."""
         read = self._call(lambda location: decode_owner(location.read_file(OWNER_FILE_NAME), OWNER_FILE_NAME))
         try:
-            owner = await asyncio.wait_for(read, _OWNER_TIMEOUT)
+            async with asyncio.timeout(_OWNER_TIMEOUT):
+                owner = await read
         except TimeoutError as error:
             raise UnavailableError(f"log.archive has not answered within {_OWNER_TIMEOUT:.0f} s") from error
         if owner and owner.identity.cluster_id != cluster_id:
