@@ -66,7 +66,7 @@ class Builder:
 
     def read_graph_events(self):
         events = pipeline.select_events(self.aggregates, self.cut.config, self.cut.config.build.event_budget)
-        return sorted(zip(*events.read_events(self.executor.store, SLOT_COUNT).to_pydict().values(), strict=True))
+        return sorted(zip(*events.read_events(self.executor.store, user_share=1).to_pydict().values(), strict=True))
 
     def build_graph(self):
         executor, cut = LocalExecutor(LocalStore(self.directory, "graph"), 1), self.cut
