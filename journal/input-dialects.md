@@ -27,9 +27,22 @@ silent faults of its own, on files that 0.4.0 read rightly or refused:
 | JSON IDs 2^64 - 1, -1 and 1.0 | Floats |
 | JSON IDs `"2024-1-1"`, an upper-case UUID, or `"a"` beside `1` | A date, a lower-case UUID, `"a"` with its quotes |
 
-With detection off, we would still choose the header and the dialect ourselves, and add a 66 MB library. That variant was
-not built. Arrow stays. New libraries and standard modules do the rest: calamine for workbooks, `zipfile`, `lzma`, and
-`json` for `NaN` and error positions.
+DuckDB was then tried with detection off: named text columns, an explicit dialect and `store_rejects`. It could replace
+`quoting.py` and the block loop, about 150 lines, but not the choice of header and dialect or the checks of IDs and times.
+
+| Input | `strict_mode=true` | `strict_mode=false` |
+| --- | --- | --- |
+| An unclosed quote in the first of three rows | No rows, and one rejected line | The same |
+| Mixed line ends | An error | Right |
+| A row with an extra column | Rejected | Accepted |
+| `"Heroes" live` in an unused column | Rejected | Right |
+| Spark's unquoted `AC\DC` | Right | `ACDC` |
+| ClickHouse's `men\'s\tcoat` | Not unescaped | `men'stcoat` |
+| TSV with a literal quote in two rows | One merged row | The same |
+
+Neither mode is right for all, and `--skip-invalid-rows` would drop the valid rows after an unclosed quote. Its parsing alone took
+670 to 850 ms for 2M rows, as much as our whole reader. So the experiment ended at the parser, and Arrow stays. New libraries and
+standard modules do the rest: calamine for workbooks, `zipfile`, `lzma`, and `json` for `NaN` and error positions.
 
 ## Design
 
@@ -63,8 +76,13 @@ CPU milliseconds to read and validate, three alternating runs on a shared 32-cor
 | The same with another key, and without types and timestamps | 0.14, 0.16, 0.13 | 0.37, 0.39, 0.41 |
 | HTTP body of 100 Arrow events | 0.09, 0.10, 0.07 | 0.12, 0.12, 0.10 |
 
-In quieter runs, plain CSV took 430 to 590 ms before and 820 to 1,100 ms after, so it costs about 1.8 times as much: it is
-decoded to text and encoded again, and its IDs are checked. Checking the quotes adds 0.33 s.
+A profile of 730 ms for plain CSV had 175 in Arrow's parser, 96 in the pattern for rounded IDs, 57 in trimming and 45 in reading
+and decoding. That pattern now runs only on IDs with a `.` or `+`. Six alternating runs, each a median of three:
+
+| CSV, 2M rows | 0.4.0 | Before | After |
+| --- | --- | --- | --- |
+| Plain | 310 to 542, median 482 | 763 to 1,038, median 865 | 593 to 796, median 673 |
+| Every cell quoted | 361 to 586, median 558 | 952 to 1,152, median 1,099 | 815 to 1,192, median 976 |
 
 Deleting Arrow's JSON path would have saved 30 lines, but took 4,750 to 5,000 ms against 1,890 to 2,210. It came back.
 
@@ -78,12 +96,21 @@ Deleting Arrow's JSON path would have saved 30 lines, but took 4,750 to 5,000 ms
 - **Respelled files.** Of 321 variants of six small files, 278 gave the same events, 25 had changed content and were read,
   and 13 gave an error with the cause. The other 5 have decomposed accents in an ID, which stay as written.
 - **Random valid CSV** that 0.4.0 reads rightly: 185 of 4,000 files failed at first, through detection that was too eager
-  and through Arrow removing a byte order mark from each block. 2 remain, whose first row has the IDs `text` and `text`,
-  and is taken for column types.
+  and through Arrow removing a byte order mark from each block. In the last 2, a first row of `text,text` was dropped
+  as column types. Such a row is now an event if it has a time, and otherwise an error.
+- **A second round**, with about 120 new small inputs and a workbook in each format, found more silent faults, all fixed:
+  the first rows `u32,i64` and, with `--columns`, `ana,Real ID` were dropped; `"time": 35` and `15032024` became January 1970;
+  `created_utc` and `user_action` were ignored; and merged cells applied only to their first row. HTTP had its own validators
+  of IDs and types, which refused `12.0` and `LIKE`; now there is one of each. 120 events, sent through HTTP, the client and
+  six file formats, gave a cluster the same count and checksum as `Recommender.fit`.
+- **Still silent:** .NET ticks are read as nanoseconds, `('a', 'b')` and `="007"` stay one ID as written, and a type or time
+  under an unusual name, such as `fecha`, is missing from the printed columns without a warning.
 - **The abort at exit.** After an invalid CSV, with five processes on two cores, 0.4.0 aborted in 2 of 240 runs, and the new
   reader in none of 960. The likely cause is the read-ahead thread of Arrow's streaming reader; no backtrace confirmed it.
 
 ## Cost
 
-The goal of less code was missed: `events/` grew from 1,496 to about 2,400 lines. No library that we tried tells an
-ambiguous file from a clear one, and that, with skipped rows, nested fields and workbooks, is most of the growth.
+The goal of less code was missed: `events/` grew from 1,496 to 2,433 lines. No library that we tried tells an
+ambiguous file from a clear one, and that, with skipped rows, nested fields and workbooks, is most of the growth. A search
+for detection to delete found none worth it: nearly every rule turns a silent misread into an error, and the others, such as the
+space separator, take under five lines.

@@ -4,6 +4,7 @@ import pickle
 import subprocess
 import sys
 from datetime import UTC, date, datetime, timedelta, timezone
+from functools import partial
 
 import numpy as np
 import pandas as pd
@@ -95,7 +96,7 @@ def test_all_formats_agree_with_the_reference(rows):
 @pytest.mark.parametrize(
     ("field", "value"),
     [
-        *(("user_id", value) for value in (None, "", "é" * 129, 1.0, True, 2**64, -(2**63) - 1, ["u"])),
+        *(("user_id", value) for value in (None, "", "é" * 129, 1.5, 1e16, True, 2**64, -(2**63) - 1, ["u"])),
         ("item_id", None),
         *(("event_type", value) for value in ("view", "", 3)),
         *(("timestamp", value) for value in ("yesterday", "01/02/2024", -(10**15), 10**30, True)),
@@ -120,7 +121,7 @@ def test_missing_field_and_non_object_row_are_located(convert):
     "column",
     [
         *(pa.array(["7", "12345678901234"], kind) for kind in (pa.large_string(), pa.string_view(), pa.binary())),
-        pa.array([7, 12345678901234], pa.uint64()),
+        *(pa.array([7, 12345678901234], kind) for kind in (pa.uint64(), pa.float64(), pa.decimal128(38, 10))),
         pa.array([7, 12345678901234]).dictionary_encode(),
         pa.array(["x" * 300, "7", "12345678901234"]).dictionary_encode()[1:],
         pa.table(pl.DataFrame({"id": ["7", "12345678901234"]}, {"id": pl.Categorical}))["id"],
@@ -134,7 +135,8 @@ def test_arrow_id_types(column):
 @pytest.mark.parametrize(
     ("column", "row"),
     [
-        (pa.array([1.0, 2.0]), None),
+        (pa.array([1.0, 2.5]), 1),
+        (pa.array([1, 2], pa.decimal128(5, 0)).view(pa.decimal128(5, 10**6)), None),
         (pa.array([1.0, None]), 1),
         (pa.array([b"a", b"\xff"]), 1),
         (pa.array(["a", "b" * 257], pa.string_view()), 1),
@@ -178,6 +180,7 @@ def test_timestamp_spellings(value):
         {"event": "like", "created_at": "2024-03-15 20:20:00", "watch_time": 5},
         {"Action": "like", "ts": 202403152020},
         {"event_type": "like", "type": "track", "Timestamp": "1710534000000000", "date": "today"},
+        {"user_action": "like", "created_utc": 1_710_534_000},
     ],
 )
 def test_event_means_the_same_in_every_entry_point(fields, tmp_path):
@@ -193,6 +196,20 @@ def test_event_means_the_same_in_every_entry_point(fields, tmp_path):
         assert table.to_pylist() == [expected]
     for convert in (decode_json, read_event_table):  # The other events of a batch don't change the meaning.
         assert convert([expected, *rows]).to_pylist() == [expected] * 2
+
+
+def decode_arrow(rows):
+    return decode(write_stream(pa.Table.from_pylist(rows)), ARROW_MEDIA_TYPE)
+
+
+@pytest.mark.parametrize(
+    "convert", [decode_json, decode_ndjson, decode_arrow, partial(read_event_table, event_types=EVENT_TYPES)]
+)
+def test_entry_points_accept_the_same_spellings(convert):
+    rows = [{"userId": 12.0, "Item ID": "i", "event_type": "LIKE", "timestamp": 5}]
+    assert convert(rows).to_pylist() == [{"user_id": "12", "item_id": "i", "event_type": "like", "timestamp": 5}]
+    with pytest.raises(InvalidEventError, match="'time' may hold durations"):
+        convert([VALID_RECORD | {"time": 35}])
 
 
 @pytest.mark.parametrize("fields", [{"created_at": 1, "event_time": 2}, {"ts": [1]}, {"time": "noon"}])
@@ -235,6 +252,8 @@ def test_size_limits_and_media_type():
         decode(b'{"user_id":1,"item_id":1}\n' * (MAX_BATCH_ROWS + 1), NDJSON_MEDIA_TYPE)
     with pytest.raises(BatchTooLargeError, match=f"{MAX_BATCH_ROWS} events"):
         decode_columns(user_id=np.arange(MAX_BATCH_ROWS + 1))
+    with pytest.raises(BatchTooLargeError, match="braces"):
+        decode(b"{}\n" * 5 * MAX_BATCH_ROWS, NDJSON_MEDIA_TYPE)
     with pytest.raises(BatchTooLargeError, match="messages"):
         decode(write_stream(pa.table({"user_id": np.arange(10_001)}), max_chunksize=1), ARROW_MEDIA_TYPE)
     with pytest.raises(UnsupportedMediaTypeError, match="text/csv"):

@@ -89,6 +89,9 @@ def test_export_needs_no_option(read_text, content):
         ('user_id\ttitle\titem_id\na\t"x\tb\nc\t12"\td\n', {"quoting": "none"}, [("a", "b"), ("c", "d")]),
         ('user_id,title,item_id\na,"x,b\nc,12",d', {"quoting": "double"}, [("a", "d")]),
         (HEADER + 'a,"Heroes" live\n', {"quoting": "none"}, [("a", '"Heroes" live')]),
+        (HEADER + "text,long\n", {"id_format": "text"}, [("text", "long")]),
+        ("user_id,item_id,time\na,b,35\n", {"timestamp_column": "-"}, [("a", "b")]),
+        ("user_id,item_id,timestamp\na,b,15032024\n", {"timestamp_format": "%d%m%Y"}, [("a", "b")]),
         (HEADER + "NA,NULL\n", {"null_markers": ""}, [("NA", "NULL")]),
         (HEADER + "a,4.00638E+12\nb,12X\n", {"id_format": "text"}, [("a", "4.00638E+12"), ("b", "12X")]),
         (HEADER + "1.0000001E7,1e+05\n", {"id_format": "number"}, [("10000001", "100000")]),
@@ -117,6 +120,12 @@ def test_first_row_is_never_taken_for_a_header(read_text, first_row):
     content = ",".join(first_row) + "\n" + ",".join(["ana", "stove", *first_row[2:]])
     with pytest.raises(InvalidInputError, match="--columns"):
         read_text(content, user_column=first_row[0], item_column=first_row[1])
+
+
+def test_first_event_is_not_taken_for_types_or_names(read_text):
+    assert read_text(HEADER + "u32,i64\n") == [("u32", "i64")]
+    assert read_text("user_id,item_id,timestamp\ntext,text,1710496800\n") == [("text", "text")]
+    assert read_text("ana,Real ID\n", columns="user_id,item_id") == [("ana", "Real ID")]
 
 
 def test_columns_option_is_checked_and_replaces_a_header(read_text):

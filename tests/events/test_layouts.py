@@ -99,16 +99,16 @@ def test_malformed_json_lines_can_be_skipped(tmp_path):
 @pytest.mark.parametrize(
     ("record", "options"),
     [
-        ({"user_id": 11, "item_id": [501, 502], "timestamp": [1, 2]}, {}),
-        ({"user_id": 11, "events": [{"aid": 501, "ts": 1}, {"aid": 502, "ts": 2}]}, {"item_column": "events.aid"}),
+        ({"user_id": 11, "item_id": [501, 502], "timestamp": [1e12, 2e12]}, {}),
+        ({"user_id": 11, "events": [{"aid": 501, "ts": 1e9}, {"aid": 502, "ts": 2e9}]}, {"item_column": "events.aid"}),
         (
-            {"user": {"id": 11, "created_at": 9}, "cart": {"content": {"skus": [501, 502]}}, "time": [1, 2]},
+            {"user": {"id": 11, "created_at": 9}, "cart": {"content": {"skus": [501, 502]}}, "time": [1e9, 2e9]},
             {"user_column": "user.id", "item_column": "cart.content.skus"},
         ),
     ],
 )
 def test_nested_values_give_one_event_per_item(convert_records, record, options):
-    expected = [EVENT | {"timestamp": 1}, EVENT | {"item_id": "502", "timestamp": 2}]
+    expected = [EVENT | {"timestamp": 10**12}, EVENT | {"item_id": "502", "timestamp": 2 * 10**12}]
     assert read_rows(convert_records([record]), **options) == expected
 
 
@@ -183,3 +183,9 @@ def test_workbook_gives_the_sheet_with_events(tmp_path):
     for value, cause in ((2.0**60, "rounded"), ("NULL", "required")):
         with pytest.raises(InvalidInputError, match=f"line 5, field item_id: .*{cause}"):
             read_rows(write_workbook(path, March=[record, record | {"Item ID": value}]))
+
+
+def test_merged_cells_apply_to_each_of_their_rows(tmp_path):
+    events = [EVENT | {"item_id": item_id, "event_type": "like"} for item_id in ("501", "502")]
+    pd.DataFrame(events).set_index(["event_type", "timestamp", "item_id"]).to_excel(tmp_path / "a.xlsx")
+    assert read_rows(tmp_path / "a.xlsx") == events

@@ -4,11 +4,14 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
+import pyarrow as pa
+
 from coengage.core.errors import InvalidEventError, describe_option
 from coengage.events.read_options import IGNORED_COLUMN
 from coengage.events.schema import EVENT_FIELDS, EventField
 
 _IGNORED_CHARACTERS = re.compile(r":(token|float)(_seq)?$|[\W_]")  # RecBole's headers end with a type.
+_MAX_DURATION = 10**8  # TimestampParser infers no unit for a smaller number.
 
 
 def normalize_name(name: object) -> str:
@@ -21,6 +24,7 @@ class ColumnMatcher:
     def __init__(self, column_names: Mapping[str, str] = {}, partition_keys: Iterable[str] = ()) -> None:
         self._column_names = column_names
         self._partition_keys = list(partition_keys)
+        self._timestamp_alias: object = None
         # The nested values that hold a named column: `a` and `a.b` for the column `a.b.c`.
         self.parents = {name[: dot.start()] for name in column_names.values() for dot in re.finditer(r"\.", name)}
         # Beside `events.item`, `events.time` is the event's time. Beside `user.id`, `user.created_at` is not.
@@ -36,7 +40,17 @@ class ColumnMatcher:
                 raise InvalidEventError(None, field.name, f"the columns {candidates!s:.300} all match; {advice}")
             if candidates:
                 columns[field.name] = candidates[0]
+        if "timestamp" not in self._column_names and "timestamp" not in normalize_name(
+            columns.get("timestamp", "timestamp")
+        ):
+            self._timestamp_alias = columns["timestamp"]
         return columns
+
+    def reject_durations(self, events: pa.Table) -> None:
+        """Raise if an alias such as `time` gave `events` (EVENT_SCHEMA) small numbers as timestamps."""
+        if self._timestamp_alias and ((times := events["timestamp"].to_numpy()) > 0)[times < _MAX_DURATION].any():
+            advice = f"name the events' time timestamp, or set {describe_option('timestamp_column')} (- for none)"
+            raise InvalidEventError(None, "timestamp", f"{self._timestamp_alias!r:.100} may hold durations; {advice}")
 
     def find_candidates(self, names: Sequence[Any], field: EventField) -> list[Any]:
         """Return the exact matches, else those that differ in case or punctuation, else the field's aliases."""

@@ -31,16 +31,18 @@ ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 MAX_EVENT_BYTES = 1 << 20  # Bounds the memory for the keys of an event that is searched for aliases.
 
 
-def _define_event(types: dict[str, Any], **struct_options: Any) -> Any:
+def _define_event(types: dict[str, Any], required_fields: Collection[str] = ID_FIELDS, **struct_options: Any) -> Any:
     fields: list[Any] = [
-        (field.name, types[field.name]) if field.is_required else (field.name, types[field.name] | None, None)
+        (field.name, types[field.name])
+        if field.name in required_fields
+        else (field.name, types[field.name] | None, None)
         for field in EVENT_FIELDS
     ]
     return msgspec.defstruct("Event", fields, gc=False, **struct_options)
 
 
 _JSON_TYPES = {field.name: field.json_type for field in EVENT_FIELDS}
-_JsonEvent = _define_event(_JSON_TYPES)
+_JsonEvent = _define_event(_JSON_TYPES, required_fields=())
 _ExactJsonEvent = _define_event(_JSON_TYPES, forbid_unknown_fields=True)
 _get_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = functools.cache(msgspec.json.Decoder)
 _JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
@@ -53,18 +55,19 @@ def decode_events(
 ) -> pa.Table:
     """Return the events of a request body in EVENT_SCHEMA. Any invalid row refuses the whole body."""
     check_limit(len(body), MAX_BODY_BYTES, "bytes")
-    media_type = content_type.partition(";")[0].strip().lower()
+    media_type, matcher = content_type.partition(";")[0].strip().lower(), ColumnMatcher()
     if media_type in (JSON_MEDIA_TYPE, ""):
-        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_array)
+        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_array, matcher)
     elif media_type in (NDJSON_MEDIA_TYPE, "application/ndjson", "application/jsonl"):
-        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_lines)
+        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_lines, matcher)
     elif media_type == ARROW_MEDIA_TYPE:
-        table = _parse_timestamps(read_event_stream(body))
+        table = _parse_timestamps(read_event_stream(body, matcher))
     else:
         raise UnsupportedMediaTypeError(
             f"expected Content-Type {JSON_MEDIA_TYPE}, {NDJSON_MEDIA_TYPE} or {ARROW_MEDIA_TYPE}, got {media_type!r}"
         )
     events = normalize_events(table, event_types, default_timestamp)
+    matcher.reject_durations(events)
     check_limit(events.get_total_buffer_size(), MAX_DECODED_BYTES, "bytes after decoding")
     return events
 
@@ -129,21 +132,22 @@ def _convert_json_error(error: Exception, line_index: int | None) -> InvalidInpu
     return InvalidInputError(f"the body is not a JSON array of events: {match['cause']}")
 
 
-def _decode_json(body: bytes, decode_rows: Callable[[bytes, Any], list[Any]]) -> pa.Table:
+def _decode_json(body: bytes, decode_rows: Callable[[bytes, Any], list[Any]], matcher: ColumnMatcher) -> pa.Table:
     try:
         events, has_other_keys = decode_rows(body, _ExactJsonEvent), False
     except InvalidInputError:
+        check_limit(body.count(b"{"), 4 * MAX_BATCH_ROWS, "opening braces")  # Bounds the memory for rows without keys.
         events, has_other_keys = decode_rows(body, _JsonEvent), True
     check_limit(len(events), MAX_BATCH_ROWS, "events")
     columns = {name: list(map(attrgetter(name), events)) for name in _JSON_TYPES}
     if has_other_keys and any(None in values for values in columns.values()):
-        _read_aliases(decode_rows(body, msgspec.Raw), columns)
+        _read_aliases(decode_rows(body, msgspec.Raw), columns, matcher)
     return pa.Table.from_arrays([_build_column(values, name) for name, values in columns.items()], list(columns))
 
 
-def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any]]) -> None:
+def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any]], matcher: ColumnMatcher) -> None:
     """Fill `columns` with the values that events have under other names, such as `eventType` or `created_at`."""
-    match_keys = functools.cache(ColumnMatcher().match)
+    match_keys = functools.cache(matcher.match)
     decoder = _get_decoder(dict[str, msgspec.Raw])
     for row, encoded_event in enumerate(encoded_events):
         check_limit(len(encoded_event), MAX_EVENT_BYTES, "bytes in one event")
@@ -160,11 +164,9 @@ def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any
 
 
 def _build_column(values: Sequence[object], field: str) -> pa.Array:
-    if field in ID_FIELDS and set(map(type, values)) != {str}:
-        with contextlib.suppress(OverflowError, pa.ArrowException):
-            return pa.array(values, pa.int64())
-        values = [validate_id(value, field, row) for row, value in enumerate(values)]
     array = convert_values(values, field)
-    if field != "timestamp":
-        return array
-    return TimestampParser().parse(array)
+    if field in ID_FIELDS and array.type == pa.string() and int in map(type, values):
+        for row, value in enumerate(values):
+            if isinstance(value, int):
+                validate_id(value, field, row)
+    return TimestampParser().parse(array) if field == "timestamp" else array

@@ -30,14 +30,14 @@ def check_limit(value: int, limit: int, unit: str) -> None:
         raise BatchTooLargeError(f"a batch may have at most {limit} {unit}, got {value}: send smaller batches")
 
 
-def read_event_stream(body: bytes) -> pa.Table:
+def read_event_stream(body: bytes, matcher: ColumnMatcher) -> pa.Table:
     """Return the stream's event columns, with all their offsets, indexes and strings validated."""
     try:
         _check_decoded_size(body)
         table = pa.ipc.open_stream(pa.BufferReader(body), options=_READ_OPTIONS).read_all()
         check_limit(table.num_rows, MAX_BATCH_ROWS, "events")
         if (names := table.schema.names) != _FIELD_NAMES:
-            columns = ColumnMatcher().match(names)
+            columns = matcher.match(names)
             table = table.select(list(columns.values())).rename_columns(list(columns))
         table.validate(full=True)
     except InvalidInputError:

@@ -28,6 +28,7 @@ class EventField(NamedTuple):
     alias_pattern: str = "(?!)"  # Matches the other usual column names, in lower case and without punctuation.
 
 
+_JSON_ID = str | int | float
 _OPENAPI_ID = (
     Annotated[str, Meta(min_length=1, max_length=MAX_ID_BYTES)]
     | Annotated[int, Meta(extra_json_schema={"minimum": -(2**63), "maximum": 2**64 - 1})]
@@ -35,8 +36,8 @@ _OPENAPI_ID = (
 
 # Generates the Arrow, JSON and OpenAPI schemas, and the column options. `normalize_events` has each field's checks.
 EVENT_FIELDS = (
-    EventField("user_id", pa.string(), str | int, _OPENAPI_ID, "The user's ID.", "user_column", is_required=True),
-    EventField("item_id", pa.string(), str | int, _OPENAPI_ID, "The item's ID.", "item_column", is_required=True),
+    EventField("user_id", pa.string(), _JSON_ID, _OPENAPI_ID, "The user's ID.", "user_column", is_required=True),
+    EventField("item_id", pa.string(), _JSON_ID, _OPENAPI_ID, "The item's ID.", "item_column", is_required=True),
     EventField(
         "event_type",
         pa.dictionary(pa.int32(), pa.string()),
@@ -44,7 +45,7 @@ EVENT_FIELDS = (
         str,
         f"A key of [events.weights]. Defaults to {DEFAULT_EVENT_TYPE}.",
         "event_type_column",
-        alias_pattern="(event|action|interaction|engagement|activity|behaviou?r|feedback)(type|name|kind)?|type",
+        alias_pattern="(user)?(event|evt|verb|(inter)?action|engagement|activity|behaviou?r|feedback)(type|name|kind)?|type",
     ),
     EventField(
         "timestamp",
@@ -57,9 +58,9 @@ EVENT_FIELDS = (
             "(unix|utc|epoch)?"
             "(event|action|interaction|activity|created?|creation|occurred|recorded|log|logged|sent|received|server"
             "|client|click|clicked|viewed|played|watched|purchased?|order|ordered|invoice|transaction|rating|rated"
-            "|review)?"
+            "|review|visited|listened)?"
             "(timestamp|tstamp|datetime|time|date|ts|dt|epoch|(?<=ed)(at|on))"
-            "(utc|unix|epoch|iso|[mun]?s|sec|seconds|millis|micros)?|created"
+            "(utc|gmt|unix|epoch|iso|[mun]?s|sec|seconds|millis|micros|created|(of)?event)?|created(utc)?|when"
         ),
     ),
 )

@@ -121,12 +121,15 @@ def read_source(
     file = source if isinstance(source, InputFile) else None
     with prefix_errors(file.path if file else "events"):
         read_chunks, content = source if isinstance(source, tuple) else (choose_reader(source, options.table), source)
-        for chunk in read_chunks(content, ColumnSelector(options, file.partitions if file else {}, report.add_columns)):
+        selector = ColumnSelector(options, file.partitions if file else {}, report.add_columns)
+        for chunk in read_chunks(content, selector):
             events, skipped_counts = converter.convert(chunk)
             report.add_skipped_counts(skipped_counts)
             if file:
                 file.update_position()
             if events:
+                if not options.timestamp_format:
+                    selector.reject_durations(events)
                 yield events
 
 

@@ -30,7 +30,8 @@ CALENDAR_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])"
 UNAMBIGUOUS_MILLISECONDS = range(10**12, 10**13)  # The years 2001 to 2286.
 NUMBER_PATTERN = r"^-?\d+(\.\d*)?([eE][+-]?\d{1,3})?$"
 ROUNDED_NUMBER_PATTERN = r"^\d(\.\d{1,5})?E\+\d+$"  # As spreadsheets abbreviate a long number.
-SERIAL_NUMBER_PATTERN = r"^[345]\d{4}([.,]\d+)?$"
+# Small numbers that may be dates: a spreadsheet's serial number, 202403 and 15032024.
+DATE_NUMBER_PATTERN = r"^([345]\d{4}([.,]\d+)?|20[0-3]\d(0[1-9]|1[0-2])|[0-3]?\d[0-3]\d20[0-3]\d)$"
 DATE_TIME_PATTERN = (
     r"(?i)^(?P<date>[^:]*?\d)(?:(?:[T:]|,? +)(?P<hour>[01]?\d|2[0-3]):(?P<minute>[0-5]\d)"
     r"(?::(?P<second>[0-5]\d|60)(?:[.,](?P<fraction>\d{1,3})\d*)?)?\pZ?(?P<meridiem>[AP]M)?"
@@ -166,9 +167,9 @@ class TimestampParser:
         return times if self._format else replace_calendar_numbers(numbers, times)
 
     def _parse_texts(self, texts: pa.Array) -> Times:
-        if self._is_first_text and not self._format and match_pattern(texts.drop_null(), SERIAL_NUMBER_PATTERN).all():
-            is_serial = match_pattern(texts, SERIAL_NUMBER_PATTERN)
-            reject_ambiguous(texts, is_serial, "may be a spreadsheet serial number", "excel, s or ms")
+        if self._is_first_text and not self._format and match_pattern(texts.drop_null(), DATE_NUMBER_PATTERN).all():
+            cause = "may be a spreadsheet serial number or a date"
+            reject_ambiguous(texts, match_pattern(texts, DATE_NUMBER_PATTERN), cause, "excel, '%d%m%Y', s or ms")
         self._is_first_text = False
         # Arrow's casts are ten times faster than the patterns, but need one spelling in the whole chunk.
         for arrow_type in (pa.int64(), pa.timestamp("us", "UTC"), pa.timestamp("us")):

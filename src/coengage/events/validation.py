@@ -2,13 +2,13 @@
 
 import numbers
 import reprlib
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from coengage.core.errors import InvalidEventError
+from coengage.core.errors import InvalidEventError, describe_option
 from coengage.events.invalid_rows import reject_rows
 from coengage.events.schema import (
     CLIENT_EVENT_SCHEMA,
@@ -23,25 +23,27 @@ from coengage.events.timestamps import convert_timestamps
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
 _EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
-_DICTIONARY_TYPES = (_EVENT_TYPE_TYPE, pa.dictionary(pa.int8(), pa.string()))
+_SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
 _INVALID_LENGTH = f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes"
 MISSING_VALUE = "a value is required"
 
 
-def normalize_events(table: pa.Table, event_types: Collection[str] | None, default_timestamp: int) -> pa.Table:
+def normalize_events(
+    table: pa.Table, event_types: Collection[str] | None, default_timestamp: int, event_type_map: Mapping[str, str] = {}
+) -> pa.Table:
     """Return `table` in EVENT_SCHEMA, or raise InvalidEventError. If `event_types` is None, every type is valid.
 
     Integer timestamps are milliseconds. TimestampParser converts the other spellings beforehand.
     """
     if table.num_rows == 0:
         return EVENT_SCHEMA.empty_table()
-    if event_types and (events := _accept_client_batch(table, event_types)):
+    if event_types and not event_type_map and (events := _accept_client_batch(table, event_types)):
         return events
     columns = {
         "user_id": _normalize_ids(_get_column(table, "user_id"), "user_id"),
         "item_id": _normalize_ids(_get_column(table, "item_id"), "item_id"),
-        "event_type": _normalize_event_types(_get_column(table, "event_type"), event_types),
+        "event_type": _normalize_event_types(_get_column(table, "event_type"), event_types, event_type_map),
         "timestamp": convert_timestamps(_get_column(table, "timestamp"), default_timestamp),
     }
     return pa.Table.from_arrays([columns[name] for name in EVENT_SCHEMA.names], schema=EVENT_SCHEMA)
@@ -122,43 +124,78 @@ def _has_valid_lengths(array: pa.StringArray) -> bool:
     return lengths[lengths.argmin()] > 0 and lengths[lengths.argmax()] <= MAX_ID_BYTES
 
 
-def _convert_to_strings(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
-    """Return `column` as strings of 1 to MAX_ID_BYTES bytes. Nulls are kept."""
-    if column.type == pa.string() and column.num_chunks == 1 and _has_valid_lengths(column.chunk(0)):
-        return column
-    column = decode_column(column, field)
-    if pa.types.is_integer(column.type) or pa.types.is_null(column.type):
-        return column.cast(pa.string())
-    if column.type != pa.string():
-        raise InvalidEventError(None, field, f"expected strings or integers, got a column of type {column.type}")
-    lengths = pc.binary_length(column)
-    reject_rows(pc.equal(lengths, 0), field, f"{_INVALID_LENGTH}, got an empty string")
-    return column
+def _is_plain_decimal(value_type: pa.DataType) -> bool:
+    """Arrow's casts don't check the scale, which a request body can set to any value."""
+    return pa.types.is_decimal(value_type) and 0 <= value_type.scale <= value_type.precision
+
+
+def _format_ids(ids: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+    """Return strings. Tools turn integers into floats and decimals, which are valid unless they may be rounded."""
+    if ids.type == pa.uuid():
+        return pa.chunked_array([list(map(str, ids.to_pylist()))])
+    if _is_plain_decimal(ids.type):
+        integers = ids.cast(pa.decimal256(76, 0), safe=False)
+        reject_rows(pc.not_equal(integers.cast(ids.type, safe=False), ids), field, "expected a whole number", ids)
+        ids = integers
+    elif pa.types.is_floating(ids.type):
+        limit, ids = float(2 ** _SIGNIFICAND_BITS[ids.type.bit_width]), ids.cast(pa.float64())
+        is_inexact = pc.or_(pc.not_equal(pc.floor(ids), ids), pc.greater_equal(pc.abs(ids), limit))
+        reject_rows(is_inexact, field, "expected a float that is an exact integer", ids, "use strings or integers")
+        ids = ids.cast(pa.int64())
+    elif ids.type == pa.string():
+        reject_rows(pc.equal(pc.binary_length(ids), 0), field, f"{_INVALID_LENGTH}, got an empty string")
+    elif not pa.types.is_integer(ids.type):
+        raise InvalidEventError(None, field, f"expected strings or integers, got a column of type {ids.type}")
+    return ids.cast(pa.string())
 
 
 def _normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
-    # Nulls are reported before the type, because one null turns a pandas integer column into floats.
-    ids = column if column.null_count else _convert_to_strings(column, field)
-    if ids.null_count:
-        reject_rows(ids.is_null(), field, MISSING_VALUE)
-    return ids
+    if (
+        column.type == pa.string()
+        and column.num_chunks == 1
+        and not column.null_count
+        and _has_valid_lengths(column.chunk(0))
+    ):
+        return column
+    if (column := decode_column(column, field)).null_count:
+        reject_rows(column.is_null(), field, MISSING_VALUE)
+    return _format_ids(column, field)
 
 
-def _normalize_event_types(column: pa.ChunkedArray, event_types: Collection[str] | None) -> pa.DictionaryArray:
-    is_encoded = column.type in _DICTIONARY_TYPES and column.num_chunks == 1 and not column.null_count
-    if is_encoded and event_types and _has_only_types((types := column.chunk(0)).dictionary, event_types):
-        return types if types.type == _EVENT_TYPE_TYPE else types.cast(_EVENT_TYPE_TYPE)
-    if column.null_count == len(column):
-        encoded = pa.DictionaryArray.from_arrays(np.zeros(len(column), np.int32), [DEFAULT_EVENT_TYPE])
-    else:
-        names = _convert_to_strings(column, "event_type")
-        encoded = (names.fill_null(DEFAULT_EVENT_TYPE) if names.null_count else names).dictionary_encode()
-        encoded = encoded.combine_chunks()
-    if event_types is not None and not _has_only_types(encoded.dictionary, event_types):
-        row = pc.index(pc.is_in(encoded.dictionary_decode(), pa.array(list(event_types))), False).as_py()
-        cause = f"expected one of {', '.join(event_types)}, got {encoded[row].as_py()!r}"
-        raise InvalidEventError(row, "event_type", cause)
-    return encoded
+def _normalize_event_types(
+    column: pa.ChunkedArray, event_types: Collection[str] | None, event_type_map: Mapping[str, str]
+) -> pa.DictionaryArray:
+    """A name that matches no type and no key of `event_type_map` exactly is compared without case and padding."""
+    if event_types and not event_type_map and column.type in (pa.string(), pa.null()) and column.num_chunks == 1:
+        texts = (
+            column.chunk(0).cast(pa.string()).fill_null(DEFAULT_EVENT_TYPE) if column.null_count else column.chunk(0)
+        )
+        if _has_only_types((encoded := texts.dictionary_encode()).dictionary, event_types):
+            return encoded
+    column = decode_column(column, "event_type")
+    is_scalar = pa.types.is_primitive(column.type) or _is_plain_decimal(column.type)
+    if not is_scalar and column.type not in (pa.string(), pa.null()):
+        advice = f"set {describe_option('event_type_column')}, as parent.child for a nested field"
+        raise InvalidEventError(None, "event_type", f"expected text, got a column of type {column.type}; {advice}")
+    encoded = column.cast(pa.string()).dictionary_encode(null_encoding="encode")
+    indexes = pa.concat_arrays([chunk.indices for chunk in encoded.chunks])  # The chunks share one dictionary.
+    renames = {name: name for name in event_types or ()} | {str(name): new for name, new in event_type_map.items()}
+    renames = {name.casefold(): new for name, new in renames.items()} | renames
+    names = [
+        renames.get(name) or renames.get(name.strip().casefold(), name)
+        for name in encoded.chunk(0).dictionary.fill_null(DEFAULT_EVENT_TYPE).to_pylist()
+    ]
+    # Report all unknown types at once, so that the user needs one more run rather than one per type.
+    if event_types is not None and (unknown_names := [name for name in names if name not in event_types]):
+        note = f" (a missing type is {DEFAULT_EVENT_TYPE})" * (DEFAULT_EVENT_TYPE in unknown_names)
+        reject_rows(
+            pa.array([name not in event_types for name in names]).take(indexes),
+            "event_type",
+            f"unknown types {sorted(unknown_names)[:100]!s:.300}{note}",
+            advice=f"use one of {', '.join(event_types)}, or add each to [events.weights]; to import, set "
+            "--event-type SOURCE=TYPE (event_type_map in Python) or --event-type-column (- for none)",
+        )
+    return pa.array(names, pa.string()).dictionary_encode().take(indexes)
 
 
 def _has_only_types(dictionary: pa.Array, event_types: Collection[str]) -> bool:

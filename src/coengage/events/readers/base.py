@@ -19,7 +19,7 @@ CHUNK_ROWS = 1 << 17
 TEXT_BLOCK_SIZE = 1 << 22
 TIME_INDEX_NAME = "(datetime)"  # Names an unnamed pandas index of times, so that it is an alias of `timestamp`.
 NESTED_ADVICE = ", as parent.child for a nested field"
-_TIME_NAME_PATTERN = re.compile(r"(?i:timestamp|(time|date|_dat|_at|_ts)$)|[a-z]At$")
+_TIME_NAME_PATTERN = re.compile(r"(?i:timestamp|(\b|_)(time|date|day)(\b|_)|(time|date|_dat|_at|_ts)$)|[a-z]At$")
 
 
 @dataclasses.dataclass

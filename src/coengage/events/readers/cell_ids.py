@@ -68,7 +68,7 @@ class CellIdConverter:
         """Turn `12.0` into `12` if the column holds floats, as pandas writes integers beside a missing value."""
         if self._format == "list" or pc.ascii_is_decimal(ids).false_count == 0:
             return ids
-        if self._is_inferred:
+        if self._is_inferred and any(map(ids.buffers()[2].to_pybytes().__contains__, b".+")):  # Faster than a pattern.
             cause = (
                 "is a float in scientific notation or of over 15 digits, so different IDs may have been rounded to it"
             )

@@ -7,20 +7,18 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from coengage.core.errors import InvalidEventError, describe_option
-from coengage.events.invalid_rows import InvalidRowsError, reject_rows
+from coengage.events.invalid_rows import InvalidRowsError
 from coengage.events.python_values import convert_values
 from coengage.events.read_options import ReadOptions
-from coengage.events.readers.base import NESTED_ADVICE, Chunk
+from coengage.events.readers.base import Chunk
 from coengage.events.readers.cell_ids import CellIdConverter
 from coengage.events.readers.records import LIST_TYPES
-from coengage.events.schema import DEFAULT_EVENT_TYPE, ID_FIELDS
+from coengage.events.schema import ID_FIELDS
 from coengage.events.timestamp_parser import TimestampParser
 from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events
 
-SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}
 _NULL_ADVICE = f" (markers such as NA, NULL and \\N are missing values, unless {describe_option('null_markers')} is '')"
 _SKIP_ADVICE = f"; {describe_option('skip_invalid_rows')} skips such rows"
 
@@ -30,24 +28,8 @@ def simplify_column(values: pa.Array | pa.ChunkedArray | list[Any], field: str) 
     if isinstance(values, list):
         return convert_values(values, field)
     column = pa.chunked_array([values]) if isinstance(values, pa.Array) else values
-    if column.type == pa.uuid():
-        return convert_values(column.to_pylist(), field)
     column = column if column.type == pa.string() else decode_column(column, field)
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-
-
-def convert_numeric_ids(ids: pa.Array, field: str) -> pa.Array:
-    """Accept the whole floats and decimals that tools make of integers, unless rounding may have changed them."""
-    if pa.types.is_decimal(ids.type):
-        integers = ids.cast(pa.decimal256(76, 0), safe=False)
-        reject_rows(pc.not_equal(integers.cast(ids.type), ids), field, "expected a whole number", ids)
-        return integers.cast(pa.string())
-    if pa.types.is_floating(ids.type):
-        limit, ids = float(2 ** SIGNIFICAND_BITS[ids.type.bit_width]), ids.cast(pa.float64())
-        is_inexact = pc.or_(pc.not_equal(pc.floor(ids), ids), pc.greater_equal(pc.abs(ids), limit))
-        reject_rows(is_inexact, field, "expected a float that is an exact integer", ids, "use strings or integers")
-        return ids.cast(pa.int64())
-    return ids
 
 
 def expand_item_lists(chunk: Chunk) -> Chunk:
@@ -86,9 +68,7 @@ class EventConverter:
         self._default_timestamp = default_timestamp
         self._timestamp_parser = TimestampParser(options.timestamp_format)
         self._cell_converters = {field: CellIdConverter(field, options.id_format) for field in ID_FIELDS}
-        renames = {name: name for name in event_types or ()}
-        renames |= {str(source): target for source, target in options.event_type_map.items()}
-        self._renames = {source.casefold(): target for source, target in renames.items()} | renames
+        self._event_type_map = options.event_type_map
 
     def convert(self, chunk: Chunk) -> tuple[pa.Table | None, Counter[str]]:
         """Return the valid events if there are any, and the number of skipped rows by cause."""
@@ -118,32 +98,8 @@ class EventConverter:
 
     def _convert_columns(self, chunk: Chunk) -> pa.Table:
         columns = {field: simplify_column(values, field) for field, values in chunk.columns.items()}
-        for field in ID_FIELDS:
-            if chunk.has_untyped_cells:
-                columns[field] = self._cell_converters[field].convert_numbers(columns[field])
-            columns[field] = convert_numeric_ids(columns[field], field)
+        for field in ID_FIELDS if chunk.has_untyped_cells else ():
+            columns[field] = self._cell_converters[field].convert_numbers(columns[field])
         if "timestamp" in columns:
             columns["timestamp"] = self._timestamp_parser.parse(columns["timestamp"])
-        columns["event_type"] = self._rename_event_types(columns.get("event_type", pa.nulls(len(chunk.rows))))
-        return normalize_events(pa.table(columns), self._event_types, self._default_timestamp)
-
-    def _rename_event_types(self, values: pa.Array) -> pa.Array:
-        if pa.types.is_nested(values.type):
-            advice = f"set {describe_option('event_type_column')}{NESTED_ADVICE}"
-            raise InvalidEventError(None, "event_type", f"expected text, got a column of type {values.type}; {advice}")
-        encoded = values.cast(pa.string()).dictionary_encode(null_encoding="encode")
-        names = [
-            self._renames.get(name) or self._renames.get(name.strip().casefold(), name)
-            for name in encoded.dictionary.fill_null(DEFAULT_EVENT_TYPE).to_pylist()
-        ]
-        # Report all unknown types at once, so that the user needs one more run rather than one per type.
-        if self._event_types and (unknown_names := [name for name in names if name not in self._event_types]):
-            note = f" (a missing type is {DEFAULT_EVENT_TYPE})" * (DEFAULT_EVENT_TYPE in unknown_names)
-            reject_rows(
-                pa.array([name not in self._event_types for name in names]).take(encoded.indices),
-                "event_type",
-                f"unknown types {sorted(unknown_names)!s:.300}{note}",
-                advice=f"map each to one of {', '.join(self._event_types)} with --event-type SOURCE=TYPE "
-                "(event_type_map in Python), add it to [events.weights], or set --event-type-column (- for none)",
-            )
-        return pa.array(names, pa.string()).dictionary_encode().take(encoded.indices)
+        return normalize_events(pa.table(columns), self._event_types, self._default_timestamp, self._event_type_map)

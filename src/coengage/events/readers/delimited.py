@@ -21,7 +21,8 @@ from coengage.events.schema import ID_FIELDS
 
 MAX_RECORD_SIZE = 1 << 26  # A quote that is open for more characters counts as unclosed.
 NULL_MARKERS = arrow_csv.ConvertOptions().null_values  # Several spellings of NA, NULL and NaN.
-NULL_MARKERS += [r"\N", r"\\N", "None", "Null", "(null)", "undefined", "<NA>", "NaT", "#REF!", "#VALUE!"]
+NULL_MARKERS += [r"\N", r"\\N", "None", "Null", "(null)", "[NULL]", "<null>", "undefined", "<NA>", "NaT"]
+NULL_MARKERS += ["#REF!", "#VALUE!"]
 # A line without values: separators, a rule, or the row count that SQL shells print.
 _DECORATION = re.compile(r'[\s",;|+=`-]*|\(\d+ rows?( affected)?\)')
 _QUOTING_OPTION = describe_option("quoting")

@@ -18,11 +18,11 @@ SUBSTITUTE_SEPARATOR = "\x1f"  # CSV parsers take one character, so this replace
 _COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')}, such as user_id,item_id,-,timestamp"
 # A cell of a second header row: a rule, a unit in brackets, or a type of ClickHouse, SQL, pandas or Polars.
 _ANNOTATION = re.compile(
-    r"(?i):?[-=]{2,}:?|[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger)?\d*|[iuf](32|64)|long|float\d*|double|decimal"
+    r"(?i):?[-=]{2,}:?|[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger)?\d*|long|float\d*|double|decimal"
     r"|number|numeric|(fixed)?str(ing)?|utf8|text|n?(var)?char2?|character( varying)?|chr|dbl|object|uuid"
     r"|categor(y|ical)|nullable|lowcardinality|array|enum\d*)(\(.*\))?>?"
 )
-_ID_COLUMN_NAME = re.compile(r"(?i:(user|item|[a-z]+[_ ])id)|[A-Za-z][a-z]{3,}I[dD]")
+_ID_COLUMN_NAME = re.compile(r"(?i:(user|item|[a-z]+[_ ])id|(user|item)$)|[A-Za-z][a-z]{3,}I[dD]")
 
 
 class Header(NamedTuple):
@@ -63,9 +63,15 @@ def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSel
         raise InvalidInputError(f"line {line_count} holds values, not names: {names!s:.300}; {_COLUMNS_ADVICE}")
     for row in rows:
         cells = [row.get(name, "") for name in id_names]
-        repeats_names = list(map(normalize_name, cells)) == list(map(normalize_name, id_names))
-        if any(row.values()) and not repeats_names and not all(map(_ANNOTATION.fullmatch, cells)):
-            break
+        if any(row.values()) and list(map(normalize_name, cells)) != list(map(normalize_name, id_names)):
+            time_text = row.get(columns.get("timestamp", "timestamp"), "")
+            if not all(map(_ANNOTATION.fullmatch, cells)) or re.search(r"^\d|\d{4}", time_text):
+                break
+            if not time_text and "".join(cells).isalpha():
+                if selector.options.id_format:
+                    break
+                advice = f"remove the line, or set {describe_option('id_format')} to text if they are IDs"
+                raise InvalidInputError(f"line {line_count + 1}: {cells} may be column types; {advice}")
         line_count += 1
     return Header(line_count, separator, names, columns)
 
@@ -73,9 +79,8 @@ def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSel
 def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]]) -> bool:
     """Recognize a first row whose values the caller passed as column names, which would drop that row."""
     labels = list(filter(None, names))
-    if any(map(_ID_COLUMN_NAME.match, id_names)) or labels == list(
-        map(str, range(len(labels)))
-    ):  # As pandas numbers them.
+    is_numbered = labels == list(map(str, range(len(labels))))  # As pandas names columns by default.
+    if is_numbered or any(map(_ID_COLUMN_NAME.match, id_names)):
         return False
     has_number = any(re.fullmatch(r"-?\d[-\d.:/ TZ+]*", name) for name in id_names)
     has_timestamp = any(re.match(r"\d{9}|[-\d/.]{8,10}[ T]\d+:\d\d", name) for name in names)
@@ -95,10 +100,8 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
         # A space separates only lines without another separator: it also occurs inside timestamps and titles.
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
             id_cells = [cells[names.index(columns[field])] for field in ID_FIELDS if columns[field] in names]
-            is_header = any(map(_ID_COLUMN_NAME.fullmatch, id_cells)) or list(map(str.lower, id_cells)) == [
-                "user",
-                "item",
-            ]
+            has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
+            is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))
             return Header(index + 1 if is_header else 0, separator, names, columns)
     raise InvalidInputError(
         f"expected {len(names)} columns, got the line {''.join(lines[:1])!r:.200}; "

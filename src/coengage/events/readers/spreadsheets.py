@@ -3,6 +3,7 @@
 import csv
 import io
 from collections.abc import Iterator
+from typing import Any
 
 from python_calamine import CalamineError, CalamineWorkbook
 
@@ -13,6 +14,7 @@ from coengage.events.readers.header import MAX_TITLE_LINES, count_id_columns
 from coengage.events.readers.input_file import InputFile, choose_table
 
 MAX_EXACT_NUMBER = 10**15  # Spreadsheets keep 15 digits.
+_ODS_MEDIA_TYPE = b"application/vnd.oasis.opendocument"
 
 
 def format_cell(value: object) -> str:
@@ -21,12 +23,21 @@ def format_cell(value: object) -> str:
     return str(value)
 
 
+def read_cells(workbook: CalamineWorkbook, name: str, has_merges: bool) -> list[list[Any]]:
+    """A merged cell gives its value to each of its rows."""
+    sheet = workbook.get_sheet_by_name(name, load_merged_cells=has_merges)
+    rows = sheet.to_python(skip_empty_area=False)
+    for (first_row, column), (last_row, _) in (has_merges and sheet.merged_cell_ranges) or ():
+        for row in rows[first_row + 1 : last_row + 1]:
+            row[column : column + 1] = rows[first_row][column : column + 1]
+    return rows
+
+
 def read_spreadsheet(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
     try:
         with file.open() as stream, CalamineWorkbook.from_filelike(io.BytesIO(stream.read())) as workbook:
-            sheets = {
-                name: workbook.get_sheet_by_name(name).to_python(skip_empty_area=False) for name in workbook.sheet_names
-            }
+            has_merges = _ODS_MEDIA_TYPE not in file.sample  # calamine can't list the merged cells of .ods files.
+            sheets = {name: read_cells(workbook, name, has_merges) for name in workbook.sheet_names}
     except CalamineError as error:
         raise InvalidInputError(f"cannot read the workbook: {error}") from error
     scores = {
