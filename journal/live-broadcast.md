@@ -69,3 +69,6 @@ Frames then lost or repeated activities, during the replays of a busy log only. 
 and the writer holds the activities until then and sorts them. That holds at most one segment's activities unsampled.
 
 Sampling could also leave a small block empty, and the next search by offset then raised an error. Empty blocks are dropped.
+
+A quiet log has a block per read, 50,000 in under three hours. One frame of them blocked the sender's event loop for 420 to 540 ms
+whenever a server restarted, so a frame now has at most 1,000 blocks.

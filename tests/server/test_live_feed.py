@@ -111,6 +111,7 @@ async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(live_feed, "_MAX_INLINE_EVENTS", len(USERS))
     monkeypatch.setattr(live_feed, "_RETRY_DELAY", 0.01)
     monkeypatch.setattr(activity_log, "MAX_FRAME_LENGTH", 50)
+    monkeypatch.setattr(activity_log, "MAX_FRAME_BLOCK_COUNT", 3)
     async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:
         yield Cluster(tmp_path, session, stack)
 
@@ -254,3 +255,12 @@ async def test_sampling_may_leave_no_activity_of_an_offset(cluster, monkeypatch)
     await sender.apply_log([create_chunk(["seed", "new"], 5, SECOND_SHARD_USERS[:1], acknowledged_at=later_ms)], 5)
     await receiver.wait_for_streams(5)
     assert receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
+
+
+async def test_backlog_of_small_blocks_is_split_into_frames(cluster):
+    sender = await cluster.start_server(1)
+    for offset in range(1, 9):
+        await sender.apply_log([create_chunk(["trend"], offset, SECOND_SHARD_USERS[offset:][:1])], offset)
+    assert sender.feed._writer.activity_log.read_frame(1).end_offset == 4
+    await (receiver := await cluster.start_server(0)).wait_for_streams(8)
+    assert receiver.loaded.local_shard.live.counters.items.values["live_user_count"].sum() == 8

@@ -17,6 +17,7 @@ from coengage.retrieval.live.pool import PROTECTED_SECONDS
 from coengage.retrieval.live.state import LiveState
 
 MAX_FRAME_LENGTH = 100_000  # A frame ends with the offset of this activity.
+MAX_FRAME_BLOCK_COUNT = 1000  # A quiet log has one small block per read, and each takes about 10 µs of the event loop.
 # Activities of all shards that are kept complete however old they are. Beyond them and PROTECTED_SECONDS, a sample
 # remains, for the counters only. That bounds what a server must apply when it loads a version.
 COMPLETE_ACTIVITY_COUNT = 16_000_000
@@ -89,7 +90,7 @@ class ActivityLog:
                     del self._blocks[index], self._newest_times[index]
 
     def read_frame(self, after_offset: int) -> ActivityFrame:
-        end_offset, parts, length = self.complete_offset, [], 0
+        end_offset, parts, length = self.complete_offset, list[ActivityBlock](), 0
         with self._lock:
             first_index = bisect.bisect(self._blocks, after_offset, key=lambda block: block.offsets[-1])
             for index in range(first_index, len(self._blocks)):
@@ -97,6 +98,8 @@ class ActivityLog:
                 start = offsets.searchsorted(after_offset, "right")
                 if offsets[start] > end_offset:
                     break
+                if len(parts) + 1 == MAX_FRAME_BLOCK_COUNT:
+                    end_offset = min(end_offset, int(offsets[-1]))
                 if length + len(offsets) - start > MAX_FRAME_LENGTH:
                     end_offset = min(end_offset, int(offsets[start + max(MAX_FRAME_LENGTH - length, 0)]))
                 parts.append(self._blocks[index].select_rows(slice(start, offsets.searchsorted(end_offset, "right"))))

@@ -50,6 +50,8 @@ class ActivitySender:
                 self._cached_offsets, self._cached_frame = (offset, frame.end_offset), msgspec.msgpack.encode(frame)
             offset, heartbeat_time = self._cached_offsets[1], read_clock() + _HEARTBEAT_INTERVAL
             await socket.send_bytes(self._cached_frame)
+            if offset < self._log.complete_offset:
+                await asyncio.sleep(0)  # `send_bytes` yields only when the socket's buffer is full.
 
 
 class ActivityService:
