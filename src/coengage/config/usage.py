@@ -20,6 +20,7 @@ _READERS = {
     "log": ("controller",),
     "log.commit_interval": ("server", "storage"),
     "log.merged_directory": ("storage",),
+    "log.archive": _ROLES,
     "serving": ("server",),
     "serving.shards": ("controller", "server"),
     "serving.pool_window": ("controller", "server", "evaluate"),
