@@ -23,6 +23,7 @@ from coengage.transport.credentials import write_credentials
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
 from coengage.transport.peer_transport import PeerTransport
+from tests.support.row_queries import create_row_request
 
 ROW_COUNT, ROW_SIZE = 1_000_000, 256
 REPLY_SIZE, ROUND_TRIP_COUNT = 16_384, 10_000
@@ -76,7 +77,7 @@ async def measure_transfers(config, directory):
         cases = {
             "put": (lambda: client.put(config.node.address, file, chunks, sync=False), file.size),
             "download": (lambda: client.download(file, directory / "copy", sync=False), file.size),
-            "rows": (lambda: client.read_rows([(file, indexes)]), len(indexes) * ROW_SIZE),
+            "rows": (lambda: client.read_rows([create_row_request(file, indexes)]), len(indexes) * ROW_SIZE),
         }
         results = {}
         for name, (run, size) in cases.items():

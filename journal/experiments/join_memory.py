@@ -17,7 +17,7 @@ from benchmarks.build_stages import END_TIME_MS, FileEventSource
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.pipeline import build_graph
 from coengage.config import parse_config
-from coengage.core.row_gather import copy_rows, locate_rows
+from coengage.core.row_gather import copy_rows, select_rows
 from coengage.evaluation.synthetic import Population
 from coengage.graph.products import multiply_capped
 
@@ -38,7 +38,7 @@ def trace_fetching_task(block_count, task, *arguments):
         def fetch_copies(indexes):
             rows = copy_rows(operand.fetch_rows(indexes))
             fetched_sizes.append(len(rows.data))
-            return locate_rows([(rows, np.arange(rows.row_count))])
+            return select_rows(rows, np.arange(rows.row_count))
 
         copying = operand._replace(fetch_rows=fetch_copies, block_size=-(-len(references.rows) // block_count))
         return multiply_capped(references, copying, *others, **options)

@@ -35,7 +35,9 @@ def run_traced_stage(executor, name, function, inputs, task_count):
         traced_store = SimpleNamespace(
             write_arrays=write_arrays,
             read_arrays=lambda file: task.reads.add(file.name) or store.read_arrays(file),
-            read_rows=lambda rows: task.reads.update(file.name for file, _ in rows) or store.read_rows(rows),
+            read_rows=lambda table, *rows: (
+                task.reads.update(file.name for file in table.files) or store.read_rows(table, *rows)
+            ),
         )
         result = function(traced_store, inputs, index)
         task.seconds = time.thread_time() - start_time

@@ -16,6 +16,7 @@ from coengage.core.rows import Rows
 from coengage.transport.files.client import FileClient, MissingFileError
 from coengage.transport.files.service import FileService
 from coengage.transport.files.store import FileStore
+from tests.support.row_queries import create_row_request
 
 
 @pytest.fixture
@@ -61,12 +62,12 @@ async def test_row_multi_get_matches_the_source_rows(client, stores):
         chunks = encode_arrays(Rows.from_buffers(buffers)._asdict())
         file = await put_copies(client, list(stores)[file_index // 2 :], f"rows-{file_index}", chunks)
         indexes = generator.integers(0, len(buffers), row_count)
-        requests.append((file, indexes))
+        requests.append(create_row_request(file, indexes))
         expected.append([buffers[index] for index in indexes])
     assert [copy_rows(rows).to_arrow().to_pylist() for rows in await client.read_rows(requests)] == expected
     assert copy_rows((await client.read_rows(requests[1:2]))[0]).row_count == 0
     with pytest.raises(UnavailableError, match="row index 500"):
-        await client.read_rows([(file, np.array([500]))])
+        await client.read_rows([create_row_request(file, [500])])
 
 
 async def test_put_with_a_wrong_checksum_stores_nothing(client, stores, tmp_path):
@@ -89,7 +90,7 @@ async def test_corrupt_copy_is_never_returned_and_can_be_repaired(client, stores
     async with FileClient(Config()) as reader:
         assert await reader.get(file) == content
     async with FileClient(Config()) as reader:
-        assert copy_rows((await reader.read_rows([(file, np.array([0]))]))[0]).get_row(0) == b"right"
+        assert copy_rows((await reader.read_rows([create_row_request(file, [0])]))[0]).get_row(0) == b"right"
     assert not await client.verify(corrupt_address, file)
     await client.replicate(corrupt_address, file)
     assert await client.verify(corrupt_address, file)

@@ -4,7 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from coengage.graph.bit_packing import pack_arrays, unpack_arrays
+from coengage.graph.bit_packing import pack_arrays, pack_slices, unpack_arrays, unpack_slices
 
 DTYPES = st.sampled_from(["?", "u1", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8"])
 SHAPES = st.integers(0, 300) | st.tuples(st.integers(0, 20), st.integers(0, 20))
@@ -17,6 +17,20 @@ def describe_groups(groups):
 @given(st.lists(st.dictionaries(st.text(max_size=3), arrays(DTYPES, SHAPES), max_size=3), max_size=3))
 def test_unpacking_restores_every_bit(groups):
     assert describe_groups(unpack_arrays(pack_arrays(groups))) == describe_groups(groups)
+
+
+@given(st.lists(arrays(DTYPES, SHAPES), min_size=1, max_size=3), st.lists(st.integers(0, 3)), st.integers(0, 99))
+def test_unpacked_slices_are_concatenated(columns, selection, seed):
+    offsets = np.sort(
+        np.random.default_rng(seed).integers([len(column) + 1 for column in columns], size=(5, len(columns))), 0
+    )
+    unpacked, first_offsets = unpack_slices(pack_slices(columns, offsets).take(selection), columns)
+    expected = [
+        np.concatenate([column[:0], *(column[bounds[row] : bounds[row + 1]] for row in selection)])
+        for column, bounds in zip(columns, offsets.T, strict=True)
+    ]
+    assert describe_groups([dict(enumerate(unpacked))]) == describe_groups([dict(enumerate(expected))])
+    assert np.diff(first_offsets).tolist() == np.diff(offsets[:, 0])[selection].tolist()
 
 
 @pytest.mark.parametrize("width", range(1, 65))

@@ -1,20 +1,17 @@
 """What a build's stages need from their execution environment."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import replace
-from typing import Any, Protocol, TypeAlias, TypeVar
-
-import numpy as np
-from numpy.typing import NDArray
+from dataclasses import dataclass, replace
+from typing import Protocol, TypeVar
 
 from coengage.core.array_file import Arrays, encode_arrays
 from coengage.core.files import FileReference, describe_file
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
+from coengage.graph.sorting import Integers
 
 Inputs = TypeVar("Inputs")
 Result = TypeVar("Result")
-RowRequest: TypeAlias = tuple[FileReference, NDArray[np.integer[Any]]]
 
 
 def encode_output(build_id: str, name: str, arrays: Arrays) -> tuple[FileReference, list[Buffer]]:
@@ -22,6 +19,13 @@ def encode_output(build_id: str, name: str, arrays: Arrays) -> tuple[FileReferen
     chunks = encode_arrays(arrays)
     file = describe_file(name, chunks)
     return replace(file, name=f"{build_id}/{name}.{file.checksum}"), chunks
+
+
+@dataclass(frozen=True, eq=False)
+class RowFiles:
+    """Row files that are read together. A store prepares each instance once, so a stage's tasks should share it."""
+
+    files: Sequence[FileReference]
 
 
 class Store(Protocol):
@@ -33,8 +37,8 @@ class Store(Protocol):
     def read_arrays(self, file: FileReference) -> Arrays:
         """Map a whole file. A worker downloads it once, and its tasks share the copy."""
 
-    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
-        """Fetch the given rows of several row files concurrently, and return them in order."""
+    def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
+        """Fetch `rows` concurrently, and return them in order. The next `row_counts[i]` are in file `i`."""
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         """Free the space of files that no later task reads."""

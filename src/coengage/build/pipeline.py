@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from threadpoolctl import threadpool_limits
 
 from coengage.build.aggregate_merger import AggregateMerger
-from coengage.build.executor import Executor
+from coengage.build.executor import Executor, RowFiles
 from coengage.build.manifest_parts import ManifestParts
 from coengage.build.plan import Plan, get_partition_count, split_evenly
 from coengage.build.stages.aggregates import GraphEvents, LogRows
@@ -58,6 +58,7 @@ from coengage.build.stages.replication import (
     Replication,
     derive_budget,
     plan_replication,
+    sum_graph_sizes,
     write_hot_lists,
 )
 from coengage.build.tuning.search import tune_ranking
@@ -165,7 +166,7 @@ def _assign_bounded_indexes(
 
 def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[GraphFiles]], list[HistoryFiles]]:
     """Return the graph's files by NodeType and partition, and the history files."""
-    plan, aggregates, indexes = inputs
+    plan, aggregates, indexes = inputs.plan, inputs.aggregates, inputs.indexes
     task_count, delete_files = plan.partition_count, executor.store.delete_files
     samples = executor.run_stage("sample", sample_partition, inputs, task_count)
     delete_files([result.features for result in indexes])
@@ -208,10 +209,10 @@ def _write_common(executor: Executor, graph: ListInputs, inputs: CommonInputs, p
     [common] = executor.run_stage("common", write_common_file, inputs, 1)
     parts.add_serving_files("common", common=[common])
     executor.store.delete_files([*inputs.popular, *inputs.trends])
-    budget = parts.header.replicated_memory
+    sizes, budget = sum_graph_sizes(graph, inputs.lists), parts.header.replicated_memory
     if budget is None and parts.version_memory is not None:
-        budget = derive_budget(graph, inputs.lists, parts.version_memory)
-    replication = plan_replication(graph, inputs.lists, common.size, math.inf if budget is None else budget)
+        budget = derive_budget(sizes, parts.version_memory)
+    replication = plan_replication(sizes, common.size, math.inf if budget is None else budget)
     parts.header = parts.header.model_copy(
         update={"replicated_memory": budget, "replicated_list_share": min(replication.list_share, 1)}
     )
@@ -242,11 +243,14 @@ def _write_codes(
     terms = [file for part in results for file in part.cluster_terms]
     boundaries = get_cluster_boundaries(terms)
     cluster_inputs = ClusterInputs(
-        [part.file for part in terms], boundaries, plan.lists.cluster_items, plan.get_node_count(NodeType.ITEM)
+        RowFiles([part.file for part in terms]),
+        boundaries,
+        plan.lists.cluster_items,
+        plan.get_node_count(NodeType.ITEM),
     )
     cluster_lists = executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
     parts.add_serving_files("clusters", common=cluster_lists)
-    executor.store.delete_files(cluster_inputs.terms)
+    executor.store.delete_files(cluster_inputs.terms.files)
 
 
 def _write_outputs(

@@ -17,7 +17,7 @@ _BYTES_PER_EVENT = 320
 BYTES_PER_REFERENCE = 1500
 
 _EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
-_DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
+DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
 _SERVER_BYTES_PER_EVENT = 14  # Histories then take about half of a version's memory.
 _MIN_DEFAULT_EVENT_BUDGET = 100_000_000
 
@@ -26,7 +26,7 @@ def derive_event_budget(worker_thread_count: int, worker_disk_bytes: float, vers
     """Return the default event budget. `version_memory_bytes` is the sum over one server of each shard."""
     budget = min(
         worker_thread_count * _EVENTS_PER_THREAD,
-        worker_disk_bytes / _DISK_BYTES_PER_EVENT,
+        worker_disk_bytes / DISK_BYTES_PER_EVENT,
         version_memory_bytes / _SERVER_BYTES_PER_EVENT,
     )
     return max(int(budget), _MIN_DEFAULT_EVENT_BUDGET)

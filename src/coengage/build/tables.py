@@ -9,14 +9,14 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.core.array_file import Arrays, decode_arrays, encode_arrays
 from coengage.core.files import FileReference
 from coengage.core.row_gather import copy_rows
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import NeighborLists, Rows
-from coengage.graph.bit_packing import pack_arrays, unpack_arrays
-from coengage.graph.packing import pack_lists, unpack_lists
+from coengage.graph.bit_packing import pack_arrays, pack_slices, unpack_arrays, unpack_slices
+from coengage.graph.packing import concatenate_rows, pack_lists, unpack_lists
 from coengage.graph.sorting import Integers
 
 Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
@@ -50,10 +50,6 @@ def select_columns(columns: Columns, selection: slice | Integers) -> Columns:
     return columns._make(column[selection] for column in columns)
 
 
-def split_columns(columns: Columns, offsets: Iterable[int]) -> list[Columns]:
-    return [select_columns(columns, slice(*bounds)) for bounds in pairwise(offsets)]
-
-
 def slice_ids(ids: Rows, start: int, end: int) -> Rows:
     offsets = ids.offsets[start : end + 1]
     return Rows(offsets - offsets[0], ids.data[offsets[0] : offsets[-1]])
@@ -77,13 +73,35 @@ def read_lists(store: Store, file: FileReference) -> NeighborLists:
 
 
 def write_messages(store: Store, name: str, partition: int, messages: Iterable[NamedTuple]) -> FileReference:
-    """Write one side of a shuffle: message `i` is for the task with index `i`."""
+    """Write a row file with one packed row for each of `messages`."""
     return write_columns(store, name, partition, pack_arrays([flatten_columns(message) for message in messages]))
 
 
-def _fetch_messages(store: Store, files: Sequence[FileReference], index: int) -> RowRanges:
-    indexes = np.array([index], np.uint32)
-    return store.read_rows([(file, indexes) for file in files])
+def fetch_common_rows(store: Store, table: RowFiles, rows: Sequence[int]) -> RowRanges:
+    """Fetch the same `rows` of each file."""
+    file_count = len(table.files)
+    return store.read_rows(table, np.full(file_count, len(rows)), np.tile(np.array(rows, np.uint32), file_count))
+
+
+def write_shuffle(
+    store: Store, name: str, partition: int, columns: NamedTuple, offsets: Integers, **column_offsets: Integers
+) -> FileReference:
+    """Write the rows from `offsets[i]` to `offsets[i + 1]` for task `i`. A column may have its own offsets."""
+    arrays = flatten_columns(columns)
+    slices = pack_slices(list(arrays.values()), np.stack([column_offsets.get(key, offsets) for key in arrays], axis=1))
+    templates = pack_arrays([{key: array[:0] for key, array in arrays.items()}])
+    return write_columns(store, name, partition, concatenate_rows([templates, slices]))
+
+
+def read_shuffle(
+    store: Store, table: RowFiles, task: int, columns_type: type[Columns]
+) -> tuple[Columns, NDArray[np.int64]]:
+    """Return the concatenated rows for `task`, and the offsets of each file's rows."""
+    [templates] = unpack_arrays(
+        copy_rows(fetch_common_rows(store, RowFiles([table.files[task % len(table.files)]]), [0]))
+    )
+    arrays, offsets = unpack_slices(copy_rows(fetch_common_rows(store, table, [task + 1])), list(templates.values()))
+    return restore_columns(columns_type, dict(zip(templates, arrays, strict=True))), offsets
 
 
 def _unpack_messages(rows: RowRanges, message_type: type[Columns]) -> list[Columns]:
@@ -94,14 +112,14 @@ def read_messages(
     store: Store, files: Sequence[FileReference], index: int, message_type: type[Columns]
 ) -> list[Columns]:
     """Return message `index` of each of `files`."""
-    return _unpack_messages(_fetch_messages(store, files, index), message_type)
+    return _unpack_messages(fetch_common_rows(store, RowFiles(files), [index]), message_type)
 
 
 def iterate_messages(
     store: Store, files: Sequence[FileReference], index: int, message_type: type[Columns]
 ) -> Iterator[Columns]:
     """Like `read_messages`, but unpack one message at a time."""
-    for row in _fetch_messages(store, files, index).split([1] * len(files)):
+    for row in fetch_common_rows(store, RowFiles(files), [index]).split([1] * len(files)):
         yield from _unpack_messages(row, message_type)
 
 
@@ -131,9 +149,7 @@ def split_rows(rows: Integers, boundaries: NDArray[np.int64]) -> list[tuple[int,
     return [(part, relative_rows[start:end]) for part, (start, end) in ranges if end > start]
 
 
-def fetch_rows(
-    store: Store, files: Sequence[FileReference], boundaries: NDArray[np.int64], rows: Integers
-) -> RowRanges:
-    """Fetch the sorted `rows` of a table whose file `i` starts at row `boundaries[i]`."""
-    requests = [(files[part], part_rows) for part, part_rows in split_rows(rows, boundaries)]
-    return store.read_rows(requests)
+def fetch_rows(store: Store, table: RowFiles, boundaries: NDArray[np.int64], rows: Integers) -> RowRanges:
+    """Fetch the sorted `rows` of `table`, whose file `i` starts at row `boundaries[i]`."""
+    row_counts = np.diff(np.searchsorted(rows, boundaries))
+    return store.read_rows(table, row_counts, rows - np.repeat(boundaries[:-1], row_counts))

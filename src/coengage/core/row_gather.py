@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidInputError
-from coengage.core.row_ranges import RowRanges
+from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Rows, compute_offsets
 from coengage.jit.intrinsics import compile_entry, copy_bytes, load_i64, load_u32, prefetch
 
@@ -36,13 +36,19 @@ def copy_rows(rows: RowRanges) -> Rows:
 
 
 @compile_entry
-def _locate_rows(tables: NDArray[np.int64], addresses: NDArray[np.int64], lengths: NDArray[np.int64]) -> int:
+def _locate_rows(
+    tables: NDArray[np.int64],
+    row_counts: NDArray[np.int64],
+    indexes: int,
+    addresses: NDArray[np.int64],
+    lengths: NDArray[np.int64],
+) -> int:
     """Return the first row index that is out of bounds, or -1."""
     row = 0
     for table in range(len(tables)):
-        offsets, row_count, data, size, indexes, index_count = tables[table]
-        for position in range(index_count):
-            index = load_u32(indexes + 4 * position)
+        offsets, row_count, data, size = tables[table]
+        for _ in range(row_counts[table]):
+            index = load_u32(indexes + 4 * row)
             if index >= row_count:
                 return index
             start, end = load_i64(offsets + 8 * index), load_i64(offsets + 8 * index + 8)
@@ -53,14 +59,19 @@ def _locate_rows(tables: NDArray[np.int64], addresses: NDArray[np.int64], length
     return -1
 
 
-def locate_rows(selections: Sequence[tuple[Rows, NDArray[np.integer[Any]]]]) -> RowRanges:
-    """Return the given rows of each table, in order."""
-    selections = [(rows, np.ascontiguousarray(indexes, np.uint32)) for rows, indexes in selections]
-    tables = [
-        (offsets.ctypes.data, offsets.nbytes // 8 - 1, data.ctypes.data, data.nbytes, indexes.ctypes.data, len(indexes))
-        for (offsets, data), indexes in selections
-    ]
-    addresses, lengths = np.empty((2, sum(len(indexes) for _, indexes in selections)), np.int64)
-    if (index := _locate_rows(np.array(tables, np.int64).reshape(-1, 6), addresses, lengths)) >= 0:
+def locate_rows(
+    tables: Sequence[RowTables], row_counts: NDArray[np.integer[Any]], indexes: NDArray[np.integer[Any]]
+) -> RowRanges:
+    """Return the rows at `indexes`, of which the next `row_counts[i]` are in table `i`."""
+    descriptors = np.frombuffer(bytearray().join(part.descriptors for part in tables), np.int64).reshape(-1, 4)
+    row_counts, indexes = row_counts.astype(np.int64), np.ascontiguousarray(indexes, np.uint32)
+    if (len(row_counts), row_counts.sum()) != (len(descriptors), len(indexes)):
+        raise InvalidInputError(f"row_counts must have {len(descriptors)} elements whose sum is {len(indexes)}")
+    addresses, lengths = np.empty((2, len(indexes)), np.int64)
+    if (index := _locate_rows(descriptors, row_counts, indexes.ctypes.data, addresses, lengths)) >= 0:
         raise InvalidInputError(f"row index {index} is outside its table")
-    return RowRanges(addresses, lengths, [rows for rows, _ in selections])
+    return RowRanges(addresses, lengths, tables)
+
+
+def select_rows(table: Rows, indexes: NDArray[np.integer[Any]]) -> RowRanges:
+    return locate_rows([describe_tables([table])], np.array([len(indexes)]), indexes)

@@ -7,6 +7,22 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.rows import Rows
+
+
+class RowTables(NamedTuple):
+    """Several `Rows`, as a kernel reads them."""
+
+    descriptors: (
+        bytes  # Four int64 values each: the address of the offsets, the row count, the data's address and size.
+    )
+    owner: object  # Keeps the memory alive.
+
+
+def describe_tables(tables: Sequence[Rows]) -> RowTables:
+    values = [(offsets.ctypes.data, offsets.nbytes // 8 - 1, data.ctypes.data, data.nbytes) for offsets, data in tables]
+    return RowTables(np.array(values, np.int64).tobytes(), tables)
+
 
 class RowRanges(NamedTuple):
     """Row `i` is the `lengths[i]` bytes at `addresses[i]`."""

@@ -6,14 +6,15 @@ narrower, without their minimum and their common trailing zeros.
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from coengage.core.array_file import Arrays
-from coengage.core.rows import Rows
+from coengage.core.rows import Rows, compute_offsets
 from coengage.jit.intrinsics import (
     compile_entry,
     compile_inline,
@@ -87,15 +88,17 @@ def _pack_blocks(sources: NDArray[np.int64], target: int, offsets: NDArray[np.in
                 word = word >> (full_bits & 63) & (1 << bit_count) - 1
                 position += full_bits >> 3
             position += bit_count > 0
-        store_i64(position, 0)
-        position += _WORD_SIZE
         offsets[source + 1] = position - target
+    store_i64(position, 0)
 
 
 @compile_entry
-def _unpack_blocks(targets: NDArray[np.int64]) -> None:
+def _unpack_blocks(targets: NDArray[np.int64], positions: NDArray[np.int64]) -> None:
+    """Each of `positions` is the address of the blocks of as many consecutive `targets`, and advances past them."""
     for target in range(len(targets)):
-        first_address, end_address, size, position = targets[target]
+        first_address, end_address, size = targets[target]
+        stream = target * len(positions) // len(targets)
+        position = positions[stream]
         element = 0
         for start in range(first_address, end_address, _BLOCK_LENGTH * size):
             minimum, width, shift = load_i64(position), load_u8(position + _WIDTH), load_u8(position + _SHIFT)
@@ -107,6 +110,7 @@ def _unpack_blocks(targets: NDArray[np.int64]) -> None:
                 store_i64(address, element)
                 bit += width
             position += bit + 7 >> 3
+        positions[stream] = position
 
 
 def _describe_memory(array: NDArray[Any]) -> tuple[int, int, int]:
@@ -114,14 +118,59 @@ def _describe_memory(array: NDArray[Any]) -> tuple[int, int, int]:
     return address, address + array.nbytes, array.itemsize
 
 
+def _describe_slices(arrays: Sequence[NDArray[Any]], offsets: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Like `_describe_memory`, by slice and array. Column `i` of `offsets` splits the first axis of `arrays[i]`."""
+    addresses, _, sizes = np.array([_describe_memory(array) for array in arrays]).T
+    bounds = addresses + offsets * (sizes * [math.prod(array.shape[1:]) for array in arrays])
+    return np.stack(np.broadcast_arrays(bounds[:-1], bounds[1:], sizes), axis=2)
+
+
+def _describe_lengths(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
+    return _describe_slices([lengths], np.arange(len(lengths) + 1)[:, None])
+
+
+def _pack_sources(sources: NDArray[np.int64]) -> Rows:
+    """Return the blocks of each source. The data ends with padding."""
+    byte_counts = sources[:, 1] - sources[:, 0]
+    max_size = byte_counts.sum() + (byte_counts.sum() // _BLOCK_LENGTH + len(sources)) * _HEADER_SIZE + _WORD_SIZE
+    packed = Rows(np.zeros(len(sources) + 1, np.int64), np.empty(max_size, np.uint8))
+    _pack_blocks(sources, packed.data.ctypes.data, packed.offsets)
+    return packed
+
+
+def _allocate_padded(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    return np.empty(math.prod(shape) + _WORD_SIZE, dtype)[:-_WORD_SIZE].reshape(shape)
+
+
+def pack_slices(arrays: Sequence[NDArray[Any]], offsets: NDArray[np.int64]) -> Rows:
+    """Return a row for each slice, with its lengths and contents. Column `i` of `offsets` splits `arrays[i]`."""
+    arrays, is_used = [np.ascontiguousarray(array) for array in arrays], np.diff(offsets.sum(axis=1)) > 0
+    offsets = offsets[np.append(True, is_used)]
+    lengths = np.ascontiguousarray(np.diff(offsets, axis=0), np.int64)
+    sources = np.concatenate([_describe_lengths(lengths), _describe_slices(arrays, offsets)], axis=1)
+    packed = _pack_sources(sources.reshape(-1, 3))
+    return Rows(packed.offsets[compute_offsets(is_used) * (len(arrays) + 1)], packed.data[: packed.offsets[-1]])
+
+
+def unpack_slices(rows: Rows, templates: Sequence[NDArray[Any]]) -> tuple[list[NDArray[Any]], NDArray[np.int64]]:
+    """Concatenate rows of `pack_slices` into arrays like `templates`. Also return the offsets in the first array."""
+    data, is_used = np.append(rows.data, np.zeros(_WORD_SIZE, np.uint8)), np.diff(rows.offsets) > 0
+    positions = data.ctypes.data + rows.offsets[:-1][is_used]
+    lengths = _allocate_padded((len(positions), len(templates)), np.int64)
+    _unpack_blocks(_describe_lengths(lengths).reshape(-1, 3), positions)
+    offsets = np.zeros((len(positions) + 1, len(templates)), np.int64)
+    np.cumsum(lengths, axis=0, out=offsets[1:])
+    shapes = zip(offsets[-1].tolist(), templates, strict=True)
+    arrays = [_allocate_padded((length, *template.shape[1:]), template.dtype) for length, template in shapes]
+    _unpack_blocks(_describe_slices(arrays, offsets).reshape(-1, 3), positions)
+    return arrays, offsets[compute_offsets(is_used), 0]
+
+
 def pack_arrays(groups: Sequence[Arrays]) -> Rows:
     """Return one row for each of `groups`. Elements have 1, 2, 4 or 8 bytes."""
     arrays = [np.ascontiguousarray(array) for group in groups for array in group.values()]
-    max_size = sum(array.nbytes + (array.size // _BLOCK_LENGTH + 1) * _HEADER_SIZE + _WORD_SIZE for array in arrays)
-    packed = Rows(np.zeros(len(arrays) + 1, np.int64), np.empty(max_size, np.uint8))
-    sources = np.array([_describe_memory(array) for array in arrays], np.int64).reshape(-1, 3)
-    _pack_blocks(sources, packed.data.ctypes.data, packed.offsets)
-    blocks = map(packed.get_row, range(len(arrays)))
+    offsets, data = _pack_sources(np.array([_describe_memory(array) for array in arrays], np.int64).reshape(-1, 3))
+    blocks = (data[start : end + _WORD_SIZE].data for start, end in pairwise(offsets))
     return Rows.from_buffers(
         [
             msgspec.msgpack.encode(
@@ -135,10 +184,11 @@ def pack_arrays(groups: Sequence[Arrays]) -> Rows:
 def unpack_arrays(rows: Rows) -> list[dict[str, NDArray[Any]]]:
     """Return writable copies of the groups that `pack_arrays` received."""
     groups: list[dict[str, NDArray[Any]]] = [{} for _ in range(rows.row_count)]
-    targets = []
+    targets, positions = [], []
     for row, group in enumerate(groups):
         for name, (dtype, shape, blocks) in _DECODER.decode(rows.get_row(row)).items():
-            group[name] = np.empty(math.prod(shape) + _WORD_SIZE, dtype)[:-_WORD_SIZE].reshape(shape)
-            targets.append((*_describe_memory(group[name]), np.frombuffer(blocks, np.uint8).ctypes.data))
-    _unpack_blocks(np.array(targets, np.int64).reshape(-1, 4))
+            group[name] = _allocate_padded(shape, dtype)
+            targets.append(_describe_memory(group[name]))
+            positions.append(np.frombuffer(blocks, np.uint8).ctypes.data)
+    _unpack_blocks(np.array(targets, np.int64).reshape(-1, 3), np.array(positions, np.int64))
     return groups

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
-from coengage.core.row_gather import locate_rows
+from coengage.core.row_gather import select_rows
 from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget
@@ -24,7 +24,7 @@ from coengage.graph.weights import LogSummary, compute_item_statistics, find_new
 
 
 def create_operand(rows: Rows, column_count: int) -> Operand:
-    return Operand(lambda indexes: locate_rows([(rows, indexes)]), column_count)
+    return Operand(lambda indexes: select_rows(rows, indexes), column_count)
 
 
 @dataclass(frozen=True)

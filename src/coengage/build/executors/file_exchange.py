@@ -5,8 +5,10 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field, replace
+from weakref import WeakKeyDictionary
 
-from coengage.build.executor import Result, RowRequest
+from coengage.build.executor import Result, RowFiles
+from coengage.build.executors.file_groups import FileGroups
 from coengage.build.executors.peer_monitor import PeerMonitor
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
@@ -14,6 +16,7 @@ from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
 from coengage.core.tasks import get_path_lock, map_concurrently
 from coengage.transport.files.client import FileClient
+from coengage.transport.files.protocol import RowQuery
 from coengage.transport.files.store import FileStore
 from coengage.transport.hedging import PeerError
 
@@ -36,6 +39,7 @@ class FileExchange:
     address: str | None  # Of the file service that serves `disk`, if any.
     cache_limit: int = 0  # Bytes of row files that this worker may copy, instead of fetching their rows.
     cached_names: set[str] = field(default_factory=set)
+    file_groups: WeakKeyDictionary[RowFiles, FileGroups] = field(default_factory=WeakKeyDictionary)
     peers: PeerMonitor = field(default_factory=PeerMonitor)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
 
@@ -76,16 +80,16 @@ class FileExchange:
             if not (has_waited and path.exists()):
                 await self._read_files([file], lambda files: self.client.download(files[0], path, sync=False))
 
-    async def read_rows(self, requests: Sequence[RowRequest]) -> list[RowRanges]:
-        """Return the given rows of each row file, with one request per peer."""
+    async def read_rows(self, requests: Sequence[tuple[FileReference, RowQuery]]) -> list[RowRanges]:
+        """Like `FileClient.read_rows`, with one request per peer."""
         groups, rows = defaultdict(list), dict[int, RowRanges]()
         for index, (file, _) in enumerate(requests):
             groups[next(filter(self.peers.healthy.__contains__, file.addresses), None)].append(index)
 
         async def read_group(indexes: list[int]) -> None:
-            files, row_indexes = zip(*(requests[index] for index in indexes), strict=True)
+            files, queries = zip(*(requests[index] for index in indexes), strict=True)
             parts = await self._read_files(
-                files, lambda files: self.client.read_rows(list(zip(files, row_indexes, strict=True)))
+                files, lambda files: self.client.read_rows(list(zip(files, queries, strict=True)))
             )
             rows.update(zip(indexes, parts, strict=True))
 

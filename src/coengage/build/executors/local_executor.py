@@ -1,26 +1,30 @@
 """Runs build stages on threads of this process."""
 
+import functools
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 from threadpoolctl import threadpool_limits
 
-from coengage.build.executor import Inputs, Result, RowRequest, Store, encode_output
+from coengage.build.executor import Inputs, Result, RowFiles, Store, encode_output
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.files import FileReference, write_atomically
 from coengage.core.row_gather import locate_rows
-from coengage.core.row_ranges import RowRanges
+from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Rows
+from coengage.graph.sorting import Integers
+
+_MAPPED_FILE_LIMIT = 32_768  # Half of Linux's default limit on a process's mappings.
 
 
-@dataclass(frozen=True)
 class LocalStore:
-    directory: Path
-    build_id: str
-    _row_files: dict[str, Rows] = field(default_factory=dict)
+    def __init__(self, directory: Path, build_id: str) -> None:
+        self.directory, self.build_id = directory, build_id
+        self._map_rows = functools.lru_cache(_MAPPED_FILE_LIMIT)(lambda name: Rows(**map_arrays(directory / name)))
+        self._tables: WeakKeyDictionary[RowFiles, RowTables] = WeakKeyDictionary()
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
         file, chunks = encode_output(self.build_id, name, arrays)
@@ -30,15 +34,15 @@ class LocalStore:
     def read_arrays(self, file: FileReference) -> Arrays:
         return map_arrays(self.directory / file.name)
 
-    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
-        for file, _ in requests:
-            if file.name not in self._row_files:
-                self._row_files[file.name] = Rows(**self.read_arrays(file))
-        return locate_rows([(self._row_files[file.name], indexes) for file, indexes in requests])
+    def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
+        if (tables := self._tables.get(table)) is None:
+            tables = self._tables[table] = describe_tables([self._map_rows(file.name) for file in table.files])
+        return locate_rows([tables], row_counts, rows)
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
+        self._tables.clear()
+        self._map_rows.cache_clear()
         for file in files:
-            self._row_files.pop(file.name, None)
             (self.directory / file.name).unlink(missing_ok=True)
 
 

@@ -4,18 +4,19 @@ import asyncio
 from collections.abc import Coroutine, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field, replace
+from itertools import compress
 from typing import Any
 
 import xxhash
 
-from coengage.build.executor import Result, RowRequest, encode_output
+from coengage.build.executor import Result, RowFiles, encode_output
 from coengage.build.executors.file_exchange import FileExchange
+from coengage.build.executors.file_groups import FileGroups, GroupRequest
 from coengage.core.array_file import Arrays
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference
-from coengage.core.row_gather import locate_rows
 from coengage.core.row_ranges import RowRanges, concatenate_ranges
-from coengage.core.rows import Rows
+from coengage.graph.sorting import Integers
 
 COPY_COUNT = 2
 _MAX_CACHE_DISK_SHARE = 0.5  # Of the free space. The stage that reads the cached files needs the rest.
@@ -67,23 +68,38 @@ class RemoteStore:
             self.network_bytes += sum(file.size for file in remote_files if not self._is_local(file))
             self._run(self.exchange.cache_files(remote_files))
 
-    def read_rows(self, requests: Sequence[RowRequest]) -> RowRanges:
-        is_local = [self._is_local(file) for file, _ in requests]
-        local_requests = [request for request, local in zip(requests, is_local, strict=True) if local]
-        remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
+    def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
+        if (groups := self.exchange.file_groups.get(table)) is None:
+            groups = self.exchange.file_groups[table] = FileGroups(table.files)
+        requests, positions = groups.split_request(row_counts, rows)
+        address, cached_names = self.exchange.address, self.exchange.cached_names
+        is_local = [address in request.file.addresses or request.names <= cached_names for request in requests]
+        local_requests = list(compress(requests, is_local))
+        remote_requests = [
+            (file, query) for (file, _, query), local in zip(requests, is_local, strict=True) if not local
+        ]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.read_rows(remote_requests), self.exchange.loop)
-        local_rows = locate_rows([(Rows(**self.read_arrays(file)), indexes) for file, indexes in local_requests])
-        local_parts = iter(local_rows.split([len(indexes) for _, indexes in local_requests]))
+        local_rows = self._read_local_rows(table.files, local_requests)
+        local_parts = iter(local_rows.split([len(request.query.rows) for request in local_requests]))
         remote_parts = iter(self._wait_for_result(fetch))
-        rows = concatenate_ranges([next(local_parts if local else remote_parts) for local in is_local])
-        self.network_bytes += int((rows.lengths + _ROW_OVERHEAD).sum() - (local_rows.lengths + _ROW_OVERHEAD).sum())
-        return rows
+        ranges = concatenate_ranges([next(local_parts if local else remote_parts) for local in is_local])
+        self.network_bytes += int((ranges.lengths + _ROW_OVERHEAD).sum() - (local_rows.lengths + _ROW_OVERHEAD).sum())
+        return ranges.select(positions)
 
     def delete_files(self, files: Sequence[FileReference]) -> None:
         for file in files:
             self.files.pop(file.name, None)
         deletion = self.exchange.delete_files([file.name for file in files])
         asyncio.run_coroutine_threadsafe(deletion, self.exchange.loop)  # No stage waits for it.
+
+    def _read_local_rows(self, files: Sequence[FileReference], requests: Sequence[GroupRequest]) -> RowRanges:
+        queries = [request.query for request in requests]
+        try:
+            return self.exchange.disk.locate_rows(queries)
+        except (FileNotFoundError, CorruptFileError):
+            for file in filter(self._is_local, files):
+                self.read_arrays(file)  # Replaces a bad copy.
+        return self.exchange.disk.locate_rows(queries)
 
     def _is_local(self, file: FileReference) -> bool:
         return self.exchange.address in file.addresses or file.name in self.exchange.cached_names

@@ -9,9 +9,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.build.plan import find_overlapping_parts, get_partition_count, get_partitions
-from coengage.build.tables import read_messages, write_columns, write_messages
+from coengage.build.tables import fetch_common_rows, read_messages, write_columns, write_messages
 from coengage.config.build import BuildConfig
 from coengage.core.aggregates import MAX_LEVEL, RetentionRule
 from coengage.core.files import FileReference
@@ -165,7 +165,7 @@ def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
 
 
 def _read_split_rows(store: Store, files: Sequence[FileReference], row: int) -> list[pa.Table]:
-    streams = copy_rows(store.read_rows([(file, np.array([row])) for file in files]))
+    streams = copy_rows(fetch_common_rows(store, RowFiles(files), [row]))
     options = pa.ipc.IpcReadOptions(use_threads=False)
     return [pa.ipc.open_stream(streams.get_row(index), options=options).read_all() for index in range(len(files))]
 

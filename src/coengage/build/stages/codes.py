@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.build.stages.edges import read_histories
 from coengage.build.stages.indexes import Nodes
 from coengage.build.stages.lists import ListInputs, ShardFile, split_shards
@@ -19,6 +19,7 @@ from coengage.build.stages.models import (
     read_quantizer,
 )
 from coengage.build.tables import (
+    fetch_common_rows,
     read_columns,
     read_lists,
     select_columns,
@@ -82,7 +83,9 @@ class EncodeResult(NamedTuple):
 
 def get_cluster_boundaries(terms: Sequence[TermFile]) -> NDArray[np.int64]:
     """Return the first cluster of each task that ranks clusters' items, then the cluster count."""
-    return np.unique(np.sum([part.boundaries for part in terms], axis=0) // len(terms))
+    means = np.mean([part.boundaries for part in terms], axis=0)
+    boundaries = np.interp(np.linspace(0, 1, len(terms) + 1), np.linspace(0, 1, len(means)), means)
+    return np.unique(boundaries.astype(np.int64))
 
 
 def compute_cluster_terms(
@@ -109,7 +112,7 @@ def _write_cluster_terms(store: Store, inputs: EncodeInputs, codes: NDArray[np.u
     clusters = np.arange(inputs.models.cluster_count + 1)
     lists = NeighborLists(np.searchsorted(terms.clusters, clusters), terms.items, terms.weights)
     costs = lists.offsets + clusters
-    boundaries = np.searchsorted(costs, np.linspace(0, costs[-1], plan.partition_count + 1))
+    boundaries = np.searchsorted(costs, np.linspace(0, costs[-1], min(plan.partition_count, SLOT_COUNT) + 1))
     return TermFile(write_lists(store, "cluster-terms", partition, lists), boundaries)
 
 
@@ -171,7 +174,7 @@ def encode_slots(store: Store, inputs: EncodeInputs, task: int) -> EncodeResult:
 
 
 class ClusterInputs(NamedTuple):
-    terms: Sequence[FileReference]
+    terms: RowFiles
     boundaries: NDArray[np.int64]
     list_length: int
     item_count: int
@@ -180,8 +183,10 @@ class ClusterInputs(NamedTuple):
 def write_cluster_lists(store: Store, inputs: ClusterInputs, task: int) -> FileReference:
     clusters = range(*inputs.boundaries[task : task + 2])
     rows = np.array(clusters, np.uint32)
-    lists = unpack_lists(copy_rows(store.read_rows([(file, rows) for file in inputs.terms])))
-    terms = ClusterTerms(repeat_rows(np.tile(rows, len(inputs.terms)), lists.offsets), lists.indexes, lists.weights)
+    lists = unpack_lists(copy_rows(fetch_common_rows(store, inputs.terms, clusters)))
+    terms = ClusterTerms(
+        repeat_rows(np.tile(rows, len(inputs.terms.files)), lists.offsets), lists.indexes, lists.weights
+    )
     top_items = rank_cluster_items(terms, clusters, inputs.list_length)
     return store.write_arrays(
         f"cluster-lists/{task}", encode_cluster_lists(clusters.start, top_items, inputs.item_count)

@@ -1,13 +1,14 @@
 """The stages that sample U-I edges, join them into I-I and U-U edges, and run PageRank."""
 
 from collections.abc import Sequence
-from functools import partial
+from dataclasses import dataclass
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.build.plan import Plan
 from coengage.build.stages.indexes import AggregateResult, IndexResult, Nodes
 from coengage.build.tables import (
@@ -16,11 +17,12 @@ from coengage.build.tables import (
     read_columns,
     read_lists,
     read_messages,
+    read_shuffle,
     select_columns,
-    split_columns,
     write_columns,
     write_lists,
     write_messages,
+    write_shuffle,
 )
 from coengage.core.files import FileReference
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
@@ -37,10 +39,17 @@ def get_table_name(source_type: NodeType, target_type: NodeType, kind: str) -> s
     return f"{source_type.name}-{target_type.name}-{kind}".lower()
 
 
-def _open_operand(
-    store: Store, plan: Plan, files: Sequence[FileReference], row_counts: Sequence[int], column_type: NodeType
-) -> Operand:
-    fetch = partial(fetch_rows, store, files, compute_offsets(row_counts))
+class _PartitionedTable(NamedTuple):
+    files: RowFiles
+    boundaries: NDArray[np.int64]  # Each file's first row, then the row count.
+
+
+def _describe_table(files: Sequence[FileReference], row_counts: ArrayLike) -> _PartitionedTable:
+    return _PartitionedTable(RowFiles(files), compute_offsets(row_counts))
+
+
+def _open_operand(store: Store, plan: Plan, table: _PartitionedTable, column_type: NodeType) -> Operand:
+    fetch = partial(fetch_rows, store, *table)
     return Operand(fetch, plan.get_node_count(column_type), plan.block_size)
 
 
@@ -48,10 +57,19 @@ def _read_degrees(store: Store, nodes: FileReference) -> NDArray[np.uint32]:
     return store.read_arrays(nodes)["degrees"]
 
 
-class SampleInputs(NamedTuple):
+@dataclass(frozen=True)
+class SampleInputs:
     plan: Plan
     aggregates: Sequence[AggregateResult]
     indexes: Sequence[IndexResult]
+
+    @cached_property
+    def features(self) -> RowFiles:
+        return RowFiles([result.features for result in self.indexes])
+
+    @cached_property
+    def first_windows(self) -> NDArray[np.int64]:
+        return compute_offsets([result.window_count for result in self.indexes])[:-1]
 
 
 class _ItemIndexes(NamedTuple):
@@ -80,12 +98,11 @@ class SampleResult(NamedTuple):
 
 
 def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> ItemFeatures:
-    replies = read_messages(store, [result.features for result in inputs.indexes], partition, ItemFeatures)
-    first_windows = compute_offsets([result.window_count for result in inputs.indexes])
-    features, lengths = concatenate_columns(replies), [len(reply.indexes) for reply in replies]
+    features, offsets = read_shuffle(store, inputs.features, partition, ItemFeatures)
+    lengths = np.diff(offsets)
     return features._replace(
         indexes=features.indexes + np.repeat(inputs.plan.boundaries[NodeType.ITEM][:-1].astype(np.uint32), lengths),
-        first_windows=features.first_windows + np.repeat(first_windows[:-1], lengths),
+        first_windows=features.first_windows + np.repeat(inputs.first_windows, lengths),
     )
 
 
@@ -107,11 +124,11 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
     )
     engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
     engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
-    messages = split_columns(engagements, np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM]))
+    offsets = np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM])
     return SampleResult(
         HistoryFiles(history_file, write_messages(store, "item-indexes", partition, [_ItemIndexes(features.indexes)])),
         write_columns(store, "segments", partition, sample.segments),
-        write_messages(store, "engagements", partition, messages),
+        write_shuffle(store, "engagements", partition, engagements, offsets),
         write_messages(store, "window-references", partition, [sample.window_references]),
         write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
         sample.segments.row_count,
@@ -161,10 +178,20 @@ def _write_graph(
     return GraphFiles(node_file, edge_files, transitions, degree_file, id_file, sample_file)
 
 
-class ItemJoinInputs(NamedTuple):
+@dataclass(frozen=True)
+class ItemJoinInputs:
     plan: Plan
     nodes: Sequence[FileReference]
     samples: Sequence[SampleResult]
+
+    @cached_property
+    def engagements(self) -> RowFiles:
+        return RowFiles([sample.engagements for sample in self.samples])
+
+    @cached_property
+    def segments(self) -> _PartitionedTable:
+        row_counts = [sample.segment_count for sample in self.samples]
+        return _describe_table([sample.segments for sample in self.samples], row_counts)
 
 
 class ItemJoinResult(NamedTuple):
@@ -173,26 +200,23 @@ class ItemJoinResult(NamedTuple):
     window_count: int
 
 
-def _read_engagements(store: Store, samples: Sequence[SampleResult], partition: int) -> Engagements:
-    messages = read_messages(store, [sample.engagements for sample in samples], partition, Engagements)
-    first_segments = compute_offsets([sample.segment_count for sample in samples])
-    engagements = concatenate_columns(messages)
-    shifts = np.repeat(first_segments[:-1], [len(message.items) for message in messages])
+def _read_engagements(store: Store, inputs: ItemJoinInputs, partition: int) -> Engagements:
+    engagements, offsets = read_shuffle(store, inputs.engagements, partition, Engagements)
+    shifts = np.repeat(inputs.segments.boundaries[:-1], np.diff(offsets))
     return engagements._replace(segments=engagements.segments + shifts)
 
 
 def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoinResult:
-    plan, node_files, samples = inputs
+    plan, node_files = inputs.plan, inputs.nodes
     items, degrees = plan.get_indexes(NodeType.ITEM, partition), _read_degrees(store, node_files[partition])
     windows, references, user_edges = group_engagements(
-        _read_engagements(store, samples, partition),
+        _read_engagements(store, inputs, partition),
         plan.get_first_index(NodeType.ITEM, partition),
         degrees,
         plan.sampling,
         plan.lists.cross_type_edges,
     )
-    files, row_counts = [sample.segments for sample in samples], [sample.segment_count for sample in samples]
-    segments = _open_operand(store, plan, files, row_counts, NodeType.ITEM)
+    segments = _open_operand(store, plan, inputs.segments, NodeType.ITEM)
     item_edges = compute_item_edges(items, degrees, references, segments, plan.ranking, plan.lists)
     nodes = SourceNodes(NodeType.ITEM, items, degrees, (user_edges, item_edges))
     edge_files = [_write_edges(store, nodes, target_type, partition) for target_type in NodeType]
@@ -200,17 +224,22 @@ def join_items(store: Store, inputs: ItemJoinInputs, partition: int) -> ItemJoin
     return ItemJoinResult(graph, write_columns(store, "windows", partition, windows), windows.row_count)
 
 
-class UserJoinInputs(NamedTuple):
+@dataclass(frozen=True)
+class UserJoinInputs:
     plan: Plan
     nodes: Sequence[FileReference]
     samples: Sequence[SampleResult]
     item_joins: Sequence[ItemJoinResult]
 
+    @cached_property
+    def windows(self) -> _PartitionedTable:
+        row_counts = [join.window_count for join in self.item_joins]
+        return _describe_table([join.windows for join in self.item_joins], row_counts)
+
 
 def join_users(store: Store, inputs: UserJoinInputs, partition: int) -> GraphFiles:
     plan, node_file, sample = inputs.plan, inputs.nodes[partition], inputs.samples[partition]
-    files, row_counts = [join.windows for join in inputs.item_joins], [join.window_count for join in inputs.item_joins]
-    windows = _open_operand(store, plan, files, row_counts, NodeType.USER)
+    windows = _open_operand(store, plan, inputs.windows, NodeType.USER)
     users = plan.get_indexes(NodeType.USER, partition)
     [references] = read_messages(store, [sample.window_references], 0, References)
     edges = compute_user_edges(users, references, windows, plan.lists), read_lists(store, sample.item_edges)
@@ -219,9 +248,19 @@ def join_users(store: Store, inputs: UserJoinInputs, partition: int) -> GraphFil
     return _write_graph(store, plan, nodes, partition, node_file, edge_files)
 
 
-class PageRankInputs(NamedTuple):
+@dataclass(frozen=True)
+class PageRankInputs:
     plan: Plan
     graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
+
+    @cached_property
+    def transitions(self) -> list[_PartitionedTable]:
+        """By the targets' NodeType. The rows of the users precede those of the items."""
+        graphs, row_counts = (
+            [graph for graphs in self.graphs for graph in graphs],
+            np.diff(self.plan.boundaries).ravel(),
+        )
+        return [_describe_table([graph.transitions[target] for graph in graphs], row_counts) for target in NodeType]
 
 
 class PageRankResult(NamedTuple):
@@ -229,8 +268,8 @@ class PageRankResult(NamedTuple):
 
 
 def compute_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, target_type: NodeType) -> NeighborLists:
-    plan, files = inputs.plan, [graph.transitions[target_type] for graphs in inputs.graphs for graph in graphs]
-    operand = _open_operand(store, plan, files, np.diff(plan.boundaries).ravel().tolist(), target_type)
+    plan = inputs.plan
+    operand = _open_operand(store, plan, inputs.transitions[target_type], target_type)
     user_count = plan.get_node_count(NodeType.USER)
     return compute_pagerank(nodes, target_type, operand, user_count, plan.ranking.restart_probability, plan.lists)
 

@@ -1,30 +1,30 @@
 """The stages that fold the stored events into histories, and give every user and item its index."""
 
 from collections.abc import Mapping, Sequence
-from itertools import pairwise
+from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.build.plan import find_partition_offsets
 from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tables import (
-    concatenate_columns,
-    read_messages,
+    read_shuffle,
     select_columns,
-    slice_ids,
-    split_columns,
     write_columns,
     write_messages,
+    write_shuffle,
 )
 from coengage.config.events import get_weight_unit
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.manifest import RetainedEvents
 from coengage.core.rows import Rows, compute_offsets
+from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import fold_pairs
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.event_sets import EventSet, encode_ids, remove_future_copies
@@ -46,9 +46,9 @@ from coengage.graph.weights import (
 )
 from coengage.index.formats import POPULAR_LENGTH
 
-_TRENDING_ITEM_COUNT = 1 << 20
+TRENDING_ITEM_COUNT = 1 << 20
 _TRENDING_HALF_LIFE_INDEX = 2  # Of the count that selects them.
-_MIN_PARTITION_ITEMS = 8192
+_MIN_SLOT_ITEMS = 8192  # For each partition, or each slot if there are more partitions.
 
 
 class Nodes(NamedTuple):
@@ -73,7 +73,8 @@ class TrendingItems(NamedTuple):
 class _ItemReport(NamedTuple):
     """What the users of one partition contribute to the items of another."""
 
-    ids: Rows
+    id_lengths: NDArray[np.int64]
+    id_bytes: NDArray[np.uint8]
     statistics: ItemStatistics  # Decayed to the sender's `newest_time`.
     trends: TrendCounts  # Decayed to the sender's `last_time`.
 
@@ -133,18 +134,12 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking)
     last_time = int(histories.timestamps.max(initial=0))
     trends = count_trends(histories, last_time, get_weight_unit(inputs.event_weights))
-    reports = [
-        _ItemReport(
-            slice_ids(items.ids, start, end),
-            select_columns(statistics, slice(start, end)),
-            select_columns(trends, slice(start, end)),
-        )
-        for start, end in pairwise(find_partition_offsets(items.hashes, inputs.partition_count))
-    ]
+    report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
+    offsets = find_partition_offsets(items.hashes, inputs.partition_count)
     return AggregateResult(
         write_columns(store, "user-nodes", partition, Nodes(users.ids, np.diff(histories.offsets).astype(np.uint32))),
         write_messages(store, "histories", partition, [histories]),
-        write_messages(store, "item-reports", partition, reports),
+        write_shuffle(store, "item-reports", partition, report, offsets, id_bytes=items.ids.offsets[offsets]),
         len(users.hashes),
         int(np.sum(np.diff(histories.offsets) == 1)),
         len(histories.items),
@@ -157,11 +152,28 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     )
 
 
-class IndexInputs(NamedTuple):
+@dataclass(frozen=True)
+class IndexInputs:
     aggregates: Sequence[AggregateResult]
     ranking: RankingConfig
     sampling: SamplingBudget
     cut_time_ms: int
+
+    @cached_property
+    def reports(self) -> RowFiles:
+        return RowFiles([result.reports for result in self.aggregates])
+
+    @cached_property
+    def pair_count(self) -> int:
+        return sum(result.pair_count for result in self.aggregates)
+
+    @cached_property
+    def newest_times(self) -> NDArray[np.int64]:
+        return np.array([result.newest_time for result in self.aggregates])
+
+    @cached_property
+    def last_times(self) -> NDArray[np.int64]:
+        return np.array([result.last_time for result in self.aggregates])
 
 
 class IndexResult(NamedTuple):
@@ -176,41 +188,47 @@ class IndexResult(NamedTuple):
 
 def _select_top_items(scores: NDArray[np.float32], total_count: int, partition_count: int) -> NDArray[np.uint32]:
     """Return a partition's candidates for the `total_count` highest positive scores of all partitions."""
-    count = max(9 * total_count // (8 * partition_count), _MIN_PARTITION_ITEMS)
+    count = max(9 * total_count // (8 * partition_count), _MIN_SLOT_ITEMS // -(-partition_count // SLOT_COUNT))
     return np.argsort(-scores, kind="stable")[: min(count, np.count_nonzero(scores))].astype(np.uint32)
 
 
 def _select_trending_items(
-    inputs: IndexInputs, reports: Sequence[_ItemReport], indexes: NDArray[np.uint32], degrees: NDArray[np.uint32]
+    inputs: IndexInputs,
+    terms: TrendCounts,
+    report_offsets: NDArray[np.int64],
+    indexes: NDArray[np.uint32],
+    degrees: NDArray[np.uint32],
 ) -> TrendingItems:
-    times = np.array([result.last_time for result in inputs.aggregates])
-    terms = concatenate_columns([report.trends for report in reports])
-    terms.counts[:] *= compute_trend_decay(times.max() - times).repeat([report.ids.row_count for report in reports], 0)
+    times = inputs.last_times
+    terms.counts[:] *= compute_trend_decay(times.max() - times).repeat(np.diff(report_offsets), 0)
     first_times, counts = sum_trend_counts(indexes, terms)
-    items = _select_top_items(counts[:, _TRENDING_HALF_LIFE_INDEX], _TRENDING_ITEM_COUNT, len(reports))
+    items = _select_top_items(counts[:, _TRENDING_HALF_LIFE_INDEX], TRENDING_ITEM_COUNT, len(times))
     log_counts = np.log2(np.maximum(counts[items], np.finfo(np.float32).tiny))
     elapsed_half_lives = np.divide(inputs.cut_time_ms - times.max(), TREND_HALF_LIVES_MS)
     return TrendingItems(items, degrees[items], first_times[items], log_counts - elapsed_half_lives)
 
 
 def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResult:
-    reports = read_messages(store, [result.reports for result in inputs.aggregates], partition, _ItemReport)
-    report_offsets = compute_offsets([report.ids.row_count for report in reports])
-    items, indexes = encode_ids(pa.chunked_array([report.ids.to_arrow() for report in reports]))
+    reports, report_offsets = read_shuffle(store, inputs.reports, partition, _ItemReport)
+    items, indexes = encode_ids(
+        pa.chunked_array([Rows(compute_offsets(reports.id_lengths), reports.id_bytes).to_arrow()])
+    )
 
-    report_times = np.array([result.newest_time for result in inputs.aggregates])
+    report_times = inputs.newest_times
     decay = repeat_rows(compute_decay(report_times, report_times.max(), inputs.ranking), report_offsets)
-    statistics = sum_item_statistics(indexes, concatenate_columns([report.statistics for report in reports]), decay)
-    degrees, pair_count = statistics.degrees, sum(result.pair_count for result in inputs.aggregates)
+    statistics = sum_item_statistics(indexes, reports.statistics, decay)
+    degrees, pair_count = statistics.degrees, inputs.pair_count
     features, window_count = create_item_features(statistics, pair_count, inputs.ranking, inputs.sampling)
     replies = select_columns(features, indexes.astype(np.int64))
-    popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(reports))
+    popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(inputs.aggregates))
     return IndexResult(
         write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
-        write_messages(store, "item-features", partition, split_columns(replies, report_offsets)),
+        write_shuffle(store, "item-features", partition, replies, report_offsets),
         write_columns(store, "item-statistics", partition, statistics),
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),
-        write_columns(store, "trends", partition, _select_trending_items(inputs, reports, indexes, degrees)),
+        write_columns(
+            store, "trends", partition, _select_trending_items(inputs, reports.trends, report_offsets, indexes, degrees)
+        ),
         len(degrees),
         window_count,
     )

@@ -9,7 +9,7 @@ import numpy as np
 import structlog
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.build.plan import Plan
 from coengage.build.stages.edges import GraphFiles, PageRankInputs, PageRankResult, compute_neighbors
 from coengage.build.tables import (
@@ -20,11 +20,12 @@ from coengage.build.tables import (
     read_messages,
     read_pieces,
     read_shared_files,
+    read_shuffle,
     select_columns,
-    split_columns,
     write_columns,
     write_messages,
     write_pieces,
+    write_shuffle,
 )
 from coengage.config.build import BuildConfig
 from coengage.core.files import FileReference, compute_checksum
@@ -83,7 +84,7 @@ def add_node_ids(store: Store, inputs: RecordInputs, features: NodeFeatures) -> 
     files = [graph.ids for graphs in inputs.graphs for graph in graphs]
     user_boundaries, item_boundaries = inputs.plan.boundaries
     key_boundaries = np.append(user_boundaries[:-1], NodeType.ITEM << 32 | item_boundaries)
-    return attach_ids(features, lambda keys: copy_rows(fetch_rows(store, files, key_boundaries, keys)))
+    return attach_ids(features, lambda keys: copy_rows(fetch_rows(store, RowFiles(files), key_boundaries, keys)))
 
 
 def create_encoder_features(
@@ -103,7 +104,7 @@ def _fetch_features(
     store: Store, inputs: RecordInputs, node_type: NodeType, indexes: NDArray[np.uint32]
 ) -> NodeFeatures:
     def fetch_table(files: Sequence[FileReference]) -> Rows:
-        return copy_rows(fetch_rows(store, files, inputs.plan.boundaries[node_type], indexes))
+        return copy_rows(fetch_rows(store, RowFiles(files), inputs.plan.boundaries[node_type], indexes))
 
     plan, graphs, ranks = inputs
     degrees = fetch_table([graph.degrees for graph in graphs[node_type]]).data.view(np.uint32)
@@ -214,8 +215,7 @@ def write_residuals(store: Store, inputs: ResidualInputs, task: int) -> FileRefe
     first_level = read_columns(store, trained.first_level, Codebook).centroids
     parents = find_parents(first_level, vectors, 1).ravel()
     residuals = select_columns(_Residuals(parents, vectors - first_level[parents]), sort_lexically(parents))
-    messages = split_columns(residuals, np.searchsorted(residuals.parents, parent_boundaries))
-    return write_messages(store, "residuals", task, messages)
+    return write_shuffle(store, "residuals", task, residuals, np.searchsorted(residuals.parents, parent_boundaries))
 
 
 class CodebookInputs(NamedTuple):
@@ -227,7 +227,7 @@ class CodebookInputs(NamedTuple):
 
 
 def train_codebooks(store: Store, inputs: CodebookInputs, task: int) -> FileReference:
-    parents, vectors = concatenate_columns(read_messages(store, inputs.residuals, task, _Residuals))
+    (parents, vectors), _ = read_shuffle(store, RowFiles(inputs.residuals), task, _Residuals)
     start, end = inputs.parent_boundaries[task : task + 2].tolist()
     previous = Codebook(**store.read_arrays(inputs.previous_second_level)).centroids[start:end]
     centroids = train_second_level(vectors, parents - start, end - start, inputs.branch_count, inputs.seed, previous)

@@ -1,5 +1,6 @@
 """Decides which item files every server holds, and copies the most read lists if not all of them fit."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -33,35 +34,52 @@ class Replication(NamedTuple):
     list_share: float  # Of the bytes of all item lists.
 
 
-def _count_clusters(inputs: ListInputs) -> int:
-    return int(np.prod(get_level_sizes(inputs.plan.get_node_count(NodeType.USER))))
+class GraphSizes(NamedTuple):
+    shard_count: int
+    user_count: int
+    item_count: int
+    cluster_list_length: int
+    user_list_bytes: int
+    item_id_bytes: int
+    item_list_bytes: int
+
+    @property
+    def cluster_count(self) -> int:
+        return math.prod(get_level_sizes(self.user_count))
 
 
-def _sum_item_sizes(lists: Sequence[ListResult]) -> tuple[int, int]:
-    """Return the bytes of all item IDs, and of all item lists."""
-    return sum(part.item_id_size for part in lists), sum(file.file.size for part in lists for file in part.items)
-
-
-def derive_budget(inputs: ListInputs, lists: Sequence[ListResult], version_memory: int) -> int:
-    """Return what is left of `version_memory` after a shard's own files and the estimated live state."""
-    user_size = sum(file.file.size for part in lists for file in part.users) // inputs.shard_count
-    live_item_size = min(_LIVE_BYTES_PER_ITEM * inputs.plan.get_node_count(NodeType.ITEM), _MAX_LIVE_ITEM_BYTES)
-    live_size = (
-        _LIVE_BYTES_PER_CLUSTER * _count_clusters(inputs) + live_item_size + _LIVE_BYTES_PER_USER_BYTE * user_size
+def sum_graph_sizes(inputs: ListInputs, lists: Sequence[ListResult]) -> GraphSizes:
+    return GraphSizes(
+        inputs.shard_count,
+        inputs.plan.get_node_count(NodeType.USER),
+        inputs.plan.get_node_count(NodeType.ITEM),
+        inputs.plan.lists.cluster_items,
+        sum(file.file.size for part in lists for file in part.users),
+        sum(part.item_id_size for part in lists),
+        sum(file.file.size for part in lists for file in part.items),
     )
-    budget, item_size = version_memory - user_size - live_size, sum(_sum_item_sizes(lists))
-    return max(budget if item_size <= budget else budget - item_size // inputs.shard_count, _MIN_BUDGET)
 
 
-def plan_replication(inputs: ListInputs, lists: Sequence[ListResult], common_size: int, budget: float) -> Replication:
+def derive_budget(sizes: GraphSizes, version_memory: int) -> int:
+    """Return what is left of `version_memory` after a shard's own files and the estimated live state."""
+    user_size, item_size = sizes.user_list_bytes // sizes.shard_count, sizes.item_id_bytes + sizes.item_list_bytes
+    live_size = (
+        _LIVE_BYTES_PER_CLUSTER * sizes.cluster_count
+        + min(_LIVE_BYTES_PER_ITEM * sizes.item_count, _MAX_LIVE_ITEM_BYTES)
+        + _LIVE_BYTES_PER_USER_BYTE * user_size
+    )
+    budget = version_memory - user_size - live_size
+    return max(budget if item_size <= budget else budget - item_size // sizes.shard_count, _MIN_BUDGET)
+
+
+def plan_replication(sizes: GraphSizes, common_size: int, budget: float) -> Replication:
     """Fill `budget` bytes. The common file and the cluster lists are replicated even beyond it."""
-    plan, item_count = inputs.plan, inputs.plan.get_node_count(NodeType.ITEM)
-    cluster_count = _count_clusters(inputs)
-    budget -= common_size + cluster_count * (8 + get_list_size(plan.lists.cluster_items, choose_index_bits(item_count)))
-    id_size, list_size = _sum_item_sizes(lists)
-    if inputs.shard_count == 1 or id_size + list_size <= max(budget, 0):
+    cluster_list_size = 8 + get_list_size(sizes.cluster_list_length, choose_index_bits(sizes.item_count))
+    budget -= common_size + sizes.cluster_count * cluster_list_size
+    id_size, list_size = sizes.item_id_bytes, sizes.item_list_bytes
+    if sizes.shard_count == 1 or id_size + list_size <= max(budget, 0):
         return Replication(True, 1.0)
-    budget -= item_count // 4  # The ranks of the hot lists.
+    budget -= sizes.item_count // 4  # The ranks of the hot lists.
     has_item_ids = id_size + min(_HOT_BYTE_SHARE * list_size, _MAX_HOT_BYTES) <= budget
     return Replication(has_item_ids, max(budget - id_size * has_item_ids, 0) / list_size)
 

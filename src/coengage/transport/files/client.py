@@ -14,14 +14,13 @@ from typing import Any, Self, TypeAlias, TypeVar
 import aiohttp
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from coengage.config import Config
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
-from coengage.transport.files.protocol import BLOCK_SIZE, decode_rows, iterate_chunks, receive_file
+from coengage.transport.files.protocol import BLOCK_SIZE, RowQuery, decode_rows, iterate_chunks, receive_file
 from coengage.transport.hedging import PeerError, Progress, run_hedged
 from coengage.transport.peer_session import create_peer_session
 
@@ -192,13 +191,13 @@ class FileClient:
 
         return await self._fetch_all([file for file, _, _ in requests], fetch, _BULK_HEDGE_DELAY if is_bulk else None)
 
-    async def read_rows(self, requests: Sequence[tuple[FileReference, NDArray[np.integer[Any]]]]) -> list[RowRanges]:
-        """Return the given rows of each row file."""
-        queries = [(file.name, file.checksum, np.ascontiguousarray(rows, np.uint32).data) for file, rows in requests]
+    async def read_rows(self, requests: Sequence[tuple[FileReference, RowQuery]]) -> list[RowRanges]:
+        """Return the rows of each query. It is paired with one of its files, which all have the same addresses."""
+        queries = [query for _, query in requests]
 
         async def fetch(address: str, indexes: list[int], progress: Progress) -> list[RowRanges]:
             body = await self._read_body("POST", address, "rows", progress, [queries[index] for index in indexes])
-            return decode_rows(body, [len(requests[index][1]) for index in indexes])
+            return decode_rows(body, [len(queries[index].rows) for index in indexes])
 
         return await self._fetch_all([file for file, _ in requests], fetch)
 

@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import AsyncIterator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import aiohttp
+import msgspec
 import numpy as np
 import xxhash
 
@@ -15,14 +16,25 @@ from coengage.core.files import FileReference, write_atomically
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import compute_offsets
 
-# Requests are MessagePack lists of these.
-RangeQuery: TypeAlias = tuple[str, int, int]  # name, start, end
-RowQuery: TypeAlias = tuple[str, str, memoryview]  # name, checksum, uint32 row indexes
-
 BLOCK_SIZE = 2 << 20
 _BLOCK_TIMEOUT = 60.0
 # A thread waits for the sender between the blocks of a large file, so transfers don't use the default executor.
 _TRANSFER_EXECUTOR = ThreadPoolExecutor(256, "file-transfer")
+
+# Requests are MessagePack lists of RangeQuery or RowQuery.
+RangeQuery: TypeAlias = tuple[str, int, int]  # name, start, end
+
+
+class RowQuery(NamedTuple):
+    """Rows of several files. Both arrays are uint32."""
+
+    listing: bytes  # From `encode_listing`.
+    row_counts: memoryview  # By file.
+    rows: memoryview
+
+
+def encode_listing(files: Sequence[FileReference]) -> bytes:
+    return msgspec.msgpack.encode([(file.name, file.checksum) for file in files])
 
 
 def decode_rows(body: memoryview, row_counts: Sequence[int]) -> list[RowRanges]:

@@ -180,11 +180,9 @@ class FileService:
 
 def _plan_row_response(store: FileStore, queries: Sequence[RowQuery]) -> tuple[int, Iterator[Buffer]]:
     """Return the response's size and its chunks, which are gathered on demand so that memory stays bounded."""
-    from coengage.core.row_gather import copy_rows, locate_rows  # Only workers need numba.
+    from coengage.core.row_gather import copy_rows  # Only workers need numba.
 
-    rows = locate_rows(
-        [(store.open_rows(name, checksum), np.frombuffer(indexes, np.uint32)) for name, checksum, indexes in queries]
-    )
+    rows = store.locate_rows(queries)
     lengths, offsets = rows.lengths.astype(np.uint32), compute_offsets(rows.lengths)
     block_starts = np.searchsorted(offsets, np.arange(0, offsets[-1], BLOCK_SIZE))
     blocks = (copy_rows(rows.select(slice(*bounds))).data.data for bounds in pairwise([*block_starts, len(lengths)]))

@@ -6,18 +6,24 @@ import os
 import re
 import shutil
 import threading
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+
+import msgspec
+import numpy as np
 
 from coengage.core.array_file import Arrays, decode_arrays, map_file
 from coengage.core.directory_owner import OWNERSHIP_FILE_NAMES
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, write_atomically
+from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Buffer, Rows
+from coengage.transport.files.protocol import RowQuery
 
 _COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
 _NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
-_MAPPED_FILE_LIMIT = 4096
+_MAPPED_FILE_LIMIT = 16_384
 _MAP_LOCK_COUNT = 256
 _MAX_UNCHECKED_END = 64 << 20  # Bounds the buffer that a range beyond the end of a file allocates.
 
@@ -36,6 +42,7 @@ class FileStore:
         self.extra_reserved_bytes: dict[str, int] = {}  # By the first component of the names that must leave them free.
         self._pending_sizes: list[int] = []  # Of the running writes.
         self._map_arrays = functools.lru_cache(_MAPPED_FILE_LIMIT)(_map_verified_arrays)
+        self._open_listing = functools.lru_cache(_MAPPED_FILE_LIMIT)(self._describe_listing)
         self._map_locks = [threading.Lock() for _ in range(_MAP_LOCK_COUNT)]
         for root in (directory, *mounts.values()):
             create_directory(root)
@@ -94,6 +101,14 @@ class FileStore:
     def open_rows(self, name: str, checksum: str) -> Rows:
         return Rows(**self.open_arrays(name, checksum))
 
+    def locate_rows(self, queries: Sequence[RowQuery]) -> RowRanges:
+        """A listing's files are checked for changes once per second, because a stage reads them many times."""
+        from coengage.core.row_gather import locate_rows  # Only workers need numba.
+
+        tables = [self._open_listing(query.listing, int(time.monotonic())) for query in queries]
+        row_counts = np.frombuffer(b"".join(query.row_counts for query in queries), np.uint32)
+        return locate_rows(tables, row_counts, np.frombuffer(b"".join(query.rows for query in queries), np.uint32))
+
     def list_files(self, prefix: str = "") -> dict[str, int]:
         """Return the size of each complete file whose name starts with `prefix`."""
         sizes = {}
@@ -114,6 +129,11 @@ class FileStore:
             else:
                 path.unlink(missing_ok=True)
         self._map_arrays.cache_clear()  # A mapping would keep a deleted file's blocks allocated.
+        self._open_listing.cache_clear()
+
+    def _describe_listing(self, listing: bytes, _second: int) -> RowTables:
+        files = msgspec.msgpack.decode(listing, type=list[tuple[str, str]])
+        return describe_tables([self.open_rows(name, checksum) for name, checksum in files])
 
     def _walk_tree(self, prefix: str) -> Iterator[tuple[str, Path]]:
         """Yield the entries whose names start with `prefix`, children first. A directory's name ends with "/"."""
