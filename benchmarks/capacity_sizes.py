@@ -1,22 +1,23 @@
 """Measure an in-process build and the live state of one shard, as entries for capacity_runs.toml."""
 
 import tempfile
-import time
 from itertools import chain
 from pathlib import Path
 from types import SimpleNamespace
 
 import click
+import numpy as np
 import tomli_w
 
-from benchmarks.build_stages import END_TIME_MS, FileEventSource
-from benchmarks.engine import convert_to_logged
+from benchmarks.build_stages import END_TIME_MS, FileEventSource, ProfilingExecutor
+from benchmarks.engine import convert_to_logged, serve_requests
 from benchmarks.pool_workload import generate_events
-from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.local_executor import LocalStore
 from coengage.build.pipeline import build_graph
 from coengage.config import parse_config
 from coengage.evaluation.synthetic import Population
 from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.routing import pack_requests
 
 LIVE_EVENTS_PER_SECOND = 30_000
 LIVE_SECONDS = 60, 240, 960
@@ -30,21 +31,43 @@ def create_source(populations, directory):
     )
 
 
-def measure_file_sizes(manifest):
+class RecordingStore(LocalStore):
+    def __init__(self, directory, build_id):
+        super().__init__(directory, build_id)
+        self.written_files = []
+
+    def write_arrays(self, name, arrays):
+        self.written_files.append(file := super().write_arrays(name, arrays))
+        return file
+
+
+def measure_file_sizes(manifest, written_files):
     def sum_sizes(files, name=""):
         return sum(file.size for file in files if name in file.name)
 
-    item_id_bytes = sum_sizes(manifest.common_files, "item-ids")
-    return {
-        "sharded_bytes": sum_sizes(manifest.shard_files[0]),
-        "item_id_bytes": item_id_bytes,
-        "common_bytes": sum_sizes(manifest.common_files) - item_id_bytes,
+    names = "user-lists", "user-ids", "item-lists", "item-ids"
+    sizes = {f"{name[:-1].replace('-', '_')}_bytes": sum_sizes(manifest.serving_files, name) for name in names}
+    aggregate_bytes = sum_sizes(written_files, "aggregates")
+    return sizes | {
+        "common_bytes": sum_sizes(manifest.serving_files) - sum(sizes.values()),
         "export_bytes": sum_sizes(manifest.export_files),
+        "aggregate_bytes": aggregate_bytes,
+        "written_bytes": sum_sizes(written_files) - aggregate_bytes,
     }
 
 
-def measure_live_bytes(population, manifest, directory):
-    """Yield the live state's memory after each of LIVE_SECONDS."""
+def measure_request_seconds(engine, population):
+    """Return the engine's CPU time per request, for users in proportion to their activity."""
+    samples = []
+    for seed in range(7):
+        users = population.draw_active_users(np.random.default_rng(seed), np.zeros(20_000))
+        records = pack_requests([str(user).encode() for user in users], [])
+        samples.append(serve_requests(engine, records, np.zeros_like(users), 64) / len(users))
+    return float(f"{np.median(samples):.3g}")
+
+
+def measure_live_state(population, manifest, directory):
+    """Yield the live state's memory after each of LIVE_SECONDS, and after the first also the cost of a request."""
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         engine = LocalEngine(manifest, directory, live_path=Path(file.name))
         for second in range(1, max(LIVE_SECONDS) + 1):
@@ -52,7 +75,10 @@ def measure_live_bytes(population, manifest, directory):
             events = generate_events(population, LIVE_EVENTS_PER_SECOND, now_ms, second)
             engine.apply_events(convert_to_logged(events, second, now_ms), now_ms)
             if second in LIVE_SECONDS:
-                yield second, Path(file.name).stat().st_blocks * 512
+                measured = {"live_bytes": Path(file.name).stat().st_blocks * 512}
+                if second == LIVE_SECONDS[0]:
+                    measured["engine_seconds"] = measure_request_seconds(engine, population)
+                yield second, measured
 
 
 def print_run(name, workload, measured, **values):
@@ -70,18 +96,23 @@ def print_run(name, workload, measured, **values):
 def main(nodes, user_share, logs, threads):
     populations = [Population(nodes, seed, user_share) for seed in range(logs)]
     with tempfile.TemporaryDirectory() as directory:
-        source, start_time = create_source(populations, directory), time.process_time()
-        executor = LocalExecutor(LocalStore(Path(directory), "graph"), threads)
+        source = create_source(populations, directory)
+        executor = ProfilingExecutor(RecordingStore(Path(directory), "graph"), threads)
         config = parse_config({"ranking": {"tune": False}})
         options = {"build_id": "graph", "log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 1}
         manifest = build_graph(executor, source, config, **options)
-        measured = {"task_cpu_seconds": round(time.process_time() - start_time, 1)} | measure_file_sizes(manifest)
+        merge_seconds, *graph_seconds = (stage.cpu_seconds for stage in executor.stages)
+        measured = {"merge_cpu_seconds": round(merge_seconds, 1), "graph_cpu_seconds": round(sum(graph_seconds), 1)}
+        measured |= measure_file_sizes(manifest, executor.store.written_files)
+        executor.store.delete_files(manifest.export_files)
         name = f"in one process, {nodes / 1e6:g}M nodes, {user_share:.0%} users, {source.row_count / 1e6:.0f}M events"
         workload = {"user_count": manifest.user_count, "item_count": manifest.item_count}
+        live_states = dict(measure_live_state(populations[0], manifest, Path(directory)))
+        measured["engine_seconds"] = live_states[LIVE_SECONDS[0]].pop("engine_seconds")
         print_run(name, workload | {"history_event_count": source.row_count}, measured)
-        for seconds, live_bytes in measure_live_bytes(populations[0], manifest, Path(directory)):
+        for seconds, measured in live_states.items():
             live_workload = workload | {"events_per_second": LIVE_EVENTS_PER_SECOND}
-            print_run(f"{name}, live for {seconds} s", live_workload, {"live_bytes": live_bytes}, live_seconds=seconds)
+            print_run(f"{name}, live for {seconds} s", live_workload, measured, live_seconds=seconds)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from benchmarks.capacity_fit import fit_coefficients
 from coengage.cli.capacity.model import Machine, Workload, load_coefficients
-from coengage.cli.capacity.planner import plan_capacity
+from coengage.cli.capacity.planner import EVENTS_PER_USER, WORKER_COUNTS, plan_capacity
 from coengage.cli.plan import command
 from coengage.core.errors import InvalidInputError
 
@@ -28,8 +28,10 @@ def test_plan_has_the_fewest_workers_that_meet_its_constraints(user_count, item_
     assert plan.build_seconds <= 1200
     assert max(plan.server_memory_bytes, plan.worker_memory_bytes) < MACHINE.memory_bytes
     assert (server_count - plan.shard_count) * MACHINE.core_count > plan.serving_cores
-    smaller_plan = plan_capacity(workload, MACHINE, 2, 1, worker_count=worker_count - 1, shard_count=plan.shard_count)
-    assert worker_count == 2 or smaller_plan.build_seconds >= 1200
+    min_budget = min(EVENTS_PER_USER * user_count, plan.history_event_count)
+    smaller_count = max((count for count in WORKER_COUNTS if count < worker_count), default=1)
+    smaller_plan = plan_capacity(workload, MACHINE, 2, 1, worker_count=smaller_count, shard_count=plan.shard_count)
+    assert worker_count == 2 or smaller_plan.build_seconds >= 1200 or smaller_plan.event_budget < min_budget
 
 
 def test_coefficients_are_the_fit_of_the_recorded_runs():
@@ -40,8 +42,12 @@ def test_coefficients_are_the_fit_of_the_recorded_runs():
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        ("--items 2e9 --cores 1 --memory-gib 2 --build-time 9d", "does not fit"),
-        ("--build-time 1s", "cannot build"),
+        (
+            "--items 2e9 --cores 1 --memory-gib 2 --events-per-user 0 --build-time 9d",
+            "the bottleneck is the servers' memory. At best, with 256 shards",
+        ),
+        ("--build-time 1s", r"At best, \d+ workers and \d+ shards take \d+ s; the bottleneck is the"),
+        ("--events-per-user 1e9 --history 99999d", "the bottleneck is the event budget"),
         ("--servers 3 --shards 4", "server_count=3"),
         ("--refresh-interval 0s", "must be positive"),
         ("--max-batch-delay 0s", "must be positive"),
@@ -54,7 +60,8 @@ def test_impossible_plan_is_refused(options, message):
 
 def test_only_a_worker_that_fetches_the_operand_needs_more_memory():
     local, broadcast, fetching = (
-        run_plan(f"--cores 4 --memory-gib 16 --workers {count}")["worker_memory_bytes"] for count in (2, 16, 64)
+        run_plan(f"--cores 4 --memory-gib 16 --workers {count} --history 1d --shards 8")["worker_memory_bytes"]
+        for count in (2, 16, 64)
     )
     assert local == broadcast < fetching
 
@@ -66,6 +73,17 @@ def test_disks_hold_the_measured_peak_of_a_small_graph():
         assert peak_bytes < 4 * plan.roles[role].disk_bytes < 2 * peak_bytes
 
 
+def test_event_budget_bounds_everything_but_the_log():
+    month, year = (run_plan(f"--event-budget 4e9 --archive --history {history}") for history in ("30d", "300d"))
+    assert month["retained_share"] == pytest.approx(4 / 30) == pytest.approx(10 * year["retained_share"])
+    assert month | {name: year[name] for name in ("retained_share", "history_event_count")} == year
+
+
+def test_only_a_graph_that_fits_is_replicated():
+    assert run_plan("--shards 16 --history 1d")["replicated_list_share"] == 1
+    assert run_plan("--shards 16 --items 2e9")["replicated_list_share"] < 0.5
+
+
 def test_longer_history_needs_more_storage_disk():
     day, month = (run_plan(f"--history {history}")["roles"]["storage"]["disk_bytes"] for history in ("1d", "30d"))
     assert month > 20 * day
@@ -73,7 +91,7 @@ def test_longer_history_needs_more_storage_disk():
 
 @pytest.mark.parametrize("option", ["--no-routing", "--max-batch-delay 10ms", "--servers 48", "--refresh-interval 10m"])
 def test_option_raises_the_serving_cores_of_a_fixed_layout(option):
-    layout = "--shards 8 --servers 24 --processes 1 --workers 4 --storage-nodes 3 --max-batch-delay 25ms"
+    layout = "--items 2e9 --shards 8 --servers 24 --processes 1 --workers 4 --storage-nodes 3 --max-batch-delay 25ms"
     plan = run_plan(layout)
     assert [role["machine_count"] for role in plan["roles"].values()] == [3, 2, 4, 24]
     assert run_plan(f"{layout} {option}")["serving_cores"] > plan["serving_cores"]

@@ -4,15 +4,14 @@ from typing import Any
 
 import click
 
-from coengage.cli.capacity.model import Layout, Machine, Workload
-from coengage.cli.capacity.planner import plan_capacity
+from coengage.cli.capacity.model import SECONDS_PER_DAY, Layout, Machine, Workload
+from coengage.cli.capacity.planner import EVENTS_PER_USER, plan_capacity
 from coengage.cli.options import json_option
 from coengage.cli.output import print_json, print_table
 from coengage.config.base import parse_duration
 from coengage.core.slots import SLOT_COUNT
 
 _GIB = 1 << 30
-_SECONDS_PER_DAY = 86_400
 _COUNT = click.FloatRange(0, 1e15)
 _LAYOUT_COUNT = click.IntRange(1, 100_000)
 
@@ -22,8 +21,12 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.option("--items", required=True, type=click.FloatRange(1, 3.2e9), help="Items in the history.")
 @click.option("--events-per-day", required=True, type=_COUNT)
 @click.option("--requests-per-second", required=True, type=_COUNT, help="At the peak.")
-@click.option("--history", default="24h", type=parse_duration, metavar="DURATION", help="History window and retention.")
-@click.option("--build-time", default="20m", type=parse_duration, metavar="DURATION", help="The longest build.")
+@click.option("--history", default="90d", type=parse_duration, metavar="DURATION", help="The length of the log.")
+@click.option("--archive/--no-archive", default=False, help="Whether log.archive is set.")
+@click.option(
+    "--events-per-user", default=EVENTS_PER_USER, type=_COUNT, help="The least mean that the graph must keep."
+)
+@click.option("--build-time", default="45m", type=parse_duration, metavar="DURATION", help="From the cut until served.")
 @click.option("--replicas", default=3, type=click.IntRange(2), help="At least this many per shard.")
 @click.option("--cores", default=32, type=click.IntRange(1), help="Per machine.")
 @click.option("--memory-gib", default=256, type=click.IntRange(1), help="Per machine.")
@@ -38,6 +41,7 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.option("--processes", "process_count", type=_LAYOUT_COUNT, help="Use this count per server.")
 @click.option("--workers", "worker_count", type=_LAYOUT_COUNT, help="Use this count.")
 @click.option("--storage-nodes", "storage_count", type=click.IntRange(1, 7), help="Use this count.")
+@click.option("--event-budget", type=click.FloatRange(1, 1e15), help="Use this instead of the cluster's default.")
 @json_option
 def command(
     users: float,
@@ -45,6 +49,8 @@ def command(
     events_per_day: float,
     requests_per_second: float,
     history: float,
+    archive: bool,
+    events_per_user: float,
     build_time: float,
     replicas: int,
     cores: int,
@@ -56,20 +62,28 @@ def command(
     **layout: Any,
 ) -> None:
     """Estimate the machines and disk that a workload needs. This extrapolates from graphs of up to 10M nodes."""
-    event_rate = events_per_day / _SECONDS_PER_DAY
-    workload = Workload(users, items, event_rate * history, event_rate, requests_per_second, refresh_interval, routing)
+    event_rate = events_per_day / SECONDS_PER_DAY
+    workload = Workload(
+        users, items, event_rate * history, event_rate, requests_per_second, refresh_interval, routing, archive
+    )
     machine = Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8)
     fixed = {name: value for name, value in layout.items() if value is not None}
-    plan = plan_capacity(workload, machine, replicas, build_time, **fixed)
+    plan = plan_capacity(workload, machine, replicas, build_time, events_per_user, **fixed)
     if as_json:
         print_json(plan)
         return
-    rows = [[name, role.machine_count, f"{role.disk_bytes / _GIB:,.1f}"] for name, role in plan.roles.items()]
-    print_table(["role", "machines", "disk GiB each"], rows)
+    rows = [
+        [name, role.machine_count, f"{role.disk_bytes / _GIB:,.1f}", f"{role.daily_write_bytes / _GIB:,.1f}"]
+        for name, role in plan.roles.items()
+    ]
+    print_table(["role", "machines", "disk GiB each", "GiB written each day"], rows)
     click.echo(
         f"serving.shards = {plan.shard_count}, serving.processes = {plan.process_count}, "
-        f'build.task_memory = "{plan.task_memory >> 20}MiB"\n'
-        f'build.history_window = "{history:.0f}s", log.retention = "{history:.0f}s"\n'
+        f'build.task_memory = "{plan.task_memory >> 20}MiB", serving.live_memory = "{plan.live_memory >> 20}MiB"\n'
+        f"History: {history / SECONDS_PER_DAY:g} days, {plan.history_event_count:,} events. "
+        "The log keeps growing unless build.history_window and log.retention are set.\n"
+        f"Event budget: {plan.event_budget:,}, so the graph retains {plan.retained_share:.1%} of the events\n"
+        f"Replicated on every server: {plan.replicated_list_share:.1%} of the item lists\n"
         f"Memory: {plan.server_memory_bytes / _GIB:,.1f} GiB per server, "
         f"{plan.worker_memory_bytes / _GIB:,.1f} GiB per worker\n"
         f"Serving: {plan.serving_cores:g} busy cores in server and storage processes\n"

@@ -8,31 +8,44 @@ import json
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from pathlib import Path
 
+from coengage.build.aggregate_merger import STORED_EVENTS_PER_BUDGET
 from coengage.build.executors.dask_executor import should_broadcast
 from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
-from coengage.build.plan import BYTES_PER_REFERENCE, get_partition_count
+from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, get_partition_count
+from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
+from coengage.build.stages.replication import GraphSizes, Replication, derive_budget, plan_replication
 from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.membership import NodeInfo
+from coengage.graph.budgets import get_list_budget
+from coengage.index.histories import HISTORY_LIMIT
+from coengage.index.lists import choose_index_bits, get_list_size
+from coengage.jit.types import get_size
 from coengage.model.quantizer import get_level_sizes
+from coengage.retrieval.live.counters import ItemCounter
+from coengage.retrieval.live.state import MAX_COUNTER_COUNT
+from coengage.roles.controller.server_memory import estimate_version_memory
+from coengage.roles.server.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND
 
 Terms = dict[str, float]
 
 COEFFICIENTS_PATH = Path(__file__).with_name("capacity_coefficients.json")
 LOG_BYTES_PER_EVENT = 9.7
+SECONDS_PER_DAY = 86_400
 _DEFAULTS = Config()
-_SECONDS_PER_PARTITION_PAIR = 1e-3  # A task reads from each other partition about 16 times in a build.
-_DECODING_SECONDS_PER_EVENT = 0.15e-6
+_SECONDS_PER_PARTITION_PAIR = 10e-6  # Measured: see journal/build-shuffles.md.
+_SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read about 12 times from each pair of holders.
+_BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
 _OPERAND_READS_PER_ROW = 35
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
+_POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
 _PROCESS_BYTES = 250e6
-_HOT_ROW_BYTES = 800
-HOT_SHARE, MAX_HOT_ITEMS, REPLICATED_ID_BYTES = 0.01, 250_000, 1 << 30
-_MAX_LIVE_EVENTS = 110e6  # These fill a shard's ring buffers.
-_MAX_LIVE_TABLE_USERS = 1 << 20  # A shard's live hash tables stop growing at this user count.
+_MAX_LIVE_TABLE_USERS = 1 << 20  # Up to this count, the users of a shard make more pages of its hash tables resident.
 
 
 @dataclass(frozen=True)
@@ -44,6 +57,7 @@ class Workload:
     requests_per_second: float = 0
     refresh_seconds: float = _DEFAULTS.build.refresh_interval
     routes_by_user: bool = True  # Whether clients send each request to its user's shard.
+    has_archive: bool = False
 
 
 @dataclass(frozen=True)
@@ -62,6 +76,8 @@ class Layout:
     storage_count: int = 3
     task_memory: int = _DEFAULTS.build.task_memory
     batch_seconds: float = _DEFAULTS.serving.max_batch_delay
+    event_budget: float | None = None  # Unset, these two have the cluster's defaults.
+    replicated_memory: float | None = None
 
 
 def load_coefficients() -> dict[str, Terms]:
@@ -83,20 +99,51 @@ class Scenario:
     def cluster_count(self) -> int:
         return math.prod(get_level_sizes(int(self.workload.user_count)))
 
+    @cached_property
+    def version_memory(self) -> int:
+        return (
+            estimate_version_memory([NodeInfo("", "server", "", 0, memory_bytes=int(self.machine.memory_bytes))]) or 0
+        )
+
+    @cached_property
+    def event_budget(self) -> float:
+        thread_count = self.layout.worker_count * self.machine.core_count
+        memory_bytes = self.layout.shard_count * self.version_memory
+        return self.layout.event_budget or derive_event_budget(thread_count, math.inf, memory_bytes)
+
+    def count_retained_events(self, event_budget: float) -> float:
+        """The last day's events stay even beyond the budget."""
+        workload = self.workload
+        return min(workload.history_event_count, max(event_budget, workload.events_per_second * SECONDS_PER_DAY))
+
+    @cached_property
+    def event_count(self) -> float:
+        """The events in the graph."""
+        return self.count_retained_events(self.event_budget)
+
     @property
-    def partition_count(self) -> int:
-        config = _DEFAULTS.build.model_copy(update={"task_memory": self.layout.task_memory})
-        return get_partition_count(int(self.workload.history_event_count), config)
+    def stored_event_count(self) -> float:
+        return self.count_retained_events(STORED_EVENTS_PER_BUDGET * self.event_budget)
 
     @property
     def read_event_count(self) -> float:
-        """With more partitions than slots, each partition reads its whole slot of the log."""
-        return self.workload.history_event_count * max(self.partition_count / SLOT_COUNT, 1)
+        """The events that a build reads from the log: the new ones, or without traffic those of a first build."""
+        new_count = self.workload.events_per_second * self.workload.refresh_seconds
+        return min(new_count or math.inf, self.workload.history_event_count)
+
+    @cached_property
+    def partition_count(self) -> int:
+        config = _DEFAULTS.build.model_copy(update={"task_memory": self.layout.task_memory})
+        return get_partition_count(int(self.event_count), config)
+
+    @property
+    def task_cpu_seconds(self) -> float:
+        return self.estimate("merge_cpu_seconds") + self.estimate("graph_cpu_seconds")
 
     @property
     def partition_cpu_seconds(self) -> float:
-        reread_event_count = self.read_event_count - self.workload.history_event_count
-        return self.partition_count**2 * _SECONDS_PER_PARTITION_PAIR + reread_event_count * _DECODING_SECONDS_PER_EVENT
+        count, group_count = self.partition_count, min(self.partition_count, self.layout.worker_count**2)
+        return count * (count * _SECONDS_PER_PARTITION_PAIR + group_count * _SECONDS_PER_FILE_GROUP)
 
     @property
     def remote_read_share(self) -> float:
@@ -109,27 +156,35 @@ class Scenario:
         copy_count = min(max(self.layout.worker_count - COPY_COUNT, 0), _OPERAND_READS_PER_ROW)
         return self.estimate("shuffle_bytes") + copy_count * self.estimate("operand_bytes")
 
+    @cached_property
+    def replication(self) -> Replication:
+        user_count, item_count = int(self.workload.user_count), int(self.workload.item_count)
+        byte_counts = (int(self.estimate(name)) for name in ("user_list_bytes", "item_id_bytes", "item_list_bytes"))
+        list_length = get_list_budget(user_count + item_count).cluster_items
+        sizes = GraphSizes(self.layout.shard_count, user_count, item_count, list_length, *byte_counts)
+        return plan_replication(sizes, 0, self.layout.replicated_memory or derive_budget(sizes, self.version_memory))
+
     @property
-    def replicates_item_ids(self) -> bool:
-        return self.estimate("item_id_bytes") <= REPLICATED_ID_BYTES
+    def shard_share(self) -> float:
+        """The largest shard's share of the slots."""
+        return math.ceil(SLOT_COUNT / self.layout.shard_count) / SLOT_COUNT
 
     @property
     def shard_id_bytes(self) -> float:
-        return self.estimate("item_id_bytes") / (1 if self.replicates_item_ids else self.layout.shard_count)
+        return self.estimate("item_id_bytes") * (1 if self.replication.has_item_ids else self.shard_share)
 
-    @property
+    @cached_property
     def shard_bytes(self) -> float:
         """One server's files of one version."""
-        shard_count = self.layout.shard_count
-        hot_row_count = min(self.workload.item_count * HOT_SHARE, MAX_HOT_ITEMS) * (shard_count > 1)
-        common_bytes = hot_row_count * _HOT_ROW_BYTES + self.estimate("common_bytes")
-        return self.estimate("sharded_bytes") / shard_count + self.shard_id_bytes + common_bytes
+        user_bytes = (self.estimate("user_list_bytes") + self.estimate("user_id_bytes")) * self.shard_share
+        list_bytes = self.estimate("item_list_bytes") * min(self.replication.list_share + self.shard_share, 1)
+        return user_bytes + list_bytes + self.shard_id_bytes + self.estimate("common_bytes")
 
     @property
     def shard_event_rate(self) -> float:
-        return self.workload.events_per_second / self.layout.shard_count
+        return self.workload.events_per_second * self.shard_share
 
-    @property
+    @cached_property
     def stage_seconds(self) -> float:
         """The storage nodes send the log, the partitioned stages run, and training outlasts some of them."""
         log_bytes = self.read_event_count * LOG_BYTES_PER_EVENT
@@ -146,11 +201,26 @@ class Scenario:
         return max(_DEFAULTS.serving.pool_window, self.stage_seconds)
 
     @property
+    def phase_seconds(self) -> Terms:
+        seconds_per_event = self.coefficients["main_process_cores"]["applied_events"]
+        is_paced = self.workload.requests_per_second > BUSY_RESPONSE_RATE * self.layout.server_count
+        paced_seconds = is_paced * self.shard_bytes / (BYTES_PER_CORE_SECOND * self.machine.core_count)
+        return {
+            "the workers' stages": self.stage_seconds,
+            "the servers' download and loading": self.estimate("publication_seconds") + paced_seconds,
+            "the servers' replay of the log": self.replayed_seconds * self.shard_event_rate * seconds_per_event,
+        }
+
+    @cached_property
     def build_seconds(self) -> float:
         """From the log cut until the version is served."""
-        seconds_per_event = self.coefficients["main_process_cores"]["applied_events"]
-        replay_seconds = self.replayed_seconds * self.shard_event_rate * seconds_per_event
-        return self.stage_seconds + self.estimate("publication_seconds") + replay_seconds
+        return sum(self.phase_seconds.values())
+
+    @property
+    def live_event_bytes(self) -> float:
+        """What `serving.live_memory` must hold: a shard's events from a version's cut until it is replaced."""
+        seconds = max(self.replayed_seconds, self.build_seconds) + self.workload.refresh_seconds
+        return seconds * self.shard_event_rate * self.coefficients["live_bytes"]["events"]
 
     @property
     def server_memory_bytes(self) -> float:
@@ -161,13 +231,16 @@ class Scenario:
         )
         live_spans = [self.replayed_seconds + seconds for seconds in served_spans]
         live_bytes = sum(replace(self, live_seconds=seconds).estimate("live_bytes") for seconds in live_spans)
+        pool_entry_count = self.workload.events_per_second * _DEFAULTS.serving.pool_window
+        live_bytes += 2 * _POOL_ENTRY_BYTES * min(pool_entry_count, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
+        live_bytes += 2 * get_size(ItemCounter) * min(self.workload.item_count, MAX_COUNTER_COUNT)
         return 2 * self.shard_bytes + live_bytes + _PROCESS_BYTES * (1 + self.layout.process_count)
 
     @property
     def running_event_count(self) -> float:
         """The events of the partitions that one worker processes at once."""
         running_share = min(self.machine.core_count / self.partition_count, 1 / self.layout.worker_count)
-        return self.workload.history_event_count * running_share
+        return self.event_count * running_share
 
     @property
     def worker_memory_bytes(self) -> float:
@@ -180,19 +253,35 @@ class Scenario:
         replayed_event_rate = self.shard_event_rate * self.replayed_seconds / self.workload.refresh_seconds
         replay_cores = replayed_event_rate * self.coefficients["main_process_cores"]["applied_events"]
         steady_cores = sum(map(self.estimate, ("request_process_cores", "main_process_cores", "storage_cores")))
-        return steady_cores + self.layout.server_count * replay_cores
+        other_shard_rate = self.workload.events_per_second - self.shard_event_rate
+        broadcast_cores = other_shard_rate * _BROADCAST_SECONDS_PER_EVENT
+        # The runs behind `request_process_cores` requested users with very short histories.
+        history_seconds = self.estimate("engine_seconds") - self.coefficients["engine_seconds"]["requests"]
+        history_cores = self.workload.requests_per_second * history_seconds
+        return steady_cores + history_cores + self.layout.server_count * (replay_cores + broadcast_cores)
 
 
 def _get_graph_terms(scenario: Scenario) -> Terms:
     workload = scenario.workload
-    return {"users": workload.user_count, "items": workload.item_count, "events": workload.history_event_count}
+    return {"users": workload.user_count, "items": workload.item_count, "events": scenario.event_count}
+
+
+def _get_item_list_terms(scenario: Scenario) -> Terms:
+    """A list's length grows with the square root of its item's degree."""
+    item_count = scenario.workload.item_count
+    entry_size = get_list_size(1, bits := choose_index_bits(int(item_count))) - get_list_size(0, bits)
+    return {"items": item_count * entry_size, "root_degrees": math.sqrt(item_count * scenario.event_count) * entry_size}
+
+
+def _get_merge_terms(scenario: Scenario) -> Terms:
+    return {"read_events": scenario.read_event_count, "stored_events": scenario.stored_event_count}
 
 
 def _get_live_terms(scenario: Scenario) -> Terms:
     """Pages of the hash tables are touched at random, so few events make a whole table resident."""
     event_count = scenario.shard_event_rate * scenario.live_seconds
     user_count = min(scenario.workload.user_count / scenario.layout.shard_count, event_count)
-    return {"events": min(event_count, _MAX_LIVE_EVENTS), "table_users": min(user_count, _MAX_LIVE_TABLE_USERS)}
+    return {"events": event_count, "table_users": min(user_count, _MAX_LIVE_TABLE_USERS)}
 
 
 def _get_request_terms(scenario: Scenario) -> Terms:
@@ -200,11 +289,11 @@ def _get_request_terms(scenario: Scenario) -> Terms:
     layout, request_rate = scenario.layout, scenario.workload.requests_per_second
     process_count, remote_share = layout.server_count * layout.process_count, 1 - 1 / layout.shard_count
     batch_rate = min(process_count / layout.batch_seconds, request_rate)
-    round_count = 1 + (not scenario.workload.routes_by_user) + (not scenario.replicates_item_ids)
-    message_rate = batch_rate * round_count * (layout.shard_count - 1)
+    round_count = (scenario.replication.list_share < 1) + (not scenario.replication.has_item_ids)
+    message_rate = batch_rate * (round_count + (not scenario.workload.routes_by_user)) * (layout.shard_count - 1)
     return {
         "requests": request_rate,
-        "remote_requests": request_rate * remote_share,
+        "remote_requests": request_rate * remote_share * (message_rate > 0),
         "peer_messages": min(message_rate, process_count * _MAX_PEER_MESSAGES_PER_SECOND),
         "active_processes": batch_rate * layout.batch_seconds,
     }
@@ -225,13 +314,13 @@ def _get_storage_terms(scenario: Scenario) -> Terms:
 
 
 def _get_shuffle_terms(scenario: Scenario) -> Terms:
-    work = scenario.estimate("task_cpu_seconds")
+    work = scenario.task_cpu_seconds
     return {"work": work, "remote_work": work * scenario.remote_read_share}
 
 
 def _get_build_cpu_terms(scenario: Scenario) -> Terms:
     return {
-        "task_cpu_seconds": scenario.estimate("task_cpu_seconds") + scenario.partition_cpu_seconds,
+        "task_cpu_seconds": scenario.task_cpu_seconds + scenario.partition_cpu_seconds,
         "network_bytes": scenario.build_network_bytes,
     }
 
@@ -257,24 +346,36 @@ def _get_fetched_operand_terms(scenario: Scenario) -> Terms:
     layout = scenario.layout
     fits_cache = scenario.estimate("operand_bytes") <= layout.task_memory * scenario.machine.core_count
     is_broadcast = fits_cache and should_broadcast(layout.worker_count, _OPERAND_READS_PER_ROW)
-    reference_count = scenario.workload.history_event_count / scenario.partition_count  # At most one per event.
+    reference_count = scenario.event_count / scenario.partition_count  # At most one per event.
     held_share = 0 if is_broadcast else min(2 * layout.task_memory / BYTES_PER_REFERENCE / reference_count, 1)
     return {"held_references": scenario.running_event_count * held_share * scenario.remote_read_share}
 
 
 # A quantity's terms may use the estimates of earlier quantities.
 QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
-    "sharded_bytes": _get_graph_terms,
+    "user_list_bytes": lambda scenario: {"users": scenario.workload.user_count, "events": scenario.event_count},
+    "user_id_bytes": lambda scenario: {"users": scenario.workload.user_count},
+    "item_list_bytes": _get_item_list_terms,
     "item_id_bytes": lambda scenario: {"items": scenario.workload.item_count},
-    "common_bytes": lambda scenario: {"clusters": scenario.cluster_count},
+    "common_bytes": lambda scenario: {
+        "clusters": scenario.cluster_count,
+        "trending_items": min(scenario.workload.item_count, TRENDING_ITEM_COUNT),
+    },
     "export_bytes": _get_graph_terms,
+    "aggregate_bytes": lambda scenario: {"stored_events": scenario.stored_event_count},
+    "written_bytes": _get_graph_terms,  # One copy of all files of a build, other than the aggregates.
+    "engine_seconds": lambda scenario: {
+        "requests": 1,
+        "root_of_history": math.sqrt(min(scenario.event_count / scenario.workload.user_count, HISTORY_LIMIT)),
+    },
     "live_bytes": _get_live_terms,
     "request_process_cores": _get_request_terms,
     "main_process_cores": _get_main_process_terms,
     "storage_cores": _get_storage_terms,
-    "task_cpu_seconds": _get_graph_terms,
+    "merge_cpu_seconds": _get_merge_terms,
+    "graph_cpu_seconds": _get_graph_terms,
     "shuffle_bytes": _get_shuffle_terms,
-    "operand_bytes": lambda scenario: {"events": scenario.workload.history_event_count},
+    "operand_bytes": lambda scenario: {"events": scenario.event_count},
     "build_cpu_seconds": _get_build_cpu_terms,
     "parallel_seconds": _get_parallel_terms,
     "training_seconds": lambda scenario: {"root_of_clusters": math.sqrt(scenario.cluster_count)},

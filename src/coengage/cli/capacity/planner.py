@@ -4,12 +4,18 @@ import math
 from dataclasses import dataclass, replace
 from typing import Any
 
-from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, Layout, Machine, Scenario, Workload
+from coengage.build.executors.remote_store import COPY_COUNT
+from coengage.build.plan import DISK_BYTES_PER_EVENT
+from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, SECONDS_PER_DAY, Layout, Machine, Scenario, Workload
+from coengage.config.events import LogConfig
+from coengage.config.serving import ServingConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.slots import SLOT_COUNT
 
-_WORKER_COUNTS = *range(2, 65), *range(68, 257, 4), *range(272, 1025, 16)
-_SHARD_COUNTS = [1 << bits for bits in range(SLOT_COUNT.bit_length())]
+EVENTS_PER_USER = 160
+WORKER_COUNTS = *range(2, 41), *range(44, 81, 4), 96, 128, 192, 256, 384, 512, 1024
+_SERVING_FILES = "user_list", "user_id", "item_list", "item_id", "common"
+_SHARD_COUNTS = sorted({math.ceil(SLOT_COUNT / slot_count) for slot_count in range(1, SLOT_COUNT + 1)})
 _MAX_UTILIZATION = 0.5  # Of a server's cores and network.
 _MAX_MEMORY_UTILIZATION = 0.8
 _MAX_REQUESTS_PER_PROCESS = 6000  # Per second. With 16 shards, this takes about half a core.
@@ -18,6 +24,8 @@ _LOG_SPACE_FACTOR = 1.25  # For merging.
 _WORKER_SPACE_FACTOR = 1.3  # For intermediate files, and the free space below which export files are deleted.
 _MIN_DISK_NODE_COUNT = 2e6  # Disks are sized for at least this many, because small graphs have longer lists.
 _FIXED_STORAGE_BYTES = 5e9  # Unmerged segments, the reserved space and etcd.
+_WRITTEN_LOG_BYTES_PER_EVENT = 32 + 2 * LOG_BYTES_PER_EVENT  # The commit, and about two merges.
+_UNARCHIVED_SECONDS = 2 * SECONDS_PER_DAY  # Includes a day's outage of the archive.
 _MIN_MACHINES_FOR_FIVE_STORAGE_NODES = 20
 
 
@@ -25,6 +33,7 @@ _MIN_MACHINES_FOR_FIVE_STORAGE_NODES = 20
 class RolePlan:
     machine_count: int
     disk_bytes: int  # Per machine.
+    daily_write_bytes: int  # Per machine.
 
 
 @dataclass(frozen=True)
@@ -33,6 +42,11 @@ class CapacityPlan:
     shard_count: int
     process_count: int  # Request processes per server.
     task_memory: int
+    live_memory: int
+    history_event_count: int
+    event_budget: int
+    retained_share: float  # Of the history's events.
+    replicated_list_share: float
     server_memory_bytes: int  # Per server, with two versions.
     worker_memory_bytes: int  # Per worker, without the page cache.
     serving_cores: float  # Busy cores of all server and storage processes.
@@ -56,36 +70,54 @@ def _size_servers(scenario: Scenario, shard_count: int, min_replicas: int, fixed
     return _set_layout(scenario, shard_count=shard_count, server_count=server_count, process_count=process_count)
 
 
-def _size_workers(scenario: Scenario, max_build_seconds: float, fixed: dict[str, Any]) -> Scenario | None:
-    """Choose the fewest workers that build within `max_build_seconds`, if any count does."""
-    for worker_count in [fixed["worker_count"]] if "worker_count" in fixed else _WORKER_COUNTS:
-        is_large = scenario.layout.server_count + worker_count >= _MIN_MACHINES_FOR_FIVE_STORAGE_NODES
-        storage_count = fixed.get("storage_count", 5 if is_large else 3)
-        candidate = _set_layout(scenario, worker_count=worker_count, storage_count=storage_count)
-        if "worker_count" in fixed or candidate.build_seconds <= max_build_seconds:
-            return candidate
-    return None
+def _set_workers(scenario: Scenario, worker_count: int, fixed: dict[str, Any]) -> Scenario:
+    is_large = scenario.layout.server_count + worker_count >= _MIN_MACHINES_FOR_FIVE_STORAGE_NODES
+    storage_count = fixed.get("storage_count", 5 if is_large else 3)
+    return _set_layout(scenario, worker_count=worker_count, storage_count=storage_count)
+
+
+def _plan_storage(scenario: Scenario) -> RolePlan:
+    workload = scenario.workload
+    event_count = workload.history_event_count
+    if workload.has_archive:
+        event_count = min(event_count, workload.events_per_second * _UNARCHIVED_SECONDS)
+    log_bytes = event_count * LOG_BYTES_PER_EVENT
+    write_rate = workload.events_per_second * _WRITTEN_LOG_BYTES_PER_EVENT + log_bytes / LogConfig().erasure_period
+    disk_bytes = log_bytes * _LOG_SPACE_FACTOR + _FIXED_STORAGE_BYTES
+    return RolePlan(scenario.layout.storage_count, round(disk_bytes), round(write_rate * SECONDS_PER_DAY))
 
 
 def _describe_scenario(scenario: Scenario) -> CapacityPlan:
-    layout = scenario.layout
-    log_bytes = scenario.workload.history_event_count * LOG_BYTES_PER_EVENT * _LOG_SPACE_FACTOR + _FIXED_STORAGE_BYTES
-    item_count = max(scenario.workload.item_count, _MIN_DISK_NODE_COUNT - scenario.workload.user_count)
-    graph = replace(scenario, workload=replace(scenario.workload, item_count=item_count))
-    serving_bytes = sum(map(graph.estimate, ("sharded_bytes", "item_id_bytes", "common_bytes")))
+    layout, workload = scenario.layout, scenario.workload
+    item_count = max(workload.item_count, _MIN_DISK_NODE_COUNT - workload.user_count)
+    graph = replace(scenario, workload=replace(workload, item_count=item_count))
+    serving_bytes = sum(graph.estimate(f"{name}_bytes") for name in _SERVING_FILES)
+    aggregate_bytes = COPY_COUNT * graph.estimate("aggregate_bytes")
     # Two kept versions and a running build. Workers hold two copies of each file, but one of a version's export files.
-    worker_bytes = 6 * serving_bytes + 4 * graph.estimate("export_bytes")
+    worker_bytes = _WORKER_SPACE_FACTOR * (6 * serving_bytes + 4 * graph.estimate("export_bytes") + 2 * aggregate_bytes)
+    if not layout.event_budget:  # Smaller disks would lower the default budget.
+        worker_bytes = max(worker_bytes, DISK_BYTES_PER_EVENT * scenario.event_count)
+    builds_per_day = SECONDS_PER_DAY / max(workload.refresh_seconds, scenario.build_seconds)
+    written_bytes = builds_per_day * (COPY_COUNT * graph.estimate("written_bytes") + aggregate_bytes)
+    worker_count = layout.worker_count
     roles = {
-        "storage": RolePlan(layout.storage_count, round(log_bytes)),
-        "controller": RolePlan(2, 0),
-        "worker": RolePlan(layout.worker_count, round(worker_bytes * _WORKER_SPACE_FACTOR / layout.worker_count)),
-        "server": RolePlan(layout.server_count, round(3 * graph.shard_bytes)),
+        "storage": _plan_storage(scenario),
+        "controller": RolePlan(2, 0, 0),
+        "worker": RolePlan(worker_count, round(worker_bytes / worker_count), round(written_bytes / worker_count)),
+        "server": RolePlan(
+            layout.server_count, round(3 * graph.shard_bytes), round(builds_per_day * graph.shard_bytes)
+        ),
     }
     return CapacityPlan(
         roles,
         layout.shard_count,
         layout.process_count,
         layout.task_memory,
+        max(round(scenario.live_event_bytes / _MAX_MEMORY_UTILIZATION), int(ServingConfig().live_memory)),
+        round(workload.history_event_count),
+        round(scenario.event_budget),
+        scenario.event_count / workload.history_event_count,
+        min(scenario.replication.list_share, 1),
         round(scenario.server_memory_bytes),
         round(scenario.worker_memory_bytes),
         round(scenario.serving_cores, 2),
@@ -94,8 +126,49 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
     )
 
 
+def _get_required_memory(scenario: Scenario) -> float:
+    """The margin applies only to what a server must hold, because replication fills the memory that is left."""
+    sharded_bytes = _set_layout(scenario, replicated_memory=1).server_memory_bytes
+    return max(sharded_bytes / _MAX_MEMORY_UTILIZATION, scenario.server_memory_bytes)
+
+
+def _select_smallest(
+    layouts: list[Scenario], memory_limit: float, min_event_count: float, max_seconds: float
+) -> Scenario:
+    """Return the layout with the fewest machines that meets the limits, or name the limit that none meets."""
+    for scenario in sorted(layouts, key=lambda scenario: scenario.layout.server_count + scenario.layout.worker_count):
+        fits = scenario.event_count >= min_event_count and _get_required_memory(scenario) <= memory_limit
+        if fits and scenario.build_seconds <= max_seconds:
+            return scenario
+    if not (budgeted := [scenario for scenario in layouts if scenario.event_count >= min_event_count]):
+        best = max(layouts, key=lambda scenario: scenario.event_count)
+        raise InvalidInputError(
+            f"the bottleneck is the event budget: {best.layout.shard_count} shards and "
+            f"{best.layout.worker_count} workers carry {best.event_count / best.workload.user_count:,.1f} events "
+            "per user. Lower --events-per-user"
+        )
+    if not (fitting := [scenario for scenario in budgeted if _get_required_memory(scenario) <= memory_limit]):
+        best = min(budgeted, key=_get_required_memory)
+        raise InvalidInputError(
+            f"the graph does not fit: the bottleneck is the servers' memory. At best, with {best.layout.shard_count} "
+            f"shards, each needs {_get_required_memory(best) / 2**30:,.1f} GiB"
+        )
+    best = min(fitting, key=lambda scenario: scenario.build_seconds)
+    phase, seconds = max(best.phase_seconds.items(), key=lambda item: item[1])
+    raise InvalidInputError(
+        f"the cluster cannot build within {max_seconds:g} s. At best, {best.layout.worker_count} workers and "
+        f"{best.layout.shard_count} shards take {best.build_seconds:,.0f} s; "
+        f"the bottleneck is {phase}, with {seconds:,.0f} s"
+    )
+
+
 def plan_capacity(
-    workload: Workload, machine: Machine, min_replicas: int, max_build_seconds: float, **fixed: Any
+    workload: Workload,
+    machine: Machine,
+    min_replicas: int,
+    max_build_seconds: float,
+    events_per_user: float = EVENTS_PER_USER,
+    **fixed: Any,
 ) -> CapacityPlan:
     """Return the fewest machines that carry the workload. `fixed` sets fields of Layout, even if they are too small."""
     event_count = max(workload.history_event_count, workload.user_count, workload.item_count)  # A node has an event.
@@ -109,11 +182,12 @@ def plan_capacity(
     if max_shard_count < shard_counts[0]:
         raise InvalidInputError(f"server_count={max_shard_count} must be at least shard_count={shard_counts[0]}")
     sized = (_size_servers(scenario, count, min_replicas, fixed) for count in shard_counts if count <= max_shard_count)
-    candidates = list(filter(None, (_size_workers(candidate, max_build_seconds, fixed) for candidate in sized)))
-    if not candidates:
-        raise InvalidInputError(f"{_WORKER_COUNTS[-1]} workers cannot build within {max_build_seconds=:g}")
-    memory_limit = math.inf if "shard_count" in fixed else _MAX_MEMORY_UTILIZATION * machine.memory_bytes
-    candidates = [candidate for candidate in candidates if candidate.server_memory_bytes <= memory_limit]
-    if not candidates:
-        raise InvalidInputError(f"the graph does not fit in {max_shard_count} shards of {machine.memory_bytes=:.0f}")
-    return _describe_scenario(min(candidates, key=lambda plan: plan.layout.server_count + plan.layout.worker_count))
+    worker_counts = [fixed["worker_count"]] if "worker_count" in fixed else WORKER_COUNTS
+    is_budget_free = fixed.keys().isdisjoint(["event_budget", "shard_count", "worker_count"])
+    scenario = _select_smallest(
+        [_set_workers(candidate, count, fixed) for candidate in sized for count in worker_counts],
+        math.inf if "shard_count" in fixed else machine.memory_bytes,
+        min(events_per_user * workload.user_count, event_count) if is_budget_free else 0,
+        math.inf if "worker_count" in fixed else max_build_seconds,
+    )
+    return _describe_scenario(scenario)
