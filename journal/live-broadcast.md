@@ -59,7 +59,8 @@ A refused ID is never added later. An item that the arena refused can't be serve
 ## A deletion during a failover
 
 One replica can apply a new user's event, while another reads the event and the deletion together and never learns that user's
-cluster. After a failover, a subscriber therefore searches all clusters for such users. Their counts stay until the next version.
+cluster. After a failover, a subscriber therefore searches all clusters for such users. It also clears the counter of each
+item in their pool entries that has no other user. Their other counts stay until the next version.
 
 ## Offsets that repeat
 

@@ -17,7 +17,15 @@ from coengage.retrieval.live.item_queues import (
     remove_from_queue,
 )
 from coengage.retrieval.live.items import intern_new_item, is_bit_set, set_blocking_bit
-from coengage.retrieval.live.pool import STRIPE_COUNT, add_to_pool, prefetch_queue, remove_from_pool
+from coengage.retrieval.live.pool import (
+    OWNER_MASK,
+    STRIPE_COUNT,
+    add_to_pool,
+    get_end_position,
+    get_word_index,
+    prefetch_queue,
+    remove_from_pool,
+)
 from coengage.retrieval.live.state import LiveState
 
 # The flags of an activity.
@@ -142,15 +150,29 @@ def apply_activities(
                 _add_item_pairs(live, activity, keys[KEYS_PER_ACTIVITY * row :])
 
 
+@compile_helper
+def _remove_queued_items(live: LiveState, cluster: int, stripe: int, owner: int) -> None:
+    """Remove the pool entries of `owner`, and clear the counters of those items that have no other user."""
+    pool = live.pool
+    for position in range(1, get_end_position(pool, cluster, stripe)):
+        index = get_word_index(pool, cluster, stripe, position)
+        key = pool.words[index] & 0xFFFFFFFF
+        if pool.owners[index] & OWNER_MASK == owner and get_counter(live.counters, key).user_count == 1:
+            remove_engagement(live.counters, key, 0, 0, 1, True)
+    remove_from_pool(pool, cluster, stripe, owner)
+
+
 @compile_entry
 def remove_unknown_users(live: LiveState, activities: Array[Activity]) -> None:
     """Search all clusters and item queues for deleted users' entries that only another replica has sent."""
-    previous_owner = -1
+    previous_owner, cluster_count = -1, live.pool.queue_count // STRIPE_COUNT
     for row in range(len(activities)):
         activity = activities[row]
         if activity.flags & UNKNOWN_USER:
-            for cluster in range(live.pool.queue_count // STRIPE_COUNT):
-                remove_from_pool(live.pool, cluster, activity.stripe % STRIPE_COUNT, activity.owner)
+            for cluster in range(cluster_count):
+                _remove_queued_items(live, cluster, activity.stripe % STRIPE_COUNT, activity.owner)
+        elif activity.flags & REMOVAL and activity.pool_level != 0:
+            _remove_queued_items(live, activity.cluster % cluster_count, activity.stripe % STRIPE_COUNT, activity.owner)
         if activity.flags & REMOVAL and activity.owner != previous_owner:
             previous_owner = activity.owner
             for queue_id in range(live.item_queues.queue_count):

@@ -158,9 +158,14 @@ def add_to_pool(pool: Pool, cluster: int, stripe: int, owner: int, key: int, lev
     get_first_level_block(pool, cluster, stripe)[_get_first_level_position(owner, now)] = word
 
 
+@compile_inline
+def get_end_position(pool: Pool, cluster: int, stripe: int) -> int:
+    return BLOCK_LENGTH + (pool.words[get_word_index(pool, cluster, stripe, 0)] & _OVERFLOW_MASK)
+
+
 @compile_helper
 def remove_from_pool(pool: Pool, cluster: int, stripe: int, owner: int) -> None:
-    for position in range(1, BLOCK_LENGTH + (pool.words[get_word_index(pool, cluster, stripe, 0)] & _OVERFLOW_MASK)):
+    for position in range(1, get_end_position(pool, cluster, stripe)):
         index = get_word_index(pool, cluster, stripe, position)
         if pool.owners[index] & OWNER_MASK == owner:
             pool.words[index], pool.owners[index] = 0, 0
