@@ -1,1 +1,1 @@
-"""Configuration, event schema, IDs, file formats and errors."""
+"""IDs, array files, manifests, clocks and errors."""

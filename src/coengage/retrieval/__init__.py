@@ -1,1 +1,1 @@
-"""Pure kernels: serving files, live state, scoring and selection."""
+"""The request engine, without I/O: live state, sources, scoring and selection."""

@@ -1,6 +1,7 @@
 """The cluster's status, as one server sees it."""
 
 import asyncio
+import dataclasses
 import time
 from typing import Annotated
 
@@ -68,9 +69,9 @@ class Status(Struct, kw_only=True):
 
 def set_version_fields(status: Status, current: VersionRecord, context: ServerContext) -> None:
     status.version = current.version
-    for name, value in vars(current.graph).items():
-        if name in Status.__struct_fields__:
-            setattr(status, name, value)
+    for field in dataclasses.fields(current.graph):
+        if field.name in Status.__struct_fields__:
+            setattr(status, field.name, getattr(current.graph, field.name))
     serving = context.get_serving_status()
     if serving and serving.version == status.version:
         status.graph_age_seconds = serving.age_seconds
