@@ -1,7 +1,7 @@
 PYTHON ?= python3
 UV := .tools/bin/uv
 
-.PHONY: install demo test lint
+.PHONY: install demo test lint check
 
 install: $(UV)
 	$(UV) sync --frozen --inexact --python $(PYTHON)
@@ -12,6 +12,10 @@ demo: install
 # Many tests start a cluster, so each pytest process gets four cores.
 test: install
 	.venv/bin/pytest --dist loadfile --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+
+check: lint
+	.venv/bin/pytest --numprocesses auto --maxprocesses 8 --ignore tests/retrieval/test_bounds.py \
+		tests/core tests/events tests/graph tests/model tests/retrieval tests/test_layers.py
 
 lint: install
 	.venv/bin/ruff check .
