@@ -24,10 +24,11 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
     stored = merge_source(LocalExecutor(store, 1), source, Config(), ACKNOWLEDGED_AT)
     inputs = indexes.AggregateInputs(select_events(stored, Config(), None), 4, DEFAULT_WEIGHTS, ranking)
     aggregates = [indexes.aggregate_partition(store, inputs, partition) for partition in range(4)]
-    pairs = defaultdict(dict)
-    for user, item, event_type, time in zip(*events.to_pydict().values(), strict=True):
-        weight, newest_time = pairs[item].get(user, (0, 0))
-        pairs[item][user] = weight + DEFAULT_WEIGHTS[event_type], max(newest_time, time)
+    pairs, gains = defaultdict(dict), defaultdict(list)
+    for user, item, event_type, time in zip(*events.sort_by("timestamp").to_pydict().values(), strict=True):
+        earlier_weight = pairs[item].get(user, 0)
+        pairs[item][user] = earlier_weight + DEFAULT_WEIGHTS[event_type]
+        gains[item].append((math.log1p(pairs[item][user]) - math.log1p(earlier_weight), time))
 
     for partition in range(4):
         inputs = indexes.IndexInputs(aggregates, ranking, SMALL_SAMPLING, ACKNOWLEDGED_AT)
@@ -35,10 +36,10 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
         ids = read_columns(store, result.nodes, indexes.Nodes).ids.to_arrow().to_pylist()
         trends = read_columns(store, result.trends, indexes.TrendingItems)
         for item, degree, first_time, log_counts in zip(*trends, strict=True):
-            entries = pairs.pop(ids[item].decode()).values()
-            assert (degree, first_time) == (len(entries), min(time for _, time in entries))
+            users, entries = pairs.pop(ids[item].decode()), gains[ids[item].decode()]
+            assert (degree, first_time) == (len(users), min(time for _, time in entries))
             expected = [
-                sum(math.log1p(weight) * 2 ** ((time - ACKNOWLEDGED_AT) / half_life) for weight, time in entries)
+                sum(gain * 2 ** ((time - ACKNOWLEDGED_AT) / half_life) for gain, time in entries)
                 for half_life in TREND_HALF_LIVES_MS
             ]
             assert np.exp2(log_counts) == pytest.approx(expected, rel=1e-4)

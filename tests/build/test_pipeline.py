@@ -57,7 +57,7 @@ def test_partitioned_stages_equal_one_block(tmp_path):
     aggregate = aggregate_table(EVENTS, manifest.event_weights)
     graph = build_typed_graph(aggregate.histories, manifest.ranking, SMALL_SAMPLING, SMALL_LISTS)
 
-    assert (manifest.event_count, int(manifest.event_checksum, 16)) == aggregate[-2:]
+    assert (manifest.event_count, int(manifest.event_checksum, 16)) == (aggregate.event_count, aggregate.event_checksum)
     for nodes in graph.nodes:
         for target_type in NodeType:
             expected = {"edges": nodes.edges[target_type], "neighbors": graph.compute_neighbors(nodes, target_type)}

@@ -35,7 +35,7 @@ def test_aggregate_agrees_with_dictionaries(rows):
             max(strength, EVENT_WEIGHTS[event_type] / 4),
         )
 
-    users, items, histories, ignored_event_counts, event_count, _ = aggregate_rows(rows)
+    users, items, histories, ignored_event_counts, event_count, *_ = aggregate_rows(rows)
 
     actual = []
     for user, (start, end) in zip(users.decode_ids(), pairwise(histories.offsets), strict=True):

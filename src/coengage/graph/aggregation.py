@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.config.events import get_type_mask
+from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import compute_offsets
 from coengage.events.checksum import hash_columns
 from coengage.graph.event_sets import EventSet, Vocabulary, create_event_set, remove_future_copies, remove_unused_ids
@@ -41,6 +41,14 @@ class Histories(NamedTuple):
         )
 
 
+class EventGains(NamedTuple):
+    """By event: what it adds to its pair's `log1p(weight / weight unit)`, as in a server's live counts."""
+
+    items: NDArray[np.uint32]
+    times: NDArray[np.int64]
+    gains: NDArray[np.float32]  # 0 for a bot.
+
+
 class Aggregate(NamedTuple):
     users: Vocabulary
     items: Vocabulary
@@ -48,6 +56,7 @@ class Aggregate(NamedTuple):
     ignored_event_counts: dict[str, int]  # The distinct events of each type that is not configured.
     event_count: int
     event_checksum: int  # The sum of the distinct events' hashes, modulo CHECKSUM_MODULUS.
+    event_gains: EventGains
 
 
 @compile_kernel()
@@ -66,6 +75,18 @@ def _number_pairs(
             pair_count += 1
         pairs[row] = last_pairs[item]
     return pairs, first_rows[:pair_count]
+
+
+@compile_kernel()
+def _compute_weight_ratios(
+    pairs: NDArray[np.int64], weights: NDArray[np.float64], influence: NDArray[np.float32], weight_unit: float
+) -> NDArray[np.float32]:
+    """Return each event's weight over the unit plus its pair's earlier weights. A pair's newest event is its first."""
+    totals, ratios = np.full(len(influence), weight_unit), np.empty(len(pairs), np.float32)
+    for row in range(len(pairs) - 1, -1, -1):
+        ratios[row] = weights[row] / totals[pairs[row]] if influence[pairs[row]] > 0 else 0
+        totals[pairs[row]] += weights[row]
+    return ratios
 
 
 def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregate:
@@ -100,7 +121,9 @@ def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregat
         strengths.astype(np.float32),
         pair_hashes[first_rows].astype(np.uint32),
     )
-    return Aggregate(events.users, events.items, histories, ignored_event_counts, len(users), checksum)
+    gains = np.log1p(_compute_weight_ratios(pairs, weights, influence, float(get_weight_unit(event_weights))))
+    event_gains = EventGains(items, times, gains)
+    return Aggregate(events.users, events.items, histories, ignored_event_counts, len(users), checksum, event_gains)
 
 
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:

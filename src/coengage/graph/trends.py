@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.graph.aggregation import Histories
+from coengage.graph.aggregation import EventGains
 from coengage.graph.sorting import Integers
 
 TREND_HALF_LIVES_MS = 900_000, 14_400_000, 259_200_000, 2_592_000_000  # 15 minutes, 4 hours, 3 days and 30 days.
@@ -16,8 +16,8 @@ _MAX_HALF_LIFE_COUNT = 50  # Products of two decay factors stay normal float32 v
 class TrendCounts(NamedTuple):
     """Covers only engagements that have a known time and are not a bot's."""
 
-    first_times: NDArray[np.int64]  # Unix milliseconds of the item's oldest history entry, or NO_TIME.
-    counts: NDArray[np.float32]  # By item and half-life: the decayed sum of log1p(weight / weight unit).
+    first_times: NDArray[np.int64]  # Unix milliseconds of the item's oldest event, or NO_TIME.
+    counts: NDArray[np.float32]  # By item and half-life: the decayed sum of EventGains.gains.
 
 
 def compute_trend_decay(ages_ms: NDArray[np.int64]) -> NDArray[np.float32]:
@@ -35,9 +35,9 @@ def sum_trend_counts(items: Integers, terms: TrendCounts) -> TrendCounts:
     return TrendCounts(first_times, counts)
 
 
-def count_trends(histories: Histories, last_time: int, weight_unit: float) -> TrendCounts:
-    """Return the counts at `last_time`, which no history entry may follow."""
-    is_counted = (histories.timestamps > 0) & (histories.strengths > 0)
-    terms = compute_trend_decay(last_time - histories.timestamps)
-    terms *= (np.log1p(histories.weights / np.float64(weight_unit), dtype=np.float32) * is_counted)[:, None]
-    return sum_trend_counts(histories.items, TrendCounts(np.where(is_counted, histories.timestamps, NO_TIME), terms))
+def count_trends(events: EventGains, last_time: int) -> TrendCounts:
+    """Return the counts at `last_time`, which no event may follow."""
+    is_counted = (events.times > 0) & (events.gains > 0)
+    terms = compute_trend_decay(last_time - events.times)
+    terms *= (events.gains * is_counted)[:, None]
+    return sum_trend_counts(events.items, TrendCounts(np.where(is_counted, events.times, NO_TIME), terms))

@@ -19,7 +19,6 @@ from coengage.build.tables import (
     write_messages,
     write_shuffle,
 )
-from coengage.config.events import get_weight_unit
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.manifest import RetainedEvents
@@ -126,14 +125,14 @@ def combine_retained_events(results: Sequence[AggregateResult]) -> dict[str, Ret
 def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -> AggregateResult:
     events = remove_future_copies(inputs.events.read_partition(store, partition, inputs.partition_count))
     retained_events = _describe_types(events, inputs)
-    users, items, histories, ignored_event_counts, event_count, event_checksum = fold_pairs(
+    users, items, histories, ignored_event_counts, event_count, event_checksum, event_gains = fold_pairs(
         events, inputs.event_weights
     )
     del events
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking)
     last_time = int(histories.timestamps.max(initial=0))
-    trends = count_trends(histories, last_time, get_weight_unit(inputs.event_weights))
+    trends = count_trends(event_gains, last_time)
     report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)
     return AggregateResult(
