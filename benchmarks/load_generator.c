@@ -7,7 +7,7 @@
 //
 // These options imitate the client library:
 //   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS and the retry budget.
-//   --route       Prefer the endpoints whose /readyz lists the user's slot, unless they are much busier than others.
+//   --route       Prefer the endpoints whose /readyz lists the user's slot.
 // Other options:
 //   --least-busy  Choose the endpoint with the fewest outstanding requests, as a load balancer does, not a random one.
 //   --start-time T  Start the schedule at the Unix time T.
@@ -36,7 +36,6 @@ enum { CORRECT, DEGRADED, STALE, REFUSED, INVALID, VERSION_DECREASED, TIMED_OUT,
 static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused", "invalid", "version_decreased", "timed_out"};
 static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
 static const double DEGRADED_AVOID_SECONDS = 0.5;
-static const double MAX_LOAD_RATIO = 1.25, LOAD_MARGIN = 4, PEAK_DECAY = 0.05;  // As in coengage.client.routing.
 // As in coengage.client.retry_budget.
 static const double RETRIES_PER_READ = 0.1, RETRY_DECAY_SECONDS = 20, RESERVED_RETRY_COUNT = 100;
 static const double FIRST_BUCKET_SECONDS = 1e-5, BUCKET_RATIO = 1.03;
@@ -87,7 +86,7 @@ static const char *api_key;
 static long target_count, highest_version, unfinished_count;
 static Request *queued_requests;
 static Window *windows;
-static double start_time, ramp_seconds, next_sample_time, peak_count, retry_balance, median_latency = 0.01;
+static double start_time, ramp_seconds, next_sample_time, retry_balance, median_latency = 0.01;
 
 static double get_elapsed_seconds(void) {
     struct timespec time;
@@ -238,19 +237,16 @@ static Endpoint *select_cheaper(Endpoint *best, Endpoint *endpoint, double now) 
 static Endpoint *choose_endpoint(const Request *request, double now) {
     Endpoint *owner = NULL, *fallback = NULL, *least_busy = NULL, *healthy[MAX_ENDPOINTS];
     int healthy_count = 0, slot = is_routing ? compute_slot(targets[request->target_index]) : -1;
-    peak_count = fmax(unfinished_count, peak_count - PEAK_DECAY);
-    double limit = is_routing ? LOAD_MARGIN + MAX_LOAD_RATIO * peak_count / endpoint_count : INFINITY;
     for (int index = 0, rotation = lrand48() % endpoint_count; index < endpoint_count; index++) {
         Endpoint *endpoint = &endpoints[(rotation + index) % endpoint_count];
         if (endpoint->is_down || !endpoint->available_count) continue;
         fallback = select_cheaper(fallback, endpoint, now);
         if (endpoint == request->last_endpoint || endpoint->avoided_until > now) continue;
-        if (!is_routing || (endpoint->degraded_until <= now && endpoint->outstanding_count <= limit))
-            healthy[healthy_count++] = endpoint;
+        if (!is_routing || endpoint->degraded_until <= now) healthy[healthy_count++] = endpoint;
         least_busy = select_cheaper(least_busy, endpoint, now);
         if (endpoint->first_slot <= slot && slot < endpoint->end_slot) owner = select_cheaper(owner, endpoint, now);
     }
-    if (owner && owner->outstanding_count <= limit) return owner;
+    if (owner) return owner;
     if (is_least_busy && least_busy) return least_busy;
     return healthy_count ? healthy[lrand48() % healthy_count] : fallback;
 }

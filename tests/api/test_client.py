@@ -270,20 +270,20 @@ async def test_requests_follow_the_users_shard_and_avoid_a_degraded_replica(serv
     await wait_for_counts([0, 0, 30])
 
 
-async def test_overflow_avoids_a_degraded_replica(client, servers, wait_for_counts, monkeypatch):
+async def test_a_burst_avoids_a_degraded_replica(client, servers, wait_for_counts, monkeypatch):
     monkeypatch.setattr("coengage.client.connection.DEGRADED_AVOID_SECONDS", 1000)
     servers[0].slots = servers[1].slots = [0, 256]
     servers[1].is_degraded = True
     await wait_for_counts([30, 0, 0])
     await asyncio.gather(*map(client.recommend, "a" * 120))
-    assert servers[2].requests and not servers[1].requests
+    assert [len(server.requests) for server in servers] == [150, 0, 0]
 
 
-async def test_a_hot_user_overflows_to_other_shards(client, servers, wait_for_counts):
+async def test_a_hot_user_stays_in_the_shard(client, servers, wait_for_counts):
     servers[0].slots = [0, 256]
     await wait_for_counts([30, 0, 0])
     await asyncio.gather(*map(client.recommend, "a" * 120))
-    assert min(len(server.requests) for server in servers) >= 20
+    assert [len(server.requests) for server in servers] == [150, 0, 0]
 
 
 async def test_wrong_url_fails_without_retries(servers):

@@ -1,4 +1,4 @@
-"""Sends a user's request to a server of that user's shard, which saves a round. See journal/network-tail.md."""
+"""Sends a user's request to a server of that user's shard, which saves a round. See journal/full-load.md."""
 
 import asyncio
 import contextlib
@@ -16,11 +16,6 @@ from coengage.core.slots import SLOT_COUNT, compute_slot
 # Each server is asked for its slots when both this time has passed and this many requests per server were sent.
 REFRESH_SECONDS = 5.0
 REFRESH_REQUEST_COUNT = 100
-# A server gets at most LOAD_MARGIN more than MAX_LOAD_RATIO times its share of the outstanding requests. The share
-# is that of their recent peak, because batching makes their number oscillate.
-MAX_LOAD_RATIO = 1.25
-LOAD_MARGIN = 4
-PEAK_DECAY = 0.05  # Per request.
 
 
 class ShardRouter:
@@ -30,8 +25,8 @@ class ShardRouter:
         self._slots = dict.fromkeys(endpoints, range(0))
         self._owners: list[list[Endpoint]] = [[]] * SLOT_COUNT
         self._outstanding_counts: dict[Endpoint | None, int] = dict.fromkeys([*endpoints, None], 0)
-        self._total_count = self._count_since_refresh = 0
-        self._peak_count = self._next_refresh_at = 0.0
+        self._count_since_refresh = 0
+        self._next_refresh_at = 0.0
 
     def acquire_endpoint(self, user_id: str | None) -> Endpoint | None:
         """Return the least busy server of the user's shard, or None for any. Pass the result to `release_endpoint`."""
@@ -39,23 +34,17 @@ class ShardRouter:
         self._count_since_refresh += endpoint_count > 1
         if self._count_since_refresh > REFRESH_REQUEST_COUNT * endpoint_count and now > self._next_refresh_at:
             self._refresh_slots(now)
-        self._total_count += 1
-        self._peak_count = max(self._total_count, self._peak_count - PEAK_DECAY)
-        limit = LOAD_MARGIN + MAX_LOAD_RATIO * self._peak_count / endpoint_count
         candidates = [
             (owner.degraded_until > now, self._outstanding_counts[owner], random.random(), owner)
             for owner in (self._owners[compute_slot(user_id.encode())] if user_id else ())
             if owner.avoided_until <= now
         ]
         endpoint = min(candidates)[-1] if candidates else None
-        if self._outstanding_counts[endpoint] > limit:
-            endpoint = None  # Rather than an owner whose responses are degraded.
         self._outstanding_counts[endpoint] += 1
         return endpoint
 
     def release_endpoint(self, endpoint: Endpoint | None) -> None:
         self._outstanding_counts[endpoint] -= 1
-        self._total_count -= 1
 
     def _refresh_slots(self, now: float) -> None:
         self._count_since_refresh, self._next_refresh_at = 0, now + REFRESH_SECONDS
