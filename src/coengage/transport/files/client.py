@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import errno
 import io
+import socket
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
@@ -34,6 +35,8 @@ _BULK_HEDGE_DELAY = 1.0
 _DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO)
 _SLOW_PEER_SECONDS = 5.0  # How long a slow or failed peer is tried last.
 _MIN_BYTES_PER_SECOND = 5e6  # Extends the timeout of requests that are silent while the peer processes a whole file.
+# Linux would grow the buffer to tens of MB, and a paced file would then arrive as one burst ahead of the requests.
+_PACED_RECEIVE_BUFFER = socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10
 
 
 class _CopyError(PeerError):
@@ -150,6 +153,8 @@ class FileClient:
 
         async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
             async with self._request("GET", address, f"files/{file.name}") as response:
+                if self._pace_download and response.connection and (transport := response.connection.transport):
+                    transport.get_extra_info("socket").setsockopt(*_PACED_RECEIVE_BUFFER)
                 chunks = self._track_chunks(address, response, progress, self._pace_download)
                 try:
                     await receive_file(chunks, file, path, sync=sync)
