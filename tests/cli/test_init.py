@@ -38,6 +38,7 @@ def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
         configs[f"storage-{index}"].node.address for index in range(3)
     )
     assert [configs[f"server-{index}"].node.http_port for index in range(4)] == [8400, 8401, 8402, 8400]
+    assert [configs[f"server-{index}"].serving.processes for index in range(4)] == [1, 1, 1, None]
     assert configs["server-3"].security.secrets_directory == tmp_path / "hosts/new.example/secrets"
     assert configs["server-3"].security.api_keys == configs["server-0"].security.api_keys != {}
     assert configs["worker-0"].security.api_keys == {}

@@ -17,7 +17,10 @@ HISTORY_WINDOW = 20
 POOL_MAX_LAG = 1
 # With this cluster_weight, an item's score exceeds MIN_POOL_SCORE only if the item is in a queue.
 MIN_POOL_SCORE = 1e-5
-_BASE_CONFIG = {"ranking": {"tune": False, "cluster_weight": 1e-6}, "serving": {"stale_after": f"{STALE_AFTER}s"}}
+_BASE_CONFIG = {
+    "ranking": {"tune": False, "cluster_weight": 1e-6},
+    "serving": {"stale_after": f"{STALE_AFTER}s", "processes": 1},
+}
 CONFIGS = {
     "flag": _BASE_CONFIG,
     "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},

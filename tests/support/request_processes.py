@@ -104,6 +104,7 @@ class ControlledServer:
 def start_server(directory, **sections):
     with reserve_ports() as port, contextlib.closing(asyncio.new_event_loop()) as loop:
         node = {"data_directory": directory, "http_port": port, "port": port + 1}
+        sections["serving"] = {"processes": 1} | sections.get("serving", {})
         server = ControlledServer(parse_config({"node": node, **sections}), loop)
         thread = threading.Thread(target=loop.run_forever, daemon=True)
         thread.start()

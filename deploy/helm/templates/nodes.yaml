@@ -54,6 +54,9 @@ spec:
             - { name: COENGAGE_SECURITY__TLS_CERTIFICATE, value: /etc/coengage-tls/tls.crt }
             - { name: COENGAGE_SECURITY__TLS_KEY, value: /etc/coengage-tls/tls.key }
             {{- end }}
+            {{- if and (eq $role "server") (not (dig "serving" "processes" 0 $.Values.settings)) }}
+            - { name: COENGAGE_SERVING__PROCESSES, value: "1" }
+            {{- end }}
             {{- range $section, $keys := $.Values.settings }}
             {{- range $key, $value := $keys }}
             - name: COENGAGE_{{ upper $section }}__{{ upper $key }}

@@ -146,6 +146,7 @@ def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: l
         used_ports[node.host].update(range(node.port, node.port + PORTS_PER_NODE))
         if _get_role(node) == "server":
             used_ports[node.host].add(node.http_port)
+    node_counts = collections.Counter(itertools.chain((node.host for node in existing), *hosts_by_role.values()))
     for role in get_args(Role):
         free_names = (name for index in itertools.count() if (name := f"{role}-{index}") not in names)
         for host, name in zip(hosts_by_role.get(role, ()), free_names, strict=False):
@@ -153,7 +154,10 @@ def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: l
             values = {"name": name, "host": host, "port": port, "data_directory": shared.node.data_directory / name}
             if role == "server":
                 values["http_port"] = _allocate_ports(used_ports[host], shared.node.http_port, 1)
-            yield override_config(shared, node=values, security={} if role == "server" else {"api_keys": {}})
+                serving = {"processes": shared.serving.processes or 1} if node_counts[host] > 1 else {}
+                yield override_config(shared, node=values, serving=serving)
+            else:
+                yield override_config(shared, node=values, security={"api_keys": {}})
 
 
 def _allocate_ports(used_ports: set[int], first_port: int, count: int) -> int:

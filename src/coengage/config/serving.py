@@ -11,8 +11,8 @@ from coengage.core.slots import SLOT_COUNT
 class ServingConfig(Section):
     shards: int = Field(default=2, ge=1, le=SLOT_COUNT)
     """Shard count of the next version. The servers are spread evenly over the shards."""
-    processes: int = Field(default=1, ge=1)
-    """Request processes per server."""
+    processes: int | None = Field(default=None, ge=1)
+    """Request processes per server. If unset, one per two cores. `up` sets 1, as does `init` for a shared host."""
     stale_after: Duration = 6 * 3600.0
     """Graph age, from the log cut, after which responses are stale."""
     stale_policy: Literal["flag", "refuse"] = "flag"

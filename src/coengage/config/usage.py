@@ -23,6 +23,7 @@ _READERS = {
     "log.archive": _ROLES,
     "serving": ("server",),
     "serving.shards": ("controller", "server"),
+    "serving.replicated_memory": ("controller",),
     "serving.pool_window": ("controller", "server", "evaluate"),
     "cluster": _ROLES,
     "node": _ROLES,

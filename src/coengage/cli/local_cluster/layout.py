@@ -89,6 +89,7 @@ def plan_nodes(options: LocalClusterOptions, base: Config, socket_directory: Pat
         "etcd_socket_directory": socket_directory,
     }
     shared = override_config(base, cluster=cluster, serving={"shards": shard_count})
+    server_base = override_config(shared, serving={"processes": base.serving.processes or 1})
     configs = []
     for (role, index), port in zip(nodes, ports, strict=True):
         name = f"{role}-{index}"
@@ -99,5 +100,5 @@ def plan_nodes(options: LocalClusterOptions, base: Config, socket_directory: Pat
             node["threads"] = 1  # Halves the CPU per etcd call, and suffices for the nodes of one machine.
         if role == "worker":
             node["threads"] = base.node.threads or max(1, read_core_count() // options.workers)
-        configs.append((role, override_config(shared, node=node)))
+        configs.append((role, override_config(server_base if role == "server" else shared, node=node)))
     return configs

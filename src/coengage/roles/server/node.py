@@ -8,6 +8,7 @@ from pathlib import Path
 
 from coengage.config import Config
 from coengage.core.clock import SteadyClock
+from coengage.core.resources import read_core_count
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.tail.tailer import LogTailer
@@ -47,7 +48,8 @@ from coengage.transport.security import resolve_bind_address
 
 
 def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
-    node, process_count = config.node, config.serving.processes
+    # The other cores run the main process and the kernel's network stack.
+    node, process_count = config.node, config.serving.processes or max(read_core_count() // 2, 1)
     create_public_tls_context(config.security)  # Reports an invalid certificate before any process starts.
     state_file = stack.enter_context(closing(SharedFile("serving-state")))
     metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 1))))
@@ -55,6 +57,7 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
     bind_address = resolve_bind_address(config)
     return ProcessSettings(
         config,
+        process_count,
         NodeState(SteadyClock.start(), state_file.path, metrics_file.path),
         open_listener(bind_address, node.http_port, process_count, stack),
         open_listener(bind_address, node.port + SHARD_PORT_OFFSET, process_count, stack),
@@ -69,10 +72,10 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         node_state, directory = settings.node_state, config.node.data_directory / "files"
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
         etcd = await stack.enter_async_context(EtcdClient(config))
-        metrics = SharedMetrics(node_state.metrics_path, config.serving.processes)
+        metrics = SharedMetrics(node_state.metrics_path, settings.process_count)
         pacer = Pacer(
             lambda: sum(metrics.read_totals().responses.values()),
-            config.serving.processes,
+            settings.process_count,
             config.build.refresh_interval,
         )
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))

@@ -30,7 +30,7 @@ class ProcessPool:
         self._channels: set[ControlChannel] = set()
         self._versions: dict[int, VersionLocation] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
-        self._ping_deadlines = [time.monotonic() + _FIRST_PING_TIMEOUT] * settings.config.serving.processes
+        self._ping_deadlines = [time.monotonic() + _FIRST_PING_TIMEOUT] * settings.process_count
 
     def get_fault(self) -> str | None:
         """Report the processes that are paused, blocked or fail to start."""
@@ -40,7 +40,7 @@ class ProcessPool:
     async def run(self, create_handlers: Callable[[], Handlers]) -> None:
         """Run until cancelled. Each new process calls its own `create_handlers()` by name."""
         async with asyncio.TaskGroup() as tasks:
-            for process_index in range(self._settings.config.serving.processes):
+            for process_index in range(self._settings.process_count):
                 tasks.create_task(self._supervise_process(process_index, create_handlers))
             await process_membership.wait_until_joined()
             await self._broadcast("set_identity", process_membership.identity)

@@ -55,6 +55,7 @@ _BACKGROUND_NICENESS = 10
 
 class ProcessSettings(NamedTuple):
     config: Config
+    process_count: int
     node_state: NodeState
     http_listener: ListenerHandles
     shard_listener: ListenerHandles
