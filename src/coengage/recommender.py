@@ -5,11 +5,12 @@ import tempfile
 import threading
 import time
 import warnings
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from pydantic import ValidationError
 
@@ -18,7 +19,9 @@ from coengage.config import load_config, parse_config
 from coengage.config.usage import describe_unused_settings
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import compute_file_checksum, write_atomically
+from coengage.core.fit_progress import FitProgress, print_progress, track_progress
 from coengage.core.manifest import Manifest
+from coengage.core.result_tables import CHUNK_ROW_COUNT, concatenate_tables, create_table
 from coengage.core.results import Acknowledgement, ImportResult, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.id_text import Id, format_id, format_ids
 from coengage.events.read_options import EventInput, ReadOptions
@@ -26,7 +29,7 @@ from coengage.events.schema import DELETION_SCHEMA, add_log_columns
 from coengage.events.tables import ReadReport, read_event_table
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import DEFAULT_COUNT, Request, parse_sources
+from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Request, check_range, parse_sources
 from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
@@ -101,23 +104,30 @@ class Recommender:
         config: Mapping[str, Any] | str | os.PathLike[str] | None = None,
         *,
         clock: Callable[[], float] = time.time,
+        on_progress: Callable[[FitProgress], None] | None = print_progress,
         **read_options: Any,
     ) -> Self:
         """Build a graph from dicts, a pandas, Polars or Arrow table, or paths.
 
         `config` is a configuration file or its values. `clock` returns the current time in Unix seconds, for the fit
-        and all later calls. `read_options` are the keywords of ReadOptions.
+        and all later calls. `on_progress` is called from any thread, one call at a time, as stages start and tasks
+        finish. `read_options` are the keywords of ReadOptions.
         """
         settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
         for warning in describe_unused_settings(settings, "Recommender"):
             warnings.warn(warning, stacklevel=2)
-        table = read_event_table(events, ReadOptions(**read_options), event_types=settings.events.weights)
-        if not table:
-            raise InvalidInputError("events must hold at least one event")
-        directory = tempfile.TemporaryDirectory(prefix="coengage-")
-        with compile_in_background():
-            manifest = build_locally(table, settings, Path(directory.name), cut_time_ms=_read_time_ms(clock))
-            recommender = cls(manifest, Path(directory.name), clock)
+        with track_progress(on_progress) as report_stage:
+            report_stage("read", 0, 1)
+            table = read_event_table(events, ReadOptions(**read_options), event_types=settings.events.weights)
+            if not table:
+                raise InvalidInputError("events must hold at least one event")
+            directory = tempfile.TemporaryDirectory(prefix="coengage-")
+            with compile_in_background():
+                manifest = build_locally(
+                    table, settings, Path(directory.name), cut_time_ms=_read_time_ms(clock), on_progress=report_stage
+                )
+                report_stage("load", 0, 1)
+                recommender = cls(manifest, Path(directory.name), clock)
         recommender._temporary_directory = directory
         return recommender
 
@@ -174,6 +184,34 @@ class Recommender:
         source_mask = parse_sources(sources)
         return self._answer([Request(user, count, source_mask, exclude_seen) for user in _encode_ids(user_ids)])
 
+    def recommend_table(
+        self,
+        user_ids: Iterable[Id] | None = None,
+        count: int = DEFAULT_COUNT,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+    ) -> pa.Table:
+        """Return an Arrow table with one row per candidate, for `user_ids` in order or for all users of the graph."""
+        return concatenate_tables(self.iterate_tables(user_ids, count, sources=sources, exclude_seen=exclude_seen))
+
+    def iterate_tables(
+        self,
+        user_ids: Iterable[Id] | None = None,
+        count: int = DEFAULT_COUNT,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+    ) -> Iterator[pa.Table]:
+        """Yield the result of `recommend_table` in parts of at most CHUNK_ROW_COUNT rows."""
+        check_range("count", count, 1, MAX_COUNT)
+        source_mask = parse_sources(sources)
+        for ids in self._split_users(user_ids, CHUNK_ROW_COUNT // count):
+            requests = [Request(user_id.encode(), count, source_mask, exclude_seen) for user_id in ids]
+            result = self._engine.rank(requests, _read_time_ms(self._clock))
+            item_ids = self._engine.read_item_ids(result.items)
+            yield create_table(ids, np.diff(result.offsets), item_ids, result.scores, result.sources)
+
     def get_similar_items(self, item_id: Id, count: int = DEFAULT_COUNT) -> SimilarItems:
         return SimilarItems(0, False, False, *self._engine.find_similar_items(format_id(item_id).encode(), count))
 
@@ -222,6 +260,13 @@ class Recommender:
                 self._tombstones.add_deletions(deletions)
                 self._engine.apply_deletions(deletions.select(DELETION_SCHEMA.names), self._last_deletion_ms)
             return Acknowledgement(len(ids), self._offset)
+
+    def _split_users(self, user_ids: Iterable[Id] | None, chunk_size: int) -> Iterator[list[str]]:
+        users = range(self.manifest.user_count) if user_ids is None else format_ids(user_ids)
+        for start in range(0, len(users), chunk_size):
+            chunk = users[start : start + chunk_size]
+            if ids := self._engine.read_user_ids(chunk) if isinstance(chunk, range) else chunk:
+                yield ids
 
     def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:
         return [_DECODER.decode(body) for body in self._engine.recommend(requests, _read_time_ms(self._clock))]

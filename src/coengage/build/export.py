@@ -16,6 +16,7 @@ from coengage.build.stages.indexes import Nodes
 from coengage.build.stages.models import Codebook
 from coengage.build.tables import restore_columns, select_columns, split_rows
 from coengage.core.array_file import Arrays, map_arrays
+from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.lists import get_entry_rows, truncate_rows
@@ -31,6 +32,14 @@ _NODE_BATCH_SIZE = 8192
 _EDGE_BATCH_SIZE = 32_768
 
 
+def list_user_files(manifest: Manifest) -> list[FileReference]:
+    return [file for file in manifest.export_files if PurePosixPath(file.name).parent.name == "user-nodes"]
+
+
+def read_node_ids(path: Path) -> pa.Array:
+    return restore_columns(Nodes, map_arrays(path)).ids.to_arrow().cast(pa.large_string())
+
+
 class GraphExport:
     """Reads the export files of `manifest`, each of which is at `directory / file.name`."""
 
@@ -39,7 +48,7 @@ class GraphExport:
         self._paths: dict[str, list[Path]] = defaultdict(list)  # By table and partition.
         for file in manifest.export_files:
             self._paths[PurePosixPath(file.name).parent.name].append(directory / file.name)
-        self.partition_count = len(self._paths["user-nodes"])
+        self.partition_count = len(list_user_files(manifest))
         self._boundaries = [
             compute_offsets([len(self._map_nodes(node_type, part).degrees) for part in range(self.partition_count)])
             for node_type in NodeType

@@ -9,6 +9,7 @@ from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
 from coengage.config import Config
+from coengage.core.fit_progress import StageCallback
 from coengage.core.manifest import Manifest
 from coengage.core.resources import read_core_count
 
@@ -24,13 +25,14 @@ def build_locally(
     thread_count: int | None = None,
     cut_time_ms: int | None = None,
     previous: Manifest | None = None,
+    on_progress: StageCallback | None = None,
 ) -> Manifest:
     """Build the graph of validated `events` (EVENT_SCHEMA). Each file is at `directory / file.name`.
 
     Training starts from the models of `previous`, an earlier build in `directory`.
     """
     cut_time_ms = time.time_ns() // 1_000_000 if cut_time_ms is None else cut_time_ms
-    executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or read_core_count())
+    executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or read_core_count(), on_progress)
     source = MemoryEventSource(events, cut_time_ms)
     return build_graph(
         executor,

@@ -22,7 +22,13 @@ TABLES = ("edges", "records", "neighbors", "embeddings", "codes")
 _MAX_THREADS = 8  # Each holds a few hundred MB.
 
 
-def _download_file(client: Client, directory: Path, file: FileReference) -> None:
+def fetch_manifest(client: Client, include_deleted: bool) -> Manifest:
+    require_version(client)
+    target = "/v1/export?include_deleted=true" if include_deleted else "/v1/export"
+    return Manifest.model_validate_json(client.send_request("GET", target))
+
+
+def download_file(client: Client, directory: Path, file: FileReference) -> None:
     path = (directory / file.name).resolve()
     if not path.is_relative_to(directory.resolve()):
         raise CorruptFileError(f"the manifest lists an invalid file name {file.name!r}")
@@ -38,7 +44,7 @@ def _write_tables(
 ) -> None:
     files, file_directory = manifest.export_files, directory / "files"
     with create_progress() as progress, ThreadPoolExecutor(min(read_core_count(), _MAX_THREADS)) as pool:
-        downloads = pool.map(partial(_download_file, client, file_directory), files)
+        downloads = pool.map(partial(download_file, client, file_directory), files)
         list(progress.track(downloads, len(files), description="download"))
         export = GraphExport(manifest, file_directory, record_neighbor_count)
         partitions = range(export.partition_count)
@@ -79,9 +85,7 @@ def command(
     for path in paths.values():
         if path.exists():
             raise InvalidInputError(f"{path} already exists: remove it or choose another --output-directory")
-    require_version(client)
-    target = "/v1/export?include_deleted=true" if include_deleted else "/v1/export"
-    manifest = Manifest.model_validate_json(client.send_request("GET", target))
+    manifest = fetch_manifest(client, include_deleted)
     output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory) as directory:
         _write_tables(client, manifest, list(paths), record_neighbors, Path(directory))

@@ -18,6 +18,7 @@ COMMANDS = {
     "import": ("import_events", "Save events from files, as backfill."),
     "build": ("build", "Build and publish a version that holds all saved events."),
     "recommend": ("recommend", "Print a user's candidates."),
+    "recommend-all": ("recommend_all", "Write every user's candidates as Parquet."),
     "status": ("status", "Print the version, the build and the nodes."),
     "remove-node": ("remove_node", "Stop listing a node that is down and won't return."),
     "rollback": ("rollback", "Republish the previous version."),

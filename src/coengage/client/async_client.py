@@ -6,6 +6,7 @@ import operator
 import os
 import time
 from collections.abc import Callable, Iterable, Sequence
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote
 
@@ -30,8 +31,11 @@ from coengage.core.tasks import map_concurrently
 from coengage.events.id_text import Id, format_id, format_ids
 
 if TYPE_CHECKING:
+    import pyarrow as pa
+
     from coengage.events.read_options import EventInput
 
+Batch = TypeVar("Batch")
 Versioned = TypeVar("Versioned", Recommendations, SimilarItems, SimilarUsers)
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
@@ -76,9 +80,9 @@ def create_post_request(path: str, parameters: dict[str, Any]) -> Request:
     return Request("POST", path, msgspec.json.encode(parameters))
 
 
-def load_importer() -> None:
-    importlib.import_module("coengage.client.importer")
+def load_arrow_module(name: str) -> ModuleType:
     importlib.import_module("pyarrow").array([0])  # The first conversion imports pandas, if that is installed.
+    return importlib.import_module(name)
 
 
 class AsyncClient:
@@ -147,16 +151,21 @@ class AsyncClient:
         exclude_seen: bool = True,
     ) -> list[Recommendations]:
         """Return candidates for each user, in order. A long call can span versions."""
-
-        async def request_batch(ids: list[str]) -> list[Recommendations]:
-            parameters = {"user_ids": ids} | self._create_parameters(count, sources, exclude_seen)
-            body = await self._send(create_post_request("/v1/recommendations/batch", parameters), BULK_HEDGE_SECONDS)
-            results = msgspec.json.decode(body, type=RecommendationBatch).results
-            self._observe_version(results[0].version)
-            return results
-
-        batches = await map_concurrently(request_batch, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
+        batches = await self._request_batches(user_ids, count, sources, exclude_seen, lambda _, results: results)
         return [result for batch in batches for result in batch]
+
+    async def recommend_table(
+        self,
+        user_ids: Iterable[Id],
+        count: int = 200,
+        *,
+        sources: str | Iterable[str] | None = None,
+        exclude_seen: bool = True,
+    ) -> "pa.Table":
+        """Return the results of `recommend_batch` as an Arrow table with one row per candidate."""
+        tables = await asyncio.to_thread(load_arrow_module, "coengage.core.result_tables")
+        batches = await self._request_batches(user_ids, count, sources, exclude_seen, tables.convert_results)
+        return tables.concatenate_tables(batches)
 
     async def get_similar_items(self, item_id: Id, count: int = 200) -> SimilarItems:
         parameters = {"item_id": format_id(item_id)} | self._create_parameters(count)
@@ -197,7 +206,7 @@ class AsyncClient:
         """
         # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
         if not self._is_importer_loaded:
-            await asyncio.to_thread(load_importer)
+            await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
             self._is_importer_loaded = True
         from coengage.client.importer import Importer
         from coengage.events.read_options import ReadOptions
@@ -260,6 +269,25 @@ class AsyncClient:
     async def send_request(self, method: str, target: str, body: bytes = b"") -> bytes:
         """Call any idempotent route, and return the response body. `target` must be percent-encoded."""
         return await self._send(Request(method, target, body), BULK_HEDGE_SECONDS, self._bulk_timeout)
+
+    async def _request_batches(
+        self,
+        user_ids: Iterable[Id],
+        count: int,
+        sources: str | Iterable[str] | None,
+        exclude_seen: bool,
+        convert_results: Callable[[list[str], list[Recommendations]], Batch],
+    ) -> list[Batch]:
+        options = self._create_parameters(count, sources, exclude_seen)  # `sources` may be an iterator.
+
+        async def request_batch(ids: list[str]) -> Batch:
+            parameters = {"user_ids": ids} | options | self._create_parameters(count)  # With the newest min_version.
+            body = await self._send(create_post_request("/v1/recommendations/batch", parameters), BULK_HEDGE_SECONDS)
+            results = msgspec.json.decode(body, type=RecommendationBatch).results
+            self._observe_version(results[0].version)
+            return convert_results(ids, results)
+
+        return await map_concurrently(request_batch, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
 
     async def _get_event_types(self) -> list[str]:
         if not self._event_types or time.monotonic() > self._event_types_expiry:

@@ -70,6 +70,7 @@ class Client:
     close = make_blocking(AsyncClient.close)
     recommend = make_blocking(AsyncClient.recommend)
     recommend_batch = make_blocking(AsyncClient.recommend_batch)
+    recommend_table = make_blocking(AsyncClient.recommend_table)
     get_similar_items = make_blocking(AsyncClient.get_similar_items)
     get_similar_users = make_blocking(AsyncClient.get_similar_users)
     explain = make_blocking(AsyncClient.explain)

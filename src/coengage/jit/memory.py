@@ -5,6 +5,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,9 @@ from coengage.jit.types import Array, get_size
 
 CACHE_LINE_SIZE = 64
 HUGE_PAGE_SIZE = 2 << 20
-_MAP_FIXED, _MAP_NORESERVE, _MADV_COLLAPSE = 0x10, 0x4000, 25
+_HAS_HUGE_PAGES = hasattr(mmap, "MADV_HUGEPAGE")  # Only on Linux.
+_MAP_FIXED, _MADV_COLLAPSE = 0x10, 25
+_MAP_NORESERVE = 0x4000 if sys.platform == "linux" else 0  # Other systems give this bit another meaning.
 _LIBC = ctypes.CDLL(None, use_errno=True)  # The mmap module takes no address, and holds the GIL during madvise.
 _LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 _LIBC.mmap.restype = ctypes.c_void_p
@@ -36,8 +39,9 @@ def map_private_memory(size: int) -> mmap.mmap:
 def map_huge_pages(size: int) -> mmap.mmap:
     """Return private memory that is allocated in huge pages, if Linux has them. The first two are allocated now."""
     memory = map_private_memory(size + -size % HUGE_PAGE_SIZE)
-    with contextlib.suppress(OSError):
-        memory.madvise(mmap.MADV_HUGEPAGE)
+    if _HAS_HUGE_PAGES:
+        with contextlib.suppress(OSError):
+            memory.madvise(mmap.MADV_HUGEPAGE)
     np.frombuffer(memory, np.uint8)[: 2 * HUGE_PAGE_SIZE : mmap.PAGESIZE] = 0
     return memory
 
@@ -69,8 +73,9 @@ def allocate_huge_pages(memory: NDArray[np.uint8]) -> None:
     Call it rarely. Linux waits for all CPUs while it holds this process's memory map lock, so a thread that
     allocates meanwhile blocks with the GIL held. See journal/cluster-size.md.
     """
-    memory[::HUGE_PAGE_SIZE].sum()  # It skips a range without any page.
-    _LIBC.madvise(memory.ctypes.data, len(memory), _MADV_COLLAPSE)
+    if _HAS_HUGE_PAGES:
+        memory[::HUGE_PAGE_SIZE].sum()  # It skips a range without any page.
+        _LIBC.madvise(memory.ctypes.data, len(memory), _MADV_COLLAPSE)
 
 
 def touch_resident_pages(memory: NDArray[np.uint8]) -> None:

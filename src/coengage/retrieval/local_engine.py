@@ -8,10 +8,12 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
+from coengage.index.formats import USER_IDS
 from coengage.jit.types import Bytes
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import explain
@@ -76,6 +78,16 @@ class LocalEngine:
         return Candidates(
             compute_offsets(np.concatenate([np.diff(part) for part in offsets])), *map(np.concatenate, columns)
         )
+
+    def read_item_ids(self, keys: NDArray[np.uint32]) -> pa.DictionaryArray:
+        """Return the IDs of the item keys that `rank` returned."""
+        encoded_keys = pa.array(keys).dictionary_encode()
+        ids = self.run(self._front.shard.read_item_ids(encoded_keys.dictionary.to_numpy()))
+        return pa.DictionaryArray.from_arrays(encoded_keys.indices, pa.array(ids, pa.string()))
+
+    def read_user_ids(self, indexes: range) -> list[str]:
+        """Return the IDs of the graph's users at `indexes`, without those of deleted users."""
+        return list(filter(None, self.run(self._front.shard.read_ids(USER_IDS, np.array(indexes, np.uint32)))))
 
     def explain(self, request: Request, now_ms: int) -> dict[str, Any]:
         self.set_clock(now_ms)

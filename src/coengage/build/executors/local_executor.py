@@ -12,6 +12,7 @@ from threadpoolctl import threadpool_limits
 from coengage.build.executor import Inputs, Result, RowFiles, Store, encode_output
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.files import FileReference, write_atomically
+from coengage.core.fit_progress import StageCallback
 from coengage.core.row_gather import locate_rows
 from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Rows
@@ -47,9 +48,10 @@ class LocalStore:
 
 
 class LocalExecutor:
-    def __init__(self, store: LocalStore, thread_count: int) -> None:
+    def __init__(self, store: LocalStore, thread_count: int, on_progress: StageCallback | None = None) -> None:
         self.store = store
         self.thread_count = thread_count
+        self._on_progress: StageCallback = on_progress or (lambda *_: None)
         self._task_semaphore = threading.Semaphore(thread_count)  # Concurrent stages share `thread_count`.
 
     def run_stage(
@@ -65,8 +67,13 @@ class LocalExecutor:
             with self._task_semaphore:
                 return task(self.store, inputs, index)
 
+        results: list[Result] = []
+        self._on_progress(name, 0, task_count)
         with threadpool_limits(1), ThreadPoolExecutor(self.thread_count, thread_name_prefix=name) as pool:
-            return list(pool.map(run_task, range(task_count)))
+            for result in pool.map(run_task, range(task_count)):
+                results.append(result)
+                self._on_progress(name, len(results), task_count)
+        return results
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
         """Do nothing: all threads share the files."""

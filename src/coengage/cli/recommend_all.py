@@ -1,0 +1,57 @@
+"""`coengage recommend-all`."""
+
+import tempfile
+from pathlib import Path
+
+import click
+import pyarrow.parquet as pq
+
+from coengage.build.export import list_user_files, read_node_ids
+from coengage.cli.export import download_file, fetch_manifest
+from coengage.cli.options import json_option, pass_client
+from coengage.cli.output import create_progress, print_json
+from coengage.client.blocking_client import Client
+from coengage.core.result_tables import CHUNK_ROW_COUNT, RECOMMENDATION_SCHEMA
+from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT
+
+
+@click.command()
+@click.argument("output_path", type=click.Path(dir_okay=False, path_type=Path))
+@click.option(
+    "--count", type=click.IntRange(1, MAX_COUNT), default=DEFAULT_COUNT, show_default=True, help="Candidates per user."
+)
+@click.option("--sources", help="Comma-separated u2i2i, u2u2i and fallback.  [default: all]")
+@click.option("--include-deleted", is_flag=True, help="Run even if users were deleted since the build, and list them.")
+@json_option
+@pass_client
+def command(
+    client: Client, output_path: Path, count: int, sources: str | None, include_deleted: bool, as_json: bool
+) -> None:
+    """Write the candidates of every user of the current version to the Parquet file OUTPUT_PATH, or replace it."""
+    manifest = fetch_manifest(client, include_deleted)
+    files, chunk_size = list_user_files(manifest), CHUNK_ROW_COUNT // count
+    user_count = row_count = 0
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    with (
+        tempfile.TemporaryDirectory(prefix=".recommend-", dir=output_path.parent) as directory,
+        create_progress() as progress,
+    ):
+        # All downloads come first, because a long run can outlast the version's files.
+        for file in progress.track(files, description="download"):
+            download_file(client, Path(directory), file)
+        task, temporary_path = progress.add_task("recommend", total=manifest.user_count), Path(directory, "output")
+        # Without the Arrow schema, readers get strings instead of dictionaries.
+        with pq.ParquetWriter(temporary_path, RECOMMENDATION_SCHEMA, store_schema=False) as writer:
+            for file in files:
+                user_ids = read_node_ids(Path(directory, file.name))
+                for start in range(0, len(user_ids), chunk_size):
+                    chunk_ids = user_ids[start : start + chunk_size].to_pylist()
+                    table = client.recommend_table(chunk_ids, count, sources=sources)
+                    writer.write_table(table)
+                    user_count, row_count = user_count + len(chunk_ids), row_count + len(table)
+                    progress.update(task, completed=user_count)
+        temporary_path.replace(output_path)
+    if as_json:
+        print_json({"user_count": user_count, "row_count": row_count})
+    else:
+        click.echo(f"Wrote {row_count:,} candidates for {user_count:,} users to {output_path}.")
