@@ -4,7 +4,9 @@ import json
 import tempfile
 import time
 from pathlib import Path
+from unittest.mock import patch
 
+import numpy as np
 import pyarrow as pa
 
 from benchmarks.request_load import RequestLoad, sample_user_ids
@@ -12,10 +14,14 @@ from coengage import Client
 from coengage.core.manifest import Manifest
 from coengage.events.timestamps import get_time_ms
 from coengage.events.validation import normalize_events
+from coengage.index.formats import ITEM_IDS, ItemCounts
+from coengage.index.shard_files import ShardFiles
+from coengage.retrieval.live.counters import LEADER_COUNT
 from coengage.retrieval.requests import Request
-from tests.support.retrieval_reference import ReferenceEngine
+from tests.support.retrieval_reference import ReferenceEngine, ReferenceGraph
 
 LIVE_EVENT_COUNT = 2000
+EVENT_SPAN_MS = 2_000_000  # Events in distinct seconds avoid ties at the end of the trending list.
 LOAD_SECONDS = 3
 
 
@@ -38,20 +44,36 @@ def send_logged_events(client, events):
     return events
 
 
+def load_reference(manifest, directory, item_ids):
+    """Return a reference with the counts of only `item_ids` and the most counted items, instead of millions."""
+    graph = ReferenceGraph(manifest, directory)
+    counts = ItemCounts(*map(np.concatenate, zip(*graph.files.get_item_counts(), strict=True)))
+    items, _, _, log_counts = counts
+    is_kept = np.isin(items, [graph.find_node(ITEM_IDS, item_id)[0] for item_id in filter(graph.is_known, item_ids)])
+    is_kept[log_counts.argsort(axis=0)[-LEADER_COUNT:]] = True
+    with patch.object(ShardFiles, "get_item_counts", return_value=[ItemCounts(*(rows[is_kept] for rows in counts))]):
+        return ReferenceEngine(manifest, directory)
+
+
 def check_against_reference(cluster, population, rate):
-    """Return the number of compared responses. Ingest is paused, because each event changes the expected ones."""
-    events = population.generate_live_events(LIVE_EVENT_COUNT, get_time_ms(), 1000, 1000)
+    """Return the number of compared responses and the differences. Ingest is paused: each event changes the results."""
+    start_time_ms = get_time_ms() - EVENT_SPAN_MS
+    events = population.generate_live_events(LIVE_EVENT_COUNT, start_time_ms, EVENT_SPAN_MS, 1000)
     with Client(cluster.endpoints) as client:
         manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
         events = send_logged_events(client, events)
     time.sleep(2 * cluster.config.serving.pool_max_lag)
     user_ids = sample_user_ids(population, rate * LOAD_SECONDS, seed=1000)
     samples = RequestLoad(cluster.endpoints, user_ids, rate, LOAD_SECONDS).wait_for_result().samples
+    now_ms, differences = get_time_ms() - 500 * LOAD_SECONDS, []
     with tempfile.TemporaryDirectory() as directory:
         link_serving_files(cluster, manifest, Path(directory))
-        reference = ReferenceEngine(manifest, Path(directory))
-        reference.apply_events(events, get_time_ms())
+        reference = load_reference(manifest, Path(directory), events["item_id"].to_pylist())
+        reference.apply_events(events, now_ms)
         for sample in samples:
             request = Request(sample["target"].partition("user_id=")[2].encode())
-            reference.check_response(request, json.dumps(sample["response"]), get_time_ms())
-    return len(samples)
+            try:
+                reference.check_response(request, json.dumps(sample["response"]), now_ms)
+            except AssertionError as error:
+                differences.append(error)
+    return len(samples), differences

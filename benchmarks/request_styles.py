@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import click
 
-from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
+from benchmarks.cluster_setup import build_cluster, copy_cluster, measure_cpu_seconds, start_loaded_cluster
 from benchmarks.request_load import sample_user_ids
 from coengage import Client
 from coengage.evaluation.synthetic import Population
@@ -117,12 +117,13 @@ def main(nodes, shards, replicas, styles, connection_counts, seconds, tls, direc
             for count in connection_counts:
                 print(measure_style(cluster, user_ids, style, count, seconds), flush=True)
 
-    with start_loaded_cluster(population, {}, directory=directory, **options) as (cluster, _):
-        if not tls:
+    if not tls:
+        with start_loaded_cluster(population, {}, directory=directory, **options) as (cluster, _):
             return measure_styles(cluster)
-    with tempfile.TemporaryDirectory() as secrets_directory:
-        write_credentials(Path(secrets_directory, "tls"), ["127.0.0.1"])
-        files = TlsFiles.from_directory(Path(secrets_directory, "tls"))
+    build_cluster(population, {}, directory, **options)
+    with copy_cluster(directory) as directory:
+        write_credentials(directory / "tls", ["127.0.0.1"])
+        files = TlsFiles.from_directory(directory / "tls")
         paths = {"tls_certificate": str(files.certificate), "tls_key": str(files.key)}
         with LocalCluster(directory, {"security": paths | {"api_keys": {"admin": [API_KEY]}}}, **options) as cluster:
             wait_until_serving(cluster, files.authority)

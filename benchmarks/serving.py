@@ -4,7 +4,6 @@ The CPU time is that of all the cluster's processes. A refusal, a timeout and a 
 response are failures.
 """
 
-import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +23,7 @@ from benchmarks.uuid_population import UuidPopulation
 from coengage.evaluation.synthetic import MIXED_TRAFFIC, Population
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.timestamps import get_time_ms
+from tests.support.cluster import COMMAND
 
 EVENTS_PER_REQUEST = 1.85
 EVENTS_PER_BATCH = 2000
@@ -83,58 +83,65 @@ def measure_serving(cluster, workload):
     }
 
 
-def is_within_limits(run):
-    return run["p99_ms"] <= LATENCY_LIMIT_MS and not run["failures"] and not run["refused_event_batches"]
-
-
 def format_run(run):
-    failure_count = sum(run["failures"].values()) + run["refused_event_batches"]
-    costs = "+".join(str(run["cpu_microseconds"].get(role, 0)) for role in ("request", "server", "storage", "etcd"))
-    latencies = f"{run['p50_ms']:.0f}/{run['p99_ms']:.0f}"
-    return f"{run['rate']:>7} {latencies:>7} {failure_count} {run['responses_per_cpu_second']:>6} {costs}"
+    failures = run["failures"] | ({"event_batches": count} if (count := run["refused_event_batches"]) else {})
+    costs = run["cpu_microseconds"]
+    other_cost = sum(costs.values()) - costs["request"] - costs["server"]
+    return (
+        f"{run['rate']} {run['p50_ms']:.1f}/{run['p99_ms']:.1f} {run['responses_per_cpu_second']} "
+        f"{costs['request']}+{costs['server']}+{other_cost:.1f} {failures or ''}"
+    )
 
 
-def measure_rates(cluster, population, rates, seconds, route):
-    """Return the best efficiency within the limits, or 0. Stop at the second run that exceeds them."""
-    print("requests/s, p50/p99 ms, failures, responses per CPU-second, µs (request+main+storage+etcd)")
-    runs = []
-    for rate in rates:
-        workload = Workload(population, rate, seconds, random.randrange(1 << 20), client_options=("--route",) * route)
-        runs.append(measure_serving(cluster, workload))
-        print(format_run(runs[-1]), flush=True)
-        if sum(not is_within_limits(run) for run in runs) == 2:
-            break
-    return max((run["responses_per_cpu_second"] for run in runs if is_within_limits(run)), default=0)
+def measure_rates(cluster, population, rates_by_client, seconds):
+    """Print a line per rate, ascending, until it overloads the cluster. The rate seeds the requests and events."""
+    print("clients, requests/s, p50/p99 ms, responses per CPU-second, µs in request+main+other processes, failures")
+    failed_clients = set()
+    for rate, client in sorted((rate, client) for client, rates in rates_by_client.items() for rate in rates):
+        if client in failed_clients:
+            continue
+        options = ("--route",) if client == "routed" else ()
+        run = measure_serving(cluster, Workload(population, rate, seconds, rate + len(options), client_options=options))
+        print(client, format_run(run), flush=True)
+        if run["failures"] and run["p99_ms"] > LATENCY_LIMIT_MS:
+            failed_clients.add(client)
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--nodes", default=10_000_000)
 @click.option("--shards", default=8)
 @click.option("--replicas", default=1)
+@click.option("--workers", default=4)
 @click.option("--processes", default=1, help="Request processes per server.")
-@click.option("--rate", "rates", type=int, multiple=True, help="Requests/s. Repeat it, ascending, for several runs.")
+@click.option("--replicated-memory", help="The value of serving.replicated_memory.")
+@click.option("--rate", "rates", type=int, multiple=True, help="Requests/s to the user's shard. Repeatable.")
+@click.option("--unrouted-rate", "unrouted_rates", type=int, multiple=True, help="The same to any server.")
 @click.option("--seconds", default=10)
 @click.option("--string-ids", is_flag=True, help="Use IDs of up to 12 bytes instead of integers.")
 @click.option("--uuid-ids", is_flag=True, help="Use IDs of 36 bytes.")
-@click.option("--route", is_flag=True, help="Send each request to its user's shard, as the client library does.")
 @click.option("--peer", is_flag=True, help="Also measure the Redis peer, which needs redis-server and integer IDs.")
-@click.option("--directory", type=Path, help="Keeps the cluster for later runs, which skip the reference comparison.")
-def main(nodes, shards, replicas, processes, rates, seconds, string_ids, uuid_ids, route, peer, directory):
+@click.option("--python", help="Run the cluster with another release's interpreter, without the reference comparison.")
+@click.option("--directory", type=Path, help="Keeps the build for later runs with the same graph and layout.")
+def main(nodes, processes, replicated_memory, rates, unrouted_rates, seconds, peer, python, **options):
+    string_ids, uuid_ids = options.pop("string_ids"), options.pop("uuid_ids")
     population = UuidPopulation(nodes) if uuid_ids else Population(nodes, string_ids=string_ids)
-    config = {"serving": {"processes": processes}}
-    is_new, options = not (directory and directory.exists()), {"shards": shards, "replicas": replicas}
-    with start_loaded_cluster(population, config, directory=directory, **options) as (cluster, log_directory):
-        if is_new:  # The reference must know every live event.
-            sample_count = check_against_reference(cluster, population, REFERENCE_RATE_PER_SHARD * shards)
-            print("responses equal to the reference:", sample_count)
-        if rates:
-            print("coengage:", measure_rates(cluster, population, rates, seconds, route), "responses per CPU-second")
-        if peer:
-            users = sample_users(population.user_count, PEER_REQUEST_COUNT, seed=0)
-            run = measure_peer(uvloop.run(copy_lists(cluster.endpoints, log_directory, users)), users)
-            print(
-                "peer: {responses_per_cpu_second} responses per CPU-second at {rate}/s, p99 {p99_ms} ms".format(**run)
-            )
+    settings = {"processes": processes} | ({"replicated_memory": replicated_memory} if replicated_memory else {})
+    if python:
+        COMMAND[0] = python
+    differences = []
+    with start_loaded_cluster(population, {"serving": settings}, **options) as (cluster, log_directory):
+        if not python:
+            reference_rate = REFERENCE_RATE_PER_SHARD * options["shards"]
+            sample_count, differences = check_against_reference(cluster, population, reference_rate)
+            print(f"reference: {sample_count - len(differences)} of {sample_count} equal")
+        measure_rates(cluster, population, {"routed": rates, "unrouted": unrouted_rates}, seconds)
+        users = sample_users(population.user_count, PEER_REQUEST_COUNT, seed=0)
+        lists = uvloop.run(copy_lists(cluster.endpoints, log_directory, users)) if peer else None
+    if peer:
+        run = measure_peer(lists, users)
+        print(f"peer {run['rate']} {run['p50_ms']:.1f}/{run['p99_ms']:.1f} {run['responses_per_cpu_second']}")
+    if differences:
+        raise differences[0]
 
 
 if __name__ == "__main__":
