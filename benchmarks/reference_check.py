@@ -55,25 +55,30 @@ def load_reference(manifest, directory, item_ids):
         return ReferenceEngine(manifest, directory)
 
 
+def find_difference(reference, sample, times_ms):
+    """Return an AssertionError unless the response is correct at one of `times_ms`. Counts decay every second."""
+    request, errors = Request(sample["target"].partition("user_id=")[2].encode()), []
+    for time_ms in times_ms:
+        try:
+            return reference.check_response(request, json.dumps(sample["response"]), time_ms)
+        except AssertionError as error:
+            errors.append(error)
+    return errors[len(errors) // 2]
+
+
 def check_against_reference(cluster, population, rate):
     """Return the number of compared responses and the differences. Ingest is paused: each event changes the results."""
-    start_time_ms = get_time_ms() - EVENT_SPAN_MS
-    events = population.generate_live_events(LIVE_EVENT_COUNT, start_time_ms, EVENT_SPAN_MS, 1000)
+    events = population.generate_live_events(LIVE_EVENT_COUNT, get_time_ms() - EVENT_SPAN_MS, EVENT_SPAN_MS, 1000)
     with Client(cluster.endpoints) as client:
         manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
         events = send_logged_events(client, events)
     time.sleep(2 * cluster.config.serving.pool_max_lag)
     user_ids = sample_user_ids(population, rate * LOAD_SECONDS, seed=1000)
+    start_time_ms = get_time_ms()
     samples = RequestLoad(cluster.endpoints, user_ids, rate, LOAD_SECONDS).wait_for_result().samples
-    now_ms, differences = get_time_ms() - 500 * LOAD_SECONDS, []
+    times_ms = range(start_time_ms - 1000, get_time_ms() + 1000, 1000)
     with tempfile.TemporaryDirectory() as directory:
         link_serving_files(cluster, manifest, Path(directory))
         reference = load_reference(manifest, Path(directory), events["item_id"].to_pylist())
-        reference.apply_events(events, now_ms)
-        for sample in samples:
-            request = Request(sample["target"].partition("user_id=")[2].encode())
-            try:
-                reference.check_response(request, json.dumps(sample["response"]), now_ms)
-            except AssertionError as error:
-                differences.append(error)
-    return len(samples), differences
+        reference.apply_events(events, start_time_ms)
+        return len(samples), [error for sample in samples if (error := find_difference(reference, sample, times_ms))]
