@@ -18,11 +18,13 @@ from coengage.index.formats import ITEM_IDS, ItemCounts
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.live.counters import LEADER_COUNT
 from coengage.retrieval.requests import Request
+from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from tests.support.retrieval_reference import ReferenceEngine, ReferenceGraph
 
 LIVE_EVENT_COUNT = 2000
 EVENT_SPAN_MS = 2_000_000  # Events in distinct seconds avoid ties at the end of the trending list.
 LOAD_SECONDS = 3
+SAMPLE_COUNT = 100
 
 
 def link_serving_files(cluster, manifest, directory):
@@ -55,15 +57,15 @@ def load_reference(manifest, directory, item_ids):
         return ReferenceEngine(manifest, directory)
 
 
-def find_difference(reference, sample, times_ms):
-    """Return an AssertionError unless the response is correct at one of `times_ms`. Counts decay every second."""
-    request, errors = Request(sample["target"].partition("user_id=")[2].encode()), []
-    for time_ms in times_ms:
+def find_difference(reference, request, body, received_at_ms):
+    """Return an AssertionError unless the response is correct in one of the last two seconds. Counts decay."""
+    errors = []
+    for time_ms in (received_at_ms, received_at_ms - 1000):
         try:
-            return reference.check_response(request, json.dumps(sample["response"]), time_ms)
+            return reference.check_response(request, body, time_ms)
         except AssertionError as error:
             errors.append(error)
-    return errors[len(errors) // 2]
+    return errors[0]
 
 
 def check_against_reference(cluster, population, rate):
@@ -74,11 +76,17 @@ def check_against_reference(cluster, population, rate):
         events = send_logged_events(client, events)
     time.sleep(2 * cluster.config.serving.pool_max_lag)
     user_ids = sample_user_ids(population, rate * LOAD_SECONDS, seed=1000)
-    start_time_ms = get_time_ms()
-    samples = RequestLoad(cluster.endpoints, user_ids, rate, LOAD_SECONDS).wait_for_result().samples
-    times_ms = range(start_time_ms - 1000, get_time_ms() + 1000, 1000)
+    load, samples = RequestLoad(cluster.endpoints, user_ids, rate, LOAD_SECONDS), []
+    with Client(cluster.endpoints) as client:
+        for user_id in user_ids[:SAMPLE_COUNT]:
+            time.sleep(LOAD_SECONDS / 2 / SAMPLE_COUNT)
+            # With fewer than all rescored candidates, the reference can't tell how ties were broken.
+            body = client.send_request("GET", f"/v1/recommendations?user_id={user_id}&count={CANDIDATE_COUNT}")
+            samples.append((Request(user_id.encode(), CANDIDATE_COUNT), body, get_time_ms()))
+    load.wait_for_result()
+    item_ids = set(events["item_id"].to_pylist()).union(*(json.loads(body)["items"] for _, body, _ in samples))
     with tempfile.TemporaryDirectory() as directory:
         link_serving_files(cluster, manifest, Path(directory))
-        reference = load_reference(manifest, Path(directory), events["item_id"].to_pylist())
-        reference.apply_events(events, start_time_ms)
-        return len(samples), [error for sample in samples if (error := find_difference(reference, sample, times_ms))]
+        reference = load_reference(manifest, Path(directory), item_ids)
+        reference.apply_events(events, get_time_ms())
+        return len(samples), [error for sample in samples if (error := find_difference(reference, *sample))]
