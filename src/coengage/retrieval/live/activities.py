@@ -23,6 +23,7 @@ from coengage.retrieval.live.pool import (
     add_to_pool,
     get_end_position,
     get_word_index,
+    prefetch_overflow,
     prefetch_queue,
     remove_from_pool,
 )
@@ -39,7 +40,7 @@ KEYS_PER_ACTIVITY = 3  # The item's key, then those of the user's two previous i
 KNOWN_LEVEL_DIVISOR = 4
 _SAMPLING_BITS = 4
 SAMPLING_STEP = 1 << _SAMPLING_BITS
-_PREFETCH_DISTANCE = 16
+_GROUP_LENGTH = 64  # Activities whose cache misses overlap.
 _ALL_USERS = 0xFFFFFFFF
 
 
@@ -135,11 +136,14 @@ def apply_activities(
     """`clock_difference` is this server's time minus the sender's. `deleted_counts` has deleted users by item index."""
     _translate_keys(live, keys, new_ids)
     now, count = live.clock.now_ms // 1000, min(len(activities), len(keys) // KEYS_PER_ACTIVITY)
-    for row in range(-_PREFETCH_DISTANCE, count):
-        next_row = row + _PREFETCH_DISTANCE
-        if next_row < count:
-            _prefetch_activity(live, activities[next_row], keys[KEYS_PER_ACTIVITY * next_row :])
-        if row >= 0:
+    for start in range(0, count, _GROUP_LENGTH):
+        end = min(start + _GROUP_LENGTH, count)
+        for row in range(start, end):
+            _prefetch_activity(live, activities[row], keys[KEYS_PER_ACTIVITY * row :])
+        for row in range(start, end):
+            if activities[row].pool_level != 0:
+                prefetch_overflow(live.pool, activities[row].cluster, activities[row].stripe)
+        for row in range(start, end):
             activity, key = activities[row], keys[KEYS_PER_ACTIVITY * row]
             time = min(max(activity.event_time + clock_difference, 0), now)
             if activity.flags & REMOVAL:

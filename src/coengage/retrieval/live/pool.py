@@ -111,6 +111,16 @@ def prefetch_block(block: Array[int]) -> None:
 def prefetch_queue(pool: Pool, cluster: int, stripe: int) -> None:
     prefetch_block(pool.words[get_word_index(pool, cluster, stripe, 0) :])
     prefetch_element(pool.owners, get_word_index(pool, cluster, stripe, 0))
+    prefetch_block(get_first_level_block(pool, cluster, stripe))
+
+
+@compile_inline
+def prefetch_overflow(pool: Pool, cluster: int, stripe: int) -> None:
+    """Prefetch the overflow blocks of a queue whose header is cached."""
+    for block in range(count_overflow_blocks(pool.words[get_word_index(pool, cluster, stripe, 0)])):
+        index = get_word_index(pool, cluster, stripe, BLOCK_LENGTH * (1 + block))
+        prefetch_block(pool.words[index:])
+        prefetch_element(pool.owners, index)
 
 
 @compile_inline

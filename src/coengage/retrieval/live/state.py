@@ -74,6 +74,7 @@ def map_live_state(
     cluster_count = pool.first_uncoded_cluster + pool.uncoded_cluster_count
     pool.queue_count = STRIPE_COUNT * cluster_count
     word_count, bucket_count = BLOCK_LENGTH * pool.queue_count, arena_size // _ARENA_BYTES_PER_BUCKET
+    first_level_word_count = BLOCK_LENGTH * STRIPE_COUNT * math.ceil(cluster_count / files.branch_count)
     new_item_count = min(arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
     counter_count = min(_round_up_to_power_of_two(item_count + _EXPECTED_NEW_ITEM_COUNT), MAX_COUNTER_COUNT)
     queue_count = min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
@@ -82,7 +83,7 @@ def map_live_state(
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
         "words": (int, word_count * pool.block_count, word_count),
         "owners": (UInt32, word_count * pool.block_count, word_count),
-        "first_level_words": (int, BLOCK_LENGTH * STRIPE_COUNT * math.ceil(cluster_count / files.branch_count), 0),
+        "first_level_words": (int, first_level_word_count, first_level_word_count),
         "counters": (ItemCounter, counter_count, min(item_count, counter_count)),
         **dict.fromkeys(("queue_words", "queue_stamps"), queue_layout),
         "leaders": (int, SCALE_COUNT * LEADER_COUNT, 0),
