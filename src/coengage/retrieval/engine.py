@@ -103,6 +103,7 @@ class Engine:
         self._has_all_item_ids = shard.files.is_replicated(ITEM_IDS)
         self.needs_rounds = not (self._has_all_item_ids and shard.files.is_replicated(ITEM_LISTS))
         self._messages = MessageBuilder(shard_count)
+        self._own_message = self._messages.view_message(shard.number)
         self._router = Router(
             own_shard=shard.number,
             outbox=self._messages.outbox,
@@ -154,13 +155,13 @@ class Engine:
     def respond_locally(self, records: Bytes, record_size: int, envelope: Envelope) -> int | None:
         """Fill `vectors` and return the number of degraded responses, or return None if another shard is needed."""
         count = len(records) // record_size
-        if self.needs_rounds or route_requests(self._router, records, record_size, 0) < count:
+        if self.needs_rounds:
             return None
-        messages = self._messages.copy_messages()
-        if len(messages) > 1 or self.shard.number not in messages:
+        route_requests(self._router, records, record_size, 0)
+        if self._router.own_count < count:
             return None
         batch = self._take_batch()
-        open_batch(self._context, batch, Array(UInt8, messages[self.shard.number]))
+        open_batch(self._context, batch, self._own_message)  # Without rounds, no query overwrites the message.
         plan_list_reads(self._context, batch)
         rank_requests(self._context, batch)
         return self._finish_batch(batch, count, envelope)

@@ -93,6 +93,10 @@ class MessageBuilder:
         self.outbox = Outbox(messages=Array(UInt8, self._memory), sizes=allocate_array(int, shard_count))
         self._sizes = self.outbox.sizes.values.data
 
+    def view_message(self, shard: int) -> Bytes:
+        """Return the memory in which kernels build each message for `shard`."""
+        return Array(UInt8, memoryview(self._memory)[MAX_MESSAGE_SIZE * shard :][:MAX_MESSAGE_SIZE])
+
     def copy_messages(self) -> dict[int, bytes]:
         return {
             shard: self._memory[MAX_MESSAGE_SIZE * shard : MAX_MESSAGE_SIZE * shard + size + ROW_PADDING]

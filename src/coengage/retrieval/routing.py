@@ -41,6 +41,7 @@ class PackedIds(Struct):
 
 class Router(Struct):
     own_shard: int
+    own_count: int  # Of the routed requests.
     outbox: Outbox
     shards: Array[UInt8]  # Of each routed request.
     encoded_user_id: Bytes
@@ -101,12 +102,14 @@ def route_requests(router: Router, records: Bytes, record_size: int, start: int)
     """Encode the records from row `start` on, each of which begins with a PACKED_REQUEST. Return how many fit."""
     outbox, count = router.outbox, min(len(records) // record_size - start, len(router.shards))
     reset_outbox(outbox)
+    router.own_count = 0
     for row in range(count):
         record = records[record_size * (start + row) :]
         ids, user_id = view_packed_ids(record, OPTIONS_SIZE), router.encoded_user_id
         size = REQUEST_HEADER_SIZE + write_id(user_id, record[USER_ID_OFFSET:][: min(ids.user_id_length, MAX_ID_BYTES)])
         shard = get_shard(hash_id(user_id), len(outbox.sizes)) if ids.user_id_length else router.own_shard
         target = append_query(outbox, shard, RANK_REQUESTS, 0, size + len(ids.seed_items) + len(ids.exclude_items))
+        router.own_count += shard == router.own_shard
         copy_elements(target, record, OPTIONS_SIZE)
         copy_id(target[REQUEST_HEADER_SIZE:], user_id)
         lengths, router.shards[row] = view_list_lengths(target, OPTIONS_SIZE), shard
