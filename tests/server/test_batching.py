@@ -121,3 +121,18 @@ async def test_under_overload_every_request_is_answered_or_shed_once():
     await wait_until_async(is_finished, "all responses")
     assert responder.answered and responder.shed
     assert sorted(responder.answered + responder.shed) == list(range(MAX_QUEUE_LENGTH))
+
+
+def test_limit_grows_only_as_far_as_the_cpu_utilization_needs():
+    now = cpu_time = 0.0
+    interval = BatchInterval(0.016, read_cpu_time=lambda: cpu_time)
+    for rate, expected_seconds in [(8000, 0.002), (13_000, 0.004), (20_000, 0.016), (6000, 0.002)]:
+        for _ in range(2000):
+            seconds = interval.seconds or 0.001
+            count = round(rate * seconds)
+            now, cpu_time = now + seconds, cpu_time + min(500e-6 + 40e-6 * count, seconds)
+            interval.set_limit(0.002)
+            if interval.seconds:
+                interval.observe_interval(count, count // 2, 0.5, is_full=False)
+            interval.observe_batch(now, count, overlaps_previous=False)
+        assert interval.seconds == expected_seconds, rate

@@ -27,7 +27,7 @@ class ServingConfig(Section):
     """The most bytes of one version that every server holds, such as "4GiB". Unset, it follows their memory."""
     standby_duration: Duration = 900.0
     """How long the previous version stays in memory, so that a rollback replays only the events since the switch."""
-    max_batch_delay: Duration = 0.025
+    max_batch_delay: Duration = 0.016
     """The longest time that a request waits for others to share its batch. Only a busy process waits."""
     max_connections: int = Field(default=10_000, ge=1)
     """Client connections per request process. Further connections get 503."""

@@ -1,6 +1,8 @@
 """Decides the interval between batches. See journal/request-batching.md."""
 
 import math
+import time
+from collections.abc import Callable
 
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
 _PROBE_PERIOD = 0.1
@@ -12,6 +14,8 @@ ARRIVAL_SUMS_BYTES = 16  # Per process.
 # Observing an interval takes a second wakeup, which is a large part of a small batch's cost.
 _UNOBSERVED_INTERVAL_COUNT = 3
 _MAX_UNOBSERVED_BATCH_SIZE = 160
+# Each batch has a fixed cost. The interval's limit doubles above this range of CPU utilization, and halves below it.
+_MIN_UTILIZATION, _MAX_UTILIZATION = 0.55, 0.7
 
 
 class BatchInterval:
@@ -22,14 +26,19 @@ class BatchInterval:
     """
 
     def __init__(
-        self, max_interval: float, arrival_sums: "memoryview[float] | None" = None, process_index: int = 0
+        self,
+        max_interval: float,
+        arrival_sums: "memoryview[float] | None" = None,
+        process_index: int = 0,
+        read_cpu_time: Callable[[], float] = time.thread_time,
     ) -> None:
         """`arrival_sums` is shared, and has each process's observed and expected number of late arrivals."""
         self._sums, self._column = arrival_sums or [0.0, 0.0], 2 * process_index
         self._decay = _DECAY if len(self._sums) > 2 else 0.0
         self._set_target(0.0)
         self._max_interval = self._configured_max_interval = max_interval
-        self._period_start = 0.0
+        self._read_cpu_time = read_cpu_time
+        self._period_start = self._period_cpu_time = self._utilization_limit = 0.0
         self._request_count = self._unobserved_count = 0
         self._has_concurrency = False
 
@@ -41,7 +50,8 @@ class BatchInterval:
         return self._max_interval / 2 ** max(0, math.ceil(math.log2(self._max_interval / self._target)))
 
     def set_limit(self, seconds: float) -> None:
-        self._max_interval = min(seconds, self._configured_max_interval)
+        """Limit the interval to `seconds`, unless the CPU utilization needs a longer one."""
+        self._max_interval = min(max(seconds, self._utilization_limit), self._configured_max_interval)
 
     def observe_interval(self, count: int, late_count: int, late_share: float, is_full: bool) -> None:
         """Adapt to `count` arrivals, `late_count` of them in the last `late_share` of the interval.
@@ -79,7 +89,16 @@ class BatchInterval:
         self._has_concurrency |= overlaps_previous or size > 1
         if (elapsed := now - self._period_start) < _PROBE_PERIOD:
             return
+        self._observe_utilization(elapsed)
         target = _MIN_EXPECTED_BATCH_SIZE * elapsed / self._request_count
         if not self._target and self._has_concurrency and max(target, _MIN_INTERVAL) <= self._max_interval:
             self._set_target(max(target, 2 * _MIN_INTERVAL))
         self._period_start, self._request_count, self._has_concurrency = now, 0, False
+
+    def _observe_utilization(self, elapsed: float) -> None:
+        cpu_time = self._read_cpu_time()
+        utilization, self._period_cpu_time = (cpu_time - self._period_cpu_time) / elapsed, cpu_time
+        if utilization > _MAX_UTILIZATION:
+            self._utilization_limit = min(2 * self._max_interval, self._configured_max_interval)
+        elif utilization < _MIN_UTILIZATION:
+            self._utilization_limit /= 2

@@ -1,7 +1,6 @@
 """Answers a batch of recommendation requests: at once from local memory, and in tasks where a request must wait."""
 
 import asyncio
-import math
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 
@@ -19,8 +18,8 @@ from coengage.roles.server.http.responses import convert_error
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.retriever import Retriever, ServingSnapshot
 
-# The longest interval between batches without rounds. Only a process that is busy enough to fill one waits at all.
-_LOCAL_INTERVAL, _FORWARDING_INTERVAL = 0.002, 0.008
+# The longest interval between batches at a moderate CPU utilization, without and with messages to other shards.
+_LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008
 _MAX_WAITING_REQUESTS = 4 * MAX_BATCH_SIZE  # For the answers of one other shard.
 
 
@@ -109,7 +108,7 @@ class Responder:
 
     def _answer_from_snapshot(self, batch: Batch, snapshot: ServingSnapshot) -> None:
         engine = snapshot.loaded.engine
-        self.interval_limit = math.inf if engine.needs_rounds else _LOCAL_INTERVAL
+        self.interval_limit = _REMOTE_INTERVAL if engine.needs_rounds else _LOCAL_INTERVAL
         self._metrics.increment(Counter.BATCHES)
         try:
             degraded_count = engine.respond_locally(batch.data, RECORD_SIZE, snapshot.create_http_envelope())
@@ -125,7 +124,7 @@ class Responder:
         """Other shards' users are answered in the background, so that no request waits for another one's peer."""
         groups, own_shard = snapshot.loaded.engine.group_requests(batch.records), snapshot.loaded.shard
         if 4 * sum(len(group.rows) for group in groups if group.shard != own_shard) > batch.size:
-            self.interval_limit = max(self.interval_limit, _FORWARDING_INTERVAL)
+            self.interval_limit = _REMOTE_INTERVAL
         for group in sorted(groups, key=lambda group: group.shard == own_shard):  # The messages are sent first.
             requests = batch if len(groups) == 1 else batch.select_rows(group.rows)
             if group.shard == own_shard:
