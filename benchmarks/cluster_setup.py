@@ -42,10 +42,10 @@ def is_serving(endpoint):
 
 
 def link_replicated_files(directory):
-    """Replace the servers' copies of each immutable file with hard links, to save disk space."""
+    """Replace the nodes' copies of each immutable file with hard links, to save disk space."""
     first_paths = {}
-    for files_directory in directory.glob("data/server-*/files"):
-        for path in filter(Path.is_file, files_directory.glob("*/*/*")):
+    for files_directory in directory.glob("data/*/files"):
+        for path in filter(Path.is_file, files_directory.glob("*/**/*")):
             if (first_path := first_paths.setdefault(path.relative_to(files_directory), path)) != path:
                 path.unlink()
                 path.hardlink_to(first_path)

@@ -5,6 +5,7 @@ response are failures.
 """
 
 import time
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -113,7 +114,7 @@ def measure_rates(cluster, population, rates_by_client, seconds):
 @click.option("--replicas", default=1)
 @click.option("--workers", default=4)
 @click.option("--processes", default=1, help="Request processes per server.")
-@click.option("--replicated-memory", help="The value of serving.replicated_memory.")
+@click.option("--set", "settings", multiple=True, help="A line of TOML, such as ranking.tune=false. Repeatable.")
 @click.option("--rate", "rates", type=int, multiple=True, help="Requests/s to the user's shard. Repeatable.")
 @click.option("--unrouted-rate", "unrouted_rates", type=int, multiple=True, help="The same to any server.")
 @click.option("--seconds", default=10)
@@ -122,14 +123,14 @@ def measure_rates(cluster, population, rates_by_client, seconds):
 @click.option("--peer", is_flag=True, help="Also measure the Redis peer, which needs redis-server and integer IDs.")
 @click.option("--python", help="Run the cluster with another release's interpreter, without the reference comparison.")
 @click.option("--directory", type=Path, help="Keeps the build for later runs with the same graph and layout.")
-def main(nodes, processes, replicated_memory, rates, unrouted_rates, seconds, peer, python, **options):
+def main(nodes, processes, settings, rates, unrouted_rates, seconds, peer, python, **options):
     string_ids, uuid_ids = options.pop("string_ids"), options.pop("uuid_ids")
     population = UuidPopulation(nodes) if uuid_ids else Population(nodes, string_ids=string_ids)
-    settings = {"processes": processes} | ({"replicated_memory": replicated_memory} if replicated_memory else {})
+    config = tomllib.loads("\n".join([f"serving.processes = {processes}", *settings]))
     if python:
         COMMAND[0] = python
     differences = []
-    with start_loaded_cluster(population, {"serving": settings}, **options) as (cluster, log_directory):
+    with start_loaded_cluster(population, config, **options) as (cluster, log_directory):
         if not python:
             reference_rate = REFERENCE_RATE_PER_SHARD * options["shards"]
             sample_count, differences = check_against_reference(cluster, population, reference_rate)
