@@ -4,6 +4,8 @@
 percent. The bars are movielens 12.31 / 49.2, deskdrop 12.11 / 41.4, tiktok 10.60 / 31.0, tmall 14.01 / 39.1 and
 gowalla 18.65 / 48.6.
 
+This is the search on held-out items. [replay-tuning.md](replay-tuning.md) adds the live sources and large logs.
+
 **Caveat.** A build tunes on its own log only. But the formula family, the grids, the defaults and the objective were
 chosen while looking at these five test splits, so figures on them are somewhat optimistic. No other real dataset was
 at hand.

@@ -49,8 +49,8 @@ class ReplayInputs(NamedTuple):
 def _read_log(store: Store, inputs: ReplayInputs) -> tuple[ReplayLog, float]:
     events, share = read_user_sample(store, inputs.source)
     if inputs.end_time_ms:
-        events = events.filter(pc.field("timestamp") < inputs.end_time_ms)
-    times = pc.min_element_wise(events["timestamp"], events["acknowledged_at"])
+        events = events.filter(pc.field("acknowledged_at") < inputs.end_time_ms)
+    times = events["acknowledged_at"]  # The earlier of the timestamp and the acknowledgement.
     return create_replay_log(events.drop_columns("timestamp").append_column("timestamp", times)), share
 
 

@@ -94,7 +94,8 @@ def read_validation_sample(
     events, share = read_user_sample(store, source)
     aggregate = aggregate_events(events, config.events.weights)
     if feedback_start_ms := find_feedback_start(aggregate.histories):
-        aggregate = aggregate_events(events.filter(pc.field("timestamp") < feedback_start_ms), config.events.weights)
+        events = events.filter(pc.field("acknowledged_at") < feedback_start_ms)
+        aggregate = aggregate_events(events, config.events.weights)
     aggregate.histories.weights[:] /= np.float64(get_weight_unit(config.events.weights))
     sample = hold_out_items(aggregate)
     if len(sample.users) < MIN_VALIDATION_USERS:
