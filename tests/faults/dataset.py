@@ -60,7 +60,7 @@ def generate_base_events():
     for group in range(GROUP_COUNT):
         for index in range(BASE_NODE_COUNT):
             events += _create_events([f"user-{group}-{index}"], _sample_base_items(group, 8, index))
-        # Live traffic follows none of this user's three newest items, so only a new version changes its U2I2I list.
+        # Live traffic follows none of this user's three newest items, so its and their lists change only by version.
         events += _create_events([f"user-{group}-0"], [f"item-{group}-own-{index}" for index in range(3)], 8)
     for index in range(KNOWN_ACTIVE_USER_COUNT):
         events += _create_events([f"known-{index}"], _sample_base_items(index % GROUP_COUNT, 4, index))

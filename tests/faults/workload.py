@@ -177,7 +177,7 @@ class Workload:
         group = self._random.randrange(dataset.GROUP_COUNT)
         reads = {
             "u2i2i": create_get(RECOMMENDATIONS, user_id=f"user-{group}-0", sources="u2i2i"),
-            "similar": create_get("/v1/similar-items", item_id=f"item-{group}-0"),
+            "similar": create_get("/v1/similar-items", item_id=f"item-{group}-own-0"),
             "candidates": create_get(RECOMMENDATIONS, user_id=f"user-{group}-0"),
         }
         kind = self._random.choice(list(reads))
