@@ -233,7 +233,7 @@ def test_similar_nodes(deploy):
 def test_explanation_names_seeds_and_cluster(deploy):
     explanation = deploy().engine.explain(Request(b"reader", seed_items=[b"other-seed"]), NOW_MS)
     reasons = dict(zip(explanation["items"], explanation["reasons"], strict=True))
-    assert (explanation["cluster"], explanation["seeds"]) == (0, ["seed", "other-seed"])
+    assert (explanation["cluster"], explanation["seeds"]) == (0, ["other-seed", "seed"])
     assert (reasons["item-499"], reasons["item-0"], reasons["popular-0"]) == (["other-seed", "seed"], ["seed"], [])
 
 

@@ -98,3 +98,10 @@ def test_similar_items_discount_bestsellers(deploy):
     deployment = deploy(graph)
     assert get_similar_items(deployment, "pasta") == ["sauce", "bananas"]
     assert deployment.get_items(seed_items=["pasta"], sources=U2I2I) == ["bananas", "sauce"]
+
+
+def test_seed_items_lead_a_long_history(deploy):
+    history = [(f"bought-{number}", 1, 0) for number in range(40)]
+    item_lists = {item_id: {"usual": 1} for item_id, *_ in history} | {"pasta": {"sauce": 1, "bought-1": 1}}
+    deployment = deploy(Graph([*item_lists, "usual", "sauce"], {"customer": history}, item_lists=item_lists))
+    assert deployment.get_items("customer", seed_items=["pasta"], sources=U2I2I) == ["sauce", "usual"]

@@ -36,6 +36,12 @@ def scale_entries(entries, factor):
     return [(item_id, weight * factor) for item_id, weight in entries]
 
 
+def combine_seeds(seed_items, user_seeds):
+    if seed_items:
+        user_seeds = scale_entries(normalize_entries(user_seeds, 1e-300), len(seed_items) / 4)
+    return [*((item_id, 1) for item_id in seed_items), *user_seeds]
+
+
 def normalize_entries(entries, min_total):
     return scale_entries(entries, 1 / max(min_total, sum(weight for _, weight in entries)))
 
@@ -352,8 +358,8 @@ class ReferenceEngine:
         if request.exclude_seen:
             excluded |= {*seed_items, *engagements, *(entry.item_id for entry in history)}
         ordered = self._order_engagements(engagements, history)
-        seeds = self._select_seeds(ordered, now_ms)
-        seeds += [(item_id, math.log(2)) for item_id in dict.fromkeys(seed_items) if self.graph.is_known(item_id)]
+        known_items = list(filter(self.graph.is_known, dict.fromkeys(seed_items)))
+        seeds = combine_seeds(known_items, self._select_seeds(ordered, now_ms))
         newest = [entry for entry in ordered if entry.strength][:3]
         listed = [
             item for item in dict.fromkeys(seed_items[:3]) if self.graph.is_known(item) or item in self.live_items
@@ -361,7 +367,7 @@ class ReferenceEngine:
         queue_seeds = [
             (entry.item_id, self._weigh_by_age(entry, now_ms) / rank**2) for rank, entry in enumerate(newest, 1)
         ]
-        queue_seeds += [(item_id, math.log(2)) for item_id in listed]
+        queue_seeds = combine_seeds(listed, queue_seeds)
         other_sources = [list(self._read_item_queues(queue_seeds)), *self._list_other_sources(request, now)]
         trending, has_traffic = self._compute_trending(now)
         budget, is_truncated, is_first_tier = self.ranking.entry_budget, True, True

@@ -87,7 +87,7 @@ def _create_batch(shard_count: int) -> Batch:
         requests=allocate_array(RequestState, MAX_BATCH_SIZE),
         profiles=allocate_array(Profile, MAX_BATCH_SIZE),
         listed_keys=allocate_array(UInt32, MAX_MESSAGE_SIZE // ID_HEADER_SIZE),
-        seeds=allocate_array(Seed, MAX_BATCH_SIZE * (MAX_USER_SEEDS + MAX_SEED_ITEMS)),
+        seeds=allocate_array(Seed, MAX_BATCH_SIZE * (MAX_USER_SEEDS + MAX_SEED_ITEMS) + 1),
         queue_seeds=allocate_array(QueueSeed, MAX_BATCH_SIZE * 2 * MAX_QUEUE_SEEDS),
         result_keys=allocate_array(UInt32, result_count),
         result_values=allocate_array(Int32, result_count),

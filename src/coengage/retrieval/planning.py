@@ -1,7 +1,5 @@
 """The steps of a batch before its ranking. Each may leave messages in the outbox, whose replies the next one reads."""
 
-import math
-
 from coengage.index.encoded_ids import copy_id, get_encoded_size, hash_id, measure_ids
 from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, ITEM_LISTS, NO_INDEX, ROW_PADDING
 from coengage.index.lists import get_entry_offset, view_list_header
@@ -30,7 +28,7 @@ from coengage.retrieval.requests import MAX_COUNT, MAX_EXCLUDE_ITEMS, MAX_SEED_I
 from coengage.retrieval.routing import OPTIONS_SIZE, REQUEST_HEADER_SIZE, view_list_lengths, view_options
 from coengage.retrieval.seeds import MAX_QUEUE_SEEDS, QueueSeed, Seed, get_age_weight, select_seeds
 
-_LISTED_SEED_WEIGHT = math.log1p(1)  # That of a user's newest click.
+_USER_SEED_RATIO = 0.25  # The summed weight of a user's own seeds, relative to that of a request's seed items.
 _NODE_SIZE = get_size(Node)
 
 
@@ -119,7 +117,7 @@ def _resolve_listed_items(context: Context, batch: Batch, request: RequestState,
             is_seed = row < request.listed_seed_count and keys[row] < context.graph.item_ids.row_count
             if is_seed and _is_first_occurrence(keys, row):
                 seed, seed_count = seeds[seed_count], seed_count + 1
-                seed.key, seed.weight = keys[row], _LISTED_SEED_WEIGHT
+                seed.key, seed.weight = keys[row], 1.0
                 request.cluster = code if request.cluster == NO_INDEX else request.cluster
     return seed_count
 
@@ -128,18 +126,35 @@ def _resolve_listed_items(context: Context, batch: Batch, request: RequestState,
 def _choose_queue_seeds(context: Context, request: RequestState, seeds: Array[QueueSeed]) -> None:
     """Use the user's newest items, which `select_seeds` has just found, and the request's first seed items."""
     selector, items, now_ms = context.seed_selector, context.live.items, context.live.clock.now_ms
-    count = selector.newest_count
+    count, user_weight = selector.newest_count, 0.0
     request.newest_time_ms = selector.newest_items[0].time_ms if count else 0
     for rank in range(count):
         item = selector.newest_items[rank]
         weight = STRENGTHS[item.level] * get_age_weight(selector, now_ms - item.time_ms) / (rank + 1) ** 2
         seeds[rank].queue_id, seeds[rank].weight = get_queue_id(items, item.key), weight
+        user_weight += weight
     keys = request.listed_keys
     for row in range(min(request.listed_seed_count, MAX_QUEUE_SEEDS)):
         if keys[row] != NO_INDEX and _is_first_occurrence(keys, row):
-            seeds[count].queue_id, seeds[count].weight = get_queue_id(items, keys[row]), _LISTED_SEED_WEIGHT
+            seeds[count].queue_id, seeds[count].weight = get_queue_id(items, keys[row]), 1.0
             count, request.newest_time_ms = count + 1, now_ms
+    listed_count = count - selector.newest_count
+    for rank in range(selector.newest_count if listed_count else 0):
+        seeds[rank].weight *= _USER_SEED_RATIO * listed_count / user_weight
     request.queue_seeds = seeds[:count]
+
+
+@compile_helper
+def _append_user_seeds(context: Context, request: RequestState, seeds: Array[Seed], listed_count: int) -> int:
+    """Append the user's seeds to the first `listed_count` of `seeds`, and return the number of all."""
+    end = listed_count + select_seeds(context.seed_selector, context.live, request.profile, seeds[listed_count:])
+    if listed_count != 0:
+        user_weight = 0.0
+        for row in range(listed_count, end):
+            user_weight += seeds[row].weight
+        for row in range(listed_count, end):
+            seeds[row].weight *= _USER_SEED_RATIO * listed_count / user_weight
+    return end
 
 
 @compile_helper
@@ -177,11 +192,11 @@ def plan_list_reads(context: Context, batch: Batch) -> int:
     reset_outbox(context.outbox)
     for row in range(batch.request_count + 1):
         if row < batch.request_count:
-            request, seed_count = batch.requests[row], 0
+            request = batch.requests[row]
             request.cluster = get_home_cluster(context.live, request.profile)
+            seed_count = _resolve_listed_items(context, batch, request, free_seeds)
             if request.options.sources & U2I2I:
-                seed_count = select_seeds(context.seed_selector, context.live, request.profile, free_seeds)
-            seed_count += _resolve_listed_items(context, batch, request, free_seeds[seed_count:])
+                seed_count = _append_user_seeds(context, request, free_seeds, seed_count)
             request.seeds = free_seeds[: seed_count if request.options.sources & U2I2I else 0]
             free_seeds = free_seeds[len(request.seeds) :]
             _prefetch_offsets(context, request.seeds)
