@@ -108,7 +108,7 @@ def profile_build(source, config, directory, thread_count, partition_count=None)
         executor = ProfilingExecutor(LocalStore(directory, build_id), thread_count)
         options = {"log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 4}
         with ExitStack() as stack:
-            for module in ("pipeline", "aggregate_merger") if partition_count and events is source else ():
+            for module in ("index_assignment", "aggregate_merger") if partition_count and events is source else ():
                 stack.enter_context(patch(f"coengage.build.{module}.get_partition_count", return_value=partition_count))
             manifest = build_graph(executor, events, config, build_id=build_id, **options)
     return executor, manifest

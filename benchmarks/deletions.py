@@ -17,7 +17,7 @@ from coengage.events.validation import normalize_events
 from coengage.log.cut import open_cut
 from coengage.log.tail.tailer import LogTailer
 from tests.support.cluster_storage import StorageCluster
-from tests.support.event_log import open_log, run_in_background
+from tests.support.event_log import open_log, read_events, run_in_background
 
 
 @contextlib.asynccontextmanager
@@ -32,7 +32,7 @@ async def replay_log(tailer, slots, log_offset):
 def read_partitions(cut, partition_count):
     start_time = time.process_time()
     for partition in range(partition_count):
-        sum(map(len, cut.read_events(get_shard_slots(partition, partition_count))))
+        sum(map(len, read_events(cut, get_shard_slots(partition, partition_count))))
     return time.process_time() - start_time
 
 

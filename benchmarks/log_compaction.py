@@ -16,7 +16,7 @@ from coengage.log.cut import LogCut, open_cut
 from coengage.log.maintenance.schedule import run_maintenance
 from coengage.log.write.writer import LogWriter
 from tests.support.cluster_storage import StorageCluster
-from tests.support.event_log import ALL_SLOTS, open_log, run_in_background
+from tests.support.event_log import ALL_SLOTS, open_log, read_events, run_in_background
 
 BATCH_SIZE, DISTINCT_BATCH_COUNT, SENDER_COUNT = 200_000, 32, 4
 MAX_UNMERGED_EVENTS = 6_000_000  # The last, incomplete run waits for a minute.
@@ -24,7 +24,7 @@ MAX_UNMERGED_EVENTS = 6_000_000  # The last, incomplete run waits for a minute.
 
 def measure_reads(cut: LogCut) -> None:
     start_time = time.process_time()
-    row_count = sum(len(table) for slot in ALL_SLOTS for table in cut.read_events(range(slot, slot + 1)))
+    row_count = sum(len(table) for slot in ALL_SLOTS for table in read_events(cut, range(slot, slot + 1)))
     assert row_count == cut.row_count
     print(f"read {row_count:,} events at {(time.process_time() - start_time) / row_count * 1e9:.0f} CPU-ns each")
 

@@ -182,3 +182,33 @@ What breaks on the way to ten times that size, in order:
    The log needs a finer index, or the first stage a second shuffle.
 3. Every storage node holds and merges the whole log. At 4.6M events/s the model gives each 5.7 cores, most of them for
    one Python process.
+
+## The event budget and replicated lists
+
+The model now calls the cluster's own functions for the default event budget and for replication. File sizes, live state and
+task CPU are fitted to new in-process runs, with up to 155 events per user. The costs of transfers, sockets and publication
+still come from release 0.4.0's runs.
+
+| Quantity | Fit |
+| --- | --- |
+| User files | 160 B per user and 5.9 B per event |
+| Item lists | 5.6 entries per item, and 7.2 times the square root of its mean degree |
+| Live events | 28 B each. The cluster queues and item counters are calculated from their layout. |
+| Tasks after the merge | 27 µs per user, 15 µs per item, 1.16 µs per event |
+| One copy of a build's files | 1.8 kB per node and 52 B per event |
+| A request's history | 0.45 µs times the square root of the mean events per user. The four runs, of 14 to 18.5 µs, barely determine it. |
+
+Assumed, not measured: 0.5 µs per broadcast event on every server, and 0.6 ms per partition and group of remote files.
+
+**The hour, derived again.** For 90 days, the fewest machines are 84, with a build of 39 minutes, and each of their 23 workers writes
+30 TB a day. With the same budget, 100 machines have 39 workers, which take 31 minutes and write 18 TB a day each, or 9 TB with
+`refresh_interval = "2h"`. The writes per build were not reduced. With a limit of 30 minutes the planner chose 119 machines,
+because more workers and shards raise the default budget. Its default limit is 45 minutes.
+
+**Prediction, before any run.** 10M nodes, 14 days of 160M events, then one more hour; 16 workers of 4 cores, 16 GiB and 300 MB/s,
+16 idle servers in 16 shards, 5 storage nodes, no tuning:
+
+| Event budget | Events in the graph | Cut until served | CPU-s | Worker memory | Server memory |
+| --- | --: | --: | --: | --: | --: |
+| The default, if each worker's disk has 35 GB or more | 2.24B | 288 s | 7,739 | 6.7 GiB | 10.0 GiB |
+| 160 per user | 496M | 88 s | 2,206 | 2.0 GiB | 5.3 GiB |

@@ -5,9 +5,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from coengage.build.aggregate_merger import merge_source
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.index_assignment import select_events
 from coengage.build.memory_source import MemoryEventSource
-from coengage.build.pipeline import merge_source, select_events
 from coengage.build.stages import indexes
 from coengage.build.tables import read_columns
 from coengage.config import Config

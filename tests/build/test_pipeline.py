@@ -123,7 +123,7 @@ def test_tiny_logs_build_without_their_unlisted_event_types(tmp_path, event_coun
 
 @pytest.mark.parametrize("limit_name", ["MAX_USER_COUNT", "MAX_ITEM_COUNT"])
 def test_idle_nodes_leave_before_an_index_overflows(tmp_path, monkeypatch, limit_name):
-    monkeypatch.setattr(f"coengage.build.pipeline.{limit_name}", 10)
+    monkeypatch.setattr(f"coengage.build.index_assignment.{limit_name}", 10)
     events = create_events(range(40), range(40), timestamps=ACKNOWLEDGED_AT - np.arange(40) * 86_400_000)
     manifest = run_build(tmp_path, events)
     assert manifest.user_count == manifest.item_count == manifest.event_budget == 10
@@ -131,7 +131,7 @@ def test_idle_nodes_leave_before_an_index_overflows(tmp_path, monkeypatch, limit
 
 
 def test_too_many_items_of_one_day_are_refused_before_the_joins(tmp_path, monkeypatch):
-    monkeypatch.setattr("coengage.build.pipeline.MAX_ITEM_COUNT", 10)
+    monkeypatch.setattr("coengage.build.index_assignment.MAX_ITEM_COUNT", 10)
     with pytest.raises(InvalidInputError, match=r"item_count=\d+ must be at most \d+ and 10"):
         run_build(tmp_path, EVENTS[:1000])
     assert not (tmp_path / "build/segments").exists()

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from coengage.build import pipeline
+from coengage.build import index_assignment, pipeline
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.config import parse_config
 from coengage.core.errors import CorruptFileError
@@ -65,7 +65,7 @@ class Builder:
         self.aggregates = replace(self.aggregates, parts=tuple(parts))
 
     def read_graph_events(self):
-        events = pipeline.select_events(self.aggregates, self.cut.config, self.cut.config.build.event_budget)
+        events = index_assignment.select_events(self.aggregates, self.cut.config, self.cut.config.build.event_budget)
         return sorted(zip(*events.read_events(self.executor.store, user_share=1).to_pydict().values(), strict=True))
 
     def build_graph(self):

@@ -32,8 +32,12 @@ def convert_to_tuples(events):
     return list(zip(*events.drop_columns("acknowledged_at").to_pydict().values(), strict=True))
 
 
+def read_events(cut, slots):
+    return (rows.select(LOGGED_EVENT_SCHEMA.names) for rows in map(cut.create_filter(slots), cut.read_rows(slots)))
+
+
 async def read_cut(cut, slots=ALL_SLOTS):
-    tables = await asyncio.to_thread(lambda: list(pickle.loads(pickle.dumps(cut)).read_events(slots)))
+    tables = await asyncio.to_thread(lambda: list(read_events(pickle.loads(pickle.dumps(cut)), slots)))
     return sorted(row for table in tables for row in convert_to_tuples(table))
 
 

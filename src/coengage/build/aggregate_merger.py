@@ -1,5 +1,6 @@
 """Merges ranges of the log into the stored aggregates, in any order. See journal/stored-aggregates.md."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -9,8 +10,9 @@ from coengage.build.executor import Executor
 from coengage.build.plan import find_overlapping_parts, get_max_task_events, get_partition_count
 from coengage.build.stages.aggregates import LogRows, MergeInputs, SplitInputs, SplitResult, merge_part, split_slot
 from coengage.config import Config
-from coengage.core.aggregates import AggregatePart, StoredAggregates
+from coengage.core.aggregates import AggregatePart, RetentionRule, StoredAggregates
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import EventSource
 from coengage.graph.retention import find_limit
 
 # The aggregates keep this multiple of the event budget, so that the graph's limit can rise without a reread.
@@ -80,3 +82,11 @@ class AggregateMerger:
         limit = find_limit(level_counts, STORED_EVENTS_PER_BUDGET * self._event_budget)
         max_level = min(limit.level, aggregates.max_level)
         return replace(aggregates, max_level=max_level, level_counts=tuple(level_counts[: max_level + 1]))
+
+
+def merge_source(executor: Executor, source: EventSource, config: Config, cut_time_ms: int) -> StoredAggregates:
+    """Return the aggregates of a build without a log."""
+    empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.lifetimes))
+    merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
+    merger.merge_rows(LogRows(source.row_count, source.read_events), 0)
+    return merger.aggregates

@@ -7,11 +7,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from threadpoolctl import threadpool_limits
 
-from coengage.build.aggregate_merger import AggregateMerger
+from coengage.build.aggregate_merger import merge_source
 from coengage.build.executor import Executor, RowFiles
+from coengage.build.index_assignment import assign_bounded_indexes, select_events
 from coengage.build.manifest_parts import ManifestParts
-from coengage.build.plan import Plan, get_partition_count, split_evenly
-from coengage.build.stages.aggregates import GraphEvents, LogRows
+from coengage.build.plan import split_evenly
 from coengage.build.stages.codes import (
     ClusterInputs,
     EncodeInputs,
@@ -32,11 +32,7 @@ from coengage.build.stages.edges import (
     sample_partition,
 )
 from coengage.build.stages.indexes import (
-    AggregateInputs,
-    IndexInputs,
-    aggregate_partition,
     combine_retained_events,
-    index_items,
 )
 from coengage.build.stages.lists import CommonInputs, ListInputs, write_common_file, write_list_files
 from coengage.build.stages.models import (
@@ -65,20 +61,13 @@ from coengage.build.tuning.search import tune_ranking
 from coengage.config import Config
 from coengage.config.events import get_weight_unit
 from coengage.config.ranking import StoredRanking
-from coengage.core.aggregates import RetentionRule, StoredAggregates
-from coengage.core.errors import InvalidInputError
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.manifest import Manifest, ModelFiles
-from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
 from coengage.events.schema import EventSource
-from coengage.graph.budgets import get_list_budget, get_sampling_budget
-from coengage.graph.influence import get_established_degree
 from coengage.graph.pagerank import NodeType
-from coengage.graph.products import NO_INDEX
-from coengage.graph.retention import EventLimit, find_limit
-from coengage.graph.weights import LogSummary
-from coengage.index.formats import MAX_ITEM_COUNT
+from coengage.graph.retention import EventLimit
 from coengage.model.quantizer import get_level_sizes
 
 # Each stage's typical share of a large build's time.
@@ -102,66 +91,6 @@ STAGE_SHARES = {
 # From this size, training runs during PageRank, and recomputes the lists of its 1.6M sampled nodes.
 MIN_EARLY_TRAINING_NODES = 8_000_000
 MIN_SCALED_EVENT_BUDGET = 10_000_000  # This many events take about a CPU minute, so evicting more gains nothing.
-MAX_USER_COUNT = NO_INDEX - 1
-_MAX_OVERFLOW_STEP = 0.8
-
-
-def merge_source(executor: Executor, source: EventSource, config: Config, cut_time_ms: int) -> StoredAggregates:
-    empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.lifetimes))
-    merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
-    merger.merge_rows(LogRows(source.row_count, source.read_events), 0)
-    return merger.aggregates
-
-
-def select_events(aggregates: StoredAggregates, config: Config, event_budget: int | None) -> GraphEvents:
-    counts = aggregates.level_counts
-    event_count = max(min(sum(counts), event_budget or sum(counts)), counts[0])
-    # The files may hold some of the events above `max_level`.
-    limit = min(find_limit(counts, event_budget or math.inf), EventLimit(aggregates.max_level))
-    return GraphEvents(aggregates.files, aggregates.rule, limit, list(config.events.weights), event_count)
-
-
-def _assign_indexes(executor: Executor, events: GraphEvents, config: Config, budget_scale: float) -> SampleInputs:
-    partition_count = get_partition_count(events.event_count, config.build)
-    inputs = AggregateInputs(events, partition_count, config.events.weights, config.ranking)
-    aggregates = executor.run_stage("aggregate", aggregate_partition, inputs, partition_count)
-    pair_count = sum(result.pair_count for result in aggregates)
-    sampling = get_sampling_budget(pair_count, budget_scale)
-    indexes = executor.run_stage(
-        "index",
-        index_items,
-        IndexInputs(aggregates, config.ranking, sampling, events.rule.cut_time_ms),
-        partition_count,
-    )
-    executor.store.delete_files([result.reports for result in aggregates])
-
-    user_boundaries = compute_offsets([result.user_count for result in aggregates])
-    item_boundaries = compute_offsets([result.item_count for result in indexes])
-    user_count, item_count = int(user_boundaries[-1]), int(item_boundaries[-1])
-    lists = get_list_budget(user_count + item_count, budget_scale)
-    newest_time = max(result.newest_time for result in aggregates)
-    single_item_user_count = sum(result.single_item_user_count for result in aggregates)
-    established_degree = get_established_degree(pair_count, user_count, single_item_user_count)
-    log = LogSummary(newest_time, pair_count, established_degree, get_weight_unit(config.events.weights))
-    plan = Plan(config.build, config.ranking, sampling, lists, log, (user_boundaries, item_boundaries))
-    return SampleInputs(plan, aggregates, indexes)
-
-
-def _assign_bounded_indexes(
-    executor: Executor, aggregates: StoredAggregates, config: Config, event_budget: int | None, budget_scale: float
-) -> tuple[SampleInputs, int | None]:
-    """Lower `event_budget`, so that idle nodes leave, until all nodes have an index. Also return the final budget."""
-    while True:
-        events = select_events(aggregates, config, event_budget)
-        indexed = _assign_indexes(executor, events, config, budget_scale)
-        user_count, item_count = map(indexed.plan.get_node_count, NodeType)
-        if (excess := max(user_count / MAX_USER_COUNT, item_count / MAX_ITEM_COUNT)) <= 1:
-            return indexed, event_budget
-        if events.event_count == aggregates.level_counts[0]:
-            raise InvalidInputError(
-                f"the last day's {user_count=} and {item_count=} must be at most {MAX_USER_COUNT} and {MAX_ITEM_COUNT}"
-            )
-        event_budget = max(int(events.event_count * min(1 / excess, _MAX_OVERFLOW_STEP)), 1)
 
 
 def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[GraphFiles]], list[HistoryFiles]]:
@@ -315,7 +244,7 @@ def build_graph(
     config = config.model_copy(update={"ranking": tune_ranking(executor, events, config, build_graph)})
     if budget_scale < 1 and events.event_count > MIN_SCALED_EVENT_BUDGET:
         event_budget = max(int(budget_scale * events.event_count), MIN_SCALED_EVENT_BUDGET)
-    indexed, event_budget = _assign_bounded_indexes(executor, aggregates, config, event_budget, budget_scale)
+    indexed, event_budget = assign_bounded_indexes(executor, aggregates, config, event_budget, budget_scale)
     if aggregates is not source:
         executor.store.delete_files(aggregates.files)
     plan = indexed.plan

@@ -12,7 +12,6 @@ from coengage.config import Config
 from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
-from coengage.events.schema import LOGGED_EVENT_SCHEMA
 from coengage.log.archive.store import Archive
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.epoch import get_name_revision
@@ -53,11 +52,6 @@ class LogCut:
     @property
     def first_epoch(self) -> int:
         return int(self.window.start_time_ms) // self.epoch_ms if self.epoch_ms else 0
-
-    def read_events(self, slots: range) -> Iterator[pa.Table]:
-        """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA."""
-        for events in filter(None, map(self.create_filter(slots), self.read_rows(slots))):
-            yield events.select(LOGGED_EVENT_SCHEMA.names)
 
     def create_filter(self, slots: range) -> Callable[[pa.Table], pa.Table]:
         """Return a function that removes the rows of `slots` that are deleted or outside the window."""

@@ -111,6 +111,7 @@ class BuildStatus:
     budget_scale: float = 1.0
     projected_seconds: float | None = None
     full_budget_seconds: float | None = None  # The estimated duration of a build with budget_scale=1.
+    default_event_budget: int = 0
     stages: list[StageProgress] = field(default_factory=list)
     completed_request_id: int = 0
     failure_count: int = 0  # Since the last success.

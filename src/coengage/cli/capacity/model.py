@@ -37,7 +37,7 @@ COEFFICIENTS_PATH = Path(__file__).with_name("capacity_coefficients.json")
 LOG_BYTES_PER_EVENT = 9.7
 SECONDS_PER_DAY = 86_400
 _DEFAULTS = Config()
-_SECONDS_PER_PARTITION_PAIR = 10e-6  # Measured: see journal/build-shuffles.md.
+_SECONDS_PER_PARTITION = 0.075  # Measured: see journal/build-shuffles.md.
 _SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read about 12 times from each pair of holders.
 _BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
 _OPERAND_READS_PER_ROW = 35
@@ -143,7 +143,7 @@ class Scenario:
     @property
     def partition_cpu_seconds(self) -> float:
         count, group_count = self.partition_count, min(self.partition_count, self.layout.worker_count**2)
-        return count * (count * _SECONDS_PER_PARTITION_PAIR + group_count * _SECONDS_PER_FILE_GROUP)
+        return count * (_SECONDS_PER_PARTITION + group_count * _SECONDS_PER_FILE_GROUP)
 
     @property
     def remote_read_share(self) -> float:

@@ -35,12 +35,13 @@ from coengage.publication.store import (
 from coengage.roles.controller.aggregate_copies import locate_parts
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
 from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds
-from coengage.roles.controller.event_budget import choose_event_budget
+from coengage.roles.controller.event_budget import choose_default_budget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.roles.controller.server_memory import estimate_version_memory
 from coengage.roles.controller.tuning_cache import CachedTuning
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
+from coengage.roles.controller.worker_disks import WorkerDisks
 
 CUT_STAGE = "cut"
 LOST_FILES_REASON = "lost files"
@@ -48,7 +49,6 @@ AGGREGATES_SUFFIX = "-aggregates"  # After a build ID, for the directory of that
 PROJECTION_INTERVAL = 0.5
 PROGRESS_TIMEOUT = 1800.0
 MAX_RESTARTS = 2  # Of one build, after all copies of one of its files were lost.
-DISK_CHECK_INTERVAL = 5.0  # Longer than the interval of the heartbeats that report the workers' free space.
 
 logger = structlog.get_logger(__name__)
 
@@ -80,8 +80,6 @@ class BuildRunner:
         self.status = BuildStatus()
         self._progress_time = 0.0
         self._tuning: CachedTuning | None = None
-        self._running_ids: list[str] = []  # The workers' directories that the running build writes.
-        self._clean_workers: set[str] = set()
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -90,6 +88,7 @@ class BuildRunner:
         self._cleanup = WorkerCleanup(
             leadership, scheduler.exchange.client, publication_loop, config.build.exportable_versions
         )
+        self._disks = WorkerDisks(scheduler, self._cleanup)
 
     async def run_build(self, reason: str, request_id: int) -> None:
         """Build and publish a graph, and record the outcome in `status`."""
@@ -131,6 +130,7 @@ class BuildRunner:
     async def _build_and_publish(self, reason: str) -> GraphSummary:
         build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
         build_id += get_build_suffix(await self._leadership.etcd.read_cluster_id())
+        aggregates_id = build_id + AGGREGATES_SUFFIX
         logger.info("build started", build_id=build_id, reason=reason)
         self.status = replace(self.status, state="building", build_id=build_id, started_at=time.time())
         self._reset_progress()
@@ -144,9 +144,12 @@ class BuildRunner:
         async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
             if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
                 raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
-            await self._prepare_workers(build_id)
+            await self._disks.prepare_build(build_id, aggregates_id, has_failed=self.status.failure_count > 0)
             members = await read_members(self._etcd)
-            event_budget = choose_event_budget(self._config, members.live + members.down)
+            default_budget = choose_default_budget(
+                members, self._config.serving.shards, self.status.default_event_budget
+            )
+            event_budget = self._config.build.event_budget or default_budget
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
             reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(deadline, graph_age)
             update = partial(
@@ -158,7 +161,8 @@ class BuildRunner:
                 has_time=lambda: read_clock() < reread_end_time,
                 is_overdue=graph_age > deadline / 2,
             )
-            aggregates = await self._run_stages(build_id + AGGREGATES_SUFFIX, update, previous)
+            aggregates = await self._run_stages(aggregates_id, update, previous)
+            self.status = replace(self.status, default_event_budget=default_budget)
         start_time = read_clock()
         allowed_seconds = get_allowed_seconds(deadline, graph_age, start_time - cut_clock_time)
         budget = BuildBudget(allowed_seconds, self.status.full_budget_seconds)
@@ -168,7 +172,7 @@ class BuildRunner:
             logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
             self._reset_progress()
             attempt_id = f"{build_id}-{budget.scale}"  # The files of the abandoned attempt are removed.
-            await self._prepare_workers(attempt_id)
+            await self._disks.prepare_build(attempt_id, aggregates_id)
             manifest = await self._build_graph(attempt_id, cut, aggregates, event_budget, budget, start_time)
         if graphs and manifest.event_count == 0 and manifest.ignored_event_counts:
             raise BuildError(
@@ -250,7 +254,7 @@ class BuildRunner:
         executor = DaskExecutor(self._scheduler, directory, lambda stage: record_stage(stage))
         executor.require_files(inputs.files if inputs else ())
         task = asyncio.create_task(executor.run_build(run))
-        disk_monitor = asyncio.create_task(self._monitor_disks())
+        disk_monitor = asyncio.create_task(self._disks.monitor_build())
 
         def record_stage(stage: StageProgress) -> None:
             if not task.cancelling():
@@ -265,31 +269,6 @@ class BuildRunner:
             task.cancel()
             disk_monitor.cancel()
         return task.result()
-
-    async def _prepare_workers(self, attempt_id: str) -> None:
-        """Delete the files of interrupted builds before `attempt_id` writes."""
-        self._running_ids, self._clean_workers = [attempt_id, f"{self.status.build_id}{AGGREGATES_SUFFIX}"], set()
-        await self._scheduler.wait_for_workers()
-        free_bytes = self._scheduler.get_metric("free_disk_bytes")
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(DISK_CHECK_INTERVAL):
-                await self._cleanup.delete_unused_manifests()
-                await self._cleanup.delete_unused_files(free_bytes, self._running_ids)
-                if self.status.failure_count:  # A full disk can fail a build before its first disk check.
-                    await self._cleanup.evict_export_files(free_bytes)
-                self._clean_workers = set(free_bytes)
-
-    async def _monitor_disks(self) -> None:
-        """Clean the workers that return during the build, and free space on those with little of it."""
-        while True:
-            await asyncio.sleep(DISK_CHECK_INTERVAL)
-            free_bytes = self._scheduler.get_metric("free_disk_bytes")
-            self._clean_workers &= free_bytes.keys()
-            with contextlib.suppress(UnavailableError):
-                await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in self._clean_workers})
-                if new_workers := free_bytes.keys() - self._clean_workers:
-                    await self._cleanup.delete_unused_files(free_bytes, self._running_ids)
-                    self._clean_workers |= new_workers
 
     async def _announce_files(self, partial_manifest: Manifest) -> None:
         """Let the servers prefetch the files of `partial_manifest`."""

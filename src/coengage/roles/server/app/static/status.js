@@ -91,6 +91,8 @@ function renderSummary(status) {
   for (const field of ["version", "event_count", "user_count", "item_count", "shard_count"]) {
     setContent(field, status[field]?.toLocaleString("en") ?? "–");
   }
+  const share = status.retained_share?.toLocaleString("en", { style: "percent", maximumSignificantDigits: 3 }) ?? "–";
+  setContent("retained_share", status.history_complete === false ? "incomplete" : share);
   setContent("pending_deletions", status.log?.erasure?.pending_deletion_count.toLocaleString("en") ?? "–");
   setContent("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
   setContent("saved-count", status.log?.row_count.toLocaleString("en") ?? "–");

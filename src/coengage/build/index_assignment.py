@@ -1,0 +1,82 @@
+"""Selects the graph's events from the aggregates, and runs the stages that give their nodes indexes."""
+
+import math
+
+from coengage.build.executor import Executor
+from coengage.build.plan import Plan, get_partition_count
+from coengage.build.stages.aggregates import GraphEvents
+from coengage.build.stages.edges import (
+    SampleInputs,
+)
+from coengage.build.stages.indexes import (
+    AggregateInputs,
+    IndexInputs,
+    aggregate_partition,
+    index_items,
+)
+from coengage.config import Config
+from coengage.config.events import get_weight_unit
+from coengage.core.aggregates import StoredAggregates
+from coengage.core.errors import InvalidInputError
+from coengage.core.rows import compute_offsets
+from coengage.graph.budgets import get_list_budget, get_sampling_budget
+from coengage.graph.influence import get_established_degree
+from coengage.graph.pagerank import NodeType
+from coengage.graph.products import NO_INDEX
+from coengage.graph.retention import EventLimit, find_limit
+from coengage.graph.weights import LogSummary
+from coengage.index.formats import MAX_ITEM_COUNT
+
+MAX_USER_COUNT = NO_INDEX - 1
+_MAX_OVERFLOW_STEP = 0.8  # An attempt after an overflow keeps at most this share of the events.
+
+
+def select_events(aggregates: StoredAggregates, config: Config, event_budget: int | None) -> GraphEvents:
+    counts = aggregates.level_counts
+    event_count = max(min(sum(counts), event_budget or sum(counts)), counts[0])
+    # The files may hold some of the events above `max_level`.
+    limit = min(find_limit(counts, event_budget or math.inf), EventLimit(aggregates.max_level))
+    return GraphEvents(aggregates.files, aggregates.rule, limit, list(config.events.weights), event_count)
+
+
+def _assign_indexes(executor: Executor, events: GraphEvents, config: Config, budget_scale: float) -> SampleInputs:
+    partition_count = get_partition_count(events.event_count, config.build)
+    inputs = AggregateInputs(events, partition_count, config.events.weights, config.ranking)
+    aggregates = executor.run_stage("aggregate", aggregate_partition, inputs, partition_count)
+    pair_count = sum(result.pair_count for result in aggregates)
+    sampling = get_sampling_budget(pair_count, budget_scale)
+    indexes = executor.run_stage(
+        "index",
+        index_items,
+        IndexInputs(aggregates, config.ranking, sampling, events.rule.cut_time_ms),
+        partition_count,
+    )
+    executor.store.delete_files([result.reports for result in aggregates])
+
+    user_boundaries = compute_offsets([result.user_count for result in aggregates])
+    item_boundaries = compute_offsets([result.item_count for result in indexes])
+    user_count, item_count = int(user_boundaries[-1]), int(item_boundaries[-1])
+    lists = get_list_budget(user_count + item_count, budget_scale)
+    newest_time = max(result.newest_time for result in aggregates)
+    single_item_user_count = sum(result.single_item_user_count for result in aggregates)
+    established_degree = get_established_degree(pair_count, user_count, single_item_user_count)
+    log = LogSummary(newest_time, pair_count, established_degree, get_weight_unit(config.events.weights))
+    plan = Plan(config.build, config.ranking, sampling, lists, log, (user_boundaries, item_boundaries))
+    return SampleInputs(plan, aggregates, indexes)
+
+
+def assign_bounded_indexes(
+    executor: Executor, aggregates: StoredAggregates, config: Config, event_budget: int | None, budget_scale: float
+) -> tuple[SampleInputs, int | None]:
+    """Lower `event_budget`, so that idle nodes leave, until all nodes have an index. Also return the final budget."""
+    while True:
+        events = select_events(aggregates, config, event_budget)
+        indexed = _assign_indexes(executor, events, config, budget_scale)
+        user_count, item_count = map(indexed.plan.get_node_count, NodeType)
+        if (excess := max(user_count / MAX_USER_COUNT, item_count / MAX_ITEM_COUNT)) <= 1:
+            return indexed, event_budget
+        if events.event_count == aggregates.level_counts[0]:
+            raise InvalidInputError(
+                f"the last day's {user_count=} and {item_count=} must be at most {MAX_USER_COUNT} and {MAX_ITEM_COUNT}"
+            )
+        event_budget = max(int(events.event_count * min(1 / excess, _MAX_OVERFLOW_STEP)), 1)
