@@ -54,7 +54,7 @@ and 9.9 s for `merge` and `aggregate`, in builds of 43 to 49 s. `Recommender.fit
 `tests/controller/test_aggregates.py` compares 640 incremental updates with plain Python over the whole log. They mix retries,
 late, unknown and future timestamps, deletions, merges, clocks that go back, lost parts, and changes of the weights, window,
 lifetimes, budget and part count. It detected all of five injected defects: no deletion, no expiry, no reread, ranks that
-ignore epochs, and repartitioning that forgets the unread offset.
+ignore epochs, and repartitioning that forgets the unread offset. Another 300 seeds passed once.
 
 ## Results
 
