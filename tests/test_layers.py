@@ -28,8 +28,11 @@ ALLOWED_IMPORTS = {
     "roles.controller": NETWORK | {"build", "events", "log", "publication"},
     "roles.server": NETWORK | {"events", "index", "log", "publication", "retrieval"},
     "client": {"core", "events"},
+    "kafka": {"client", "core", "events"},
     "evaluation": ALGORITHMS | {"build", "recommender"},
-    "cli": ALGORITHMS | NETWORK | {"build", "client", "evaluation", "log", "publication", "recommender", "roles"},
+    "cli": ALGORITHMS
+    | NETWORK
+    | {"build", "client", "evaluation", "kafka", "log", "publication", "recommender", "roles"},
 }
 
 

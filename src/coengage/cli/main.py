@@ -16,6 +16,7 @@ COMMANDS = {
     "init": ("init", "Write the configuration and secrets of a cluster that spans machines."),
     "node": ("node", "Run one node of a cluster that spans machines."),
     "import": ("import_events", "Save events from files, as backfill."),
+    "consume": ("consume", "Save the JSON events of a Kafka topic."),
     "build": ("build", "Build and publish a version that holds all saved events."),
     "recommend": ("recommend", "Print a user's candidates."),
     "recommend-all": ("recommend_all", "Write every user's candidates as Parquet."),

@@ -224,7 +224,7 @@ class AsyncClient:
             return body
 
         importer = Importer(send_batch, backfill, on_progress)
-        return await importer.send_events(events, ReadOptions(**read_options), self._get_event_types)
+        return await importer.send_events(events, ReadOptions(**read_options), self.get_event_types)
 
     async def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove items from all responses, within a second and without a build."""
@@ -289,7 +289,8 @@ class AsyncClient:
 
         return await map_concurrently(request_batch, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
 
-    async def _get_event_types(self) -> list[str]:
+    async def get_event_types(self) -> list[str]:
+        """Return the cluster's event types, which are cached for EVENT_TYPE_CACHE_SECONDS."""
         if not self._event_types or time.monotonic() > self._event_types_expiry:
             self._event_types_expiry = time.monotonic() + EVENT_TYPE_CACHE_SECONDS
             self._event_types = (await self.get_status())["event_types"]

@@ -79,6 +79,7 @@ class Client:
     unhide_items = make_blocking(AsyncClient.unhide_items)
     delete_users = make_blocking(AsyncClient.delete_users)
     get_status = make_blocking(AsyncClient.get_status)
+    get_event_types = make_blocking(AsyncClient.get_event_types)
     build = make_blocking(AsyncClient.build)
     rollback = make_blocking(AsyncClient.rollback)
     send_request = make_blocking(AsyncClient.send_request)

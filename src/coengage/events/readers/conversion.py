@@ -81,7 +81,7 @@ class EventConverter:
                 if chunk.has_untyped_cells and not isinstance(chunk.columns["item_id"], list):
                     chunk.columns["item_id"] = self._cell_converters["item_id"].parse_lists(chunk.columns["item_id"])
                 chunk = expand_item_lists(chunk)
-                events = self._convert_columns(chunk)
+                events = self.convert_columns(chunk)
             except InvalidRowsError as error:
                 advice = _NULL_ADVICE if chunk.has_untyped_cells and error.cause == MISSING_VALUE else ""
                 faults.append((int(chunk.rows[error.row]), error.field, error.cause + advice))
@@ -96,7 +96,7 @@ class EventConverter:
             raise locate_error(chunk, row, field, cause + _SKIP_ADVICE)
         return events, skipped_counts
 
-    def _convert_columns(self, chunk: Chunk) -> pa.Table:
+    def convert_columns(self, chunk: Chunk) -> pa.Table:
         columns = {field: simplify_column(values, field) for field, values in chunk.columns.items()}
         for field in ID_FIELDS if chunk.has_untyped_cells else ():
             columns[field] = self._cell_converters[field].convert_numbers(columns[field])

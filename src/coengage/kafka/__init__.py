@@ -1,0 +1,1 @@
+"""Consumption of a Kafka topic. These modules need the `kafka` extra."""
