@@ -1,6 +1,6 @@
 """Candidate retrieval from a precomputed co-engagement graph."""
 
-import importlib
+import importlib.util
 from typing import TYPE_CHECKING
 
 from coengage.core.errors import (
@@ -40,4 +40,7 @@ _MODULE_NAMES = {"AsyncClient": "client.async_client", "Client": "client.blockin
 def __getattr__(name: str) -> object:
     if name not in _MODULE_NAMES:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return getattr(importlib.import_module(f"coengage.{_MODULE_NAMES[name]}"), name)
+    module_name = f"coengage.{_MODULE_NAMES[name]}"
+    if not importlib.util.find_spec(module_name):
+        raise ImportError(f"to use {name}, install coengage instead of coengage-client")
+    return getattr(importlib.import_module(module_name), name)

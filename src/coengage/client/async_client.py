@@ -1,7 +1,7 @@
 """The asyncio client. `Client` runs the same code on a background thread."""
 
 import asyncio
-import importlib
+import importlib.util
 import operator
 import os
 import time
@@ -14,6 +14,7 @@ import msgspec
 
 from coengage.client.connection import Endpoint, Request
 from coengage.client.failover import EndpointPool, get_body
+from coengage.client.json_events import send_json_events
 from coengage.client.routing import ShardRouter
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.results import (
@@ -51,6 +52,7 @@ ROLLBACK_TIMEOUT_SECONDS = 600.0
 BUILD_POLL_SECONDS = 0.2
 BUILD_POLL_TIMEOUT_SECONDS = 60.0  # A build outlives a brief outage of the servers.
 CONCURRENT_BATCHES = 4
+IS_FULL_DISTRIBUTION = bool(importlib.util.find_spec("coengage.client.importer"))  # False in coengage-client.
 
 
 def split_ids(values: Id | Iterable[Id], batch_size: int) -> list[list[str]]:
@@ -204,13 +206,6 @@ class AsyncClient:
         `read_options` are the keywords of ReadOptions. Events without a timestamp get the current time, or with
         `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
         """
-        # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
-        if not self._is_importer_loaded:
-            await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
-            self._is_importer_loaded = True
-        from coengage.client.importer import Importer
-        from coengage.events.read_options import ReadOptions
-
         timeout = self._bulk_timeout if backfill else self._timeout
 
         async def send_batch(request: Request) -> bytes:
@@ -222,6 +217,15 @@ class AsyncClient:
             is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
             self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2
             return body
+
+        if not IS_FULL_DISTRIBUTION:
+            return await send_json_events(send_batch, events, backfill, on_progress, read_options)
+        # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
+        if not self._is_importer_loaded:
+            await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
+            self._is_importer_loaded = True
+        from coengage.client.importer import Importer
+        from coengage.events.read_options import ReadOptions
 
         importer = Importer(send_batch, backfill, on_progress)
         return await importer.send_events(events, ReadOptions(**read_options), self.get_event_types)

@@ -11,7 +11,7 @@ from prometheus_client import Counter, Histogram
 from coengage.core.clock import read_clock
 from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
 from coengage.events.decoding import JSON_MEDIA_TYPE, decode_events
-from coengage.events.schema import MAX_BODY_BYTES, UNKNOWN_TIMESTAMP
+from coengage.events.schema import MAX_BODY_BYTES, MAX_TIMESTAMP, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parameters import NodeId
@@ -29,6 +29,10 @@ DirectiveIds = Annotated[list[NodeId], Meta(min_length=1, max_length=MAX_DIRECTI
 
 class EventsQuery(Struct, forbid_unknown_fields=True):
     backfill: Annotated[bool, Meta(description="The events are history, and don't make their users active.")] = False
+    default_timestamp: (
+        Annotated[int, Meta(ge=0, le=MAX_TIMESTAMP, description="Unix milliseconds for events without a timestamp.")]
+        | None
+    ) = None
 
 
 class ItemIds(Struct, forbid_unknown_fields=True):
@@ -49,6 +53,8 @@ async def send_events(context: ServerContext, request: HttpRequest, query: Event
     # The cluster's clock dates deletions too, so a server with a slow clock doesn't lose a returning user's event.
     arrival_ms = context.log_writer.clock.estimate_time() - int(1000 * (read_clock() - request.received_at))
     default_timestamp = UNKNOWN_TIMESTAMP if query.backfill else arrival_ms
+    if query.default_timestamp is not None:
+        default_timestamp = query.default_timestamp
     content_type = request.headers.get(b"content-type", b"").decode("latin-1")
 
     def decode_request() -> pa.Table:
