@@ -30,6 +30,7 @@ Two later fixes added the rest: a lower traffic threshold for the network (deskd
   Two changes by hand on kuairand found no consistent gain over 18.8 / 58.9: other join exponents gave 19.3 / 58.6, and
   a half-life of 7 days helped the weighted sum (14.1 / 55.7 to 14.9 / 57.3), but hurt the network (16.4 / 58.0).
 - **The replay uses a real build and the real engine,** so features in training are those that are served. That costs one more build of at most 3M events.
+  The stage is one task of 20 to 60 CPU-s, mostly serial: about a quarter of it is Python overhead in applying each query's few events.
 - **Weights come from one pass.** Each source answers each query alone, and a fixed-point iteration maximizes the
   targets' share of the summed scores. No grid is needed, and 3,000 queries suffice.
 

@@ -53,7 +53,8 @@ def measure_current_share(recommender):
 def test_news_log_gets_a_short_time_scale_and_a_network(tmp_path):
     recommender = fit_news()
     ranking = recommender.manifest.ranking
-    assert ranking.trending_weight > 3 and np.argmax(ranking.trending_shares) == 0 and ranking.fusion
+    assert ranking.trending_weight > 3 and np.argmax(ranking.trending_shares) == 0
+    assert not ranking.fusion.protects_new_items
     assert min(ranking.item_queue_weight, ranking.cluster_weight, ranking.pool_weight) > 0
     assert measure_current_share(recommender) > 0.97 > measure_current_share(fit_news(tune=False))
 

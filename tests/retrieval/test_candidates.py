@@ -278,10 +278,12 @@ def test_surplus_head_items_rank_below_other_candidates(deploy):
     assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:3] + name_items(range(1, 6)) + head[3:5]
 
 
-def test_network_that_distrusts_trends_cannot_hide_one(deploy):
+@pytest.mark.parametrize(("protects_new_items", "max_rank"), [(False, 20), (True, 1)])
+def test_network_that_distrusts_trends_cannot_hide_one(deploy, protects_new_items, max_rank):
     context_weights = list(FusionNetwork().context_weights)
     context_weights[SOURCES.index(trending)] = -5
-    deployment = deploy(ranking=RankingConfig(fusion=FusionNetwork(context_weights=context_weights)))
-    deployment.send_events([(f"visitor-{number}", "sudden") for number in range(300)])
+    network = FusionNetwork(context_weights=context_weights, protects_new_items=protects_new_items)
+    deployment = deploy(ranking=RankingConfig(fusion=network))
+    deployment.send_events([(f"visitor-{number}", "sudden") for number in range(100)])
     assert deployment.get_items("reader", sources=U2I2I | FALLBACK)[0] == "sudden"
-    assert "sudden" in deployment.get_items("reader")[:20]
+    assert "sudden" in deployment.get_items("reader")[:max_rank]

@@ -12,13 +12,14 @@ class ItemStatistics(NamedTuple):
     user_count: int
     age: int
     counts: list
+    is_new: bool
 
 
 def create_random_network(seed):
     generator, network = np.random.default_rng(seed), FusionNetwork()
     names = "context_weights", "hidden_weights", "output_weights"
     weights = {name: generator.normal(0, 0.1, len(getattr(network, name))).tolist() for name in names}
-    return FusionNetwork(sample_share=1 / (1 + seed % 2), **weights)
+    return FusionNetwork(sample_share=1 / (1 + seed % 2), protects_new_items=seed % 3 == 0, **weights)
 
 
 def interpolate_log2(value):
@@ -42,4 +43,6 @@ def rescore_candidates(network, candidates, idle_ms, seed_count, is_new_user):
     exponents, fractions = np.divmod(np.subtract(logits, max(logits, default=0)), 1)
     exponentials = 2**exponents * (1 + fractions)
     sums = np.array([score for _, score, *_ in candidates])
-    return 0.99 * np.maximum(0.75 * exponentials / (exponentials.sum() or 1), 0.25 * sums / (sums.sum() or 1))
+    is_protected = [network.protects_new_items and item.is_new and item.user_count >= 3 for *_, item in candidates]
+    min_scores = np.where(is_protected, 0.75, 0.25) * sums / (sums.sum() or 1)
+    return 0.99 * np.maximum(0.75 * exponentials / (exponentials.sum() or 1), min_scores)

@@ -311,7 +311,9 @@ class ReferenceEngine:
 
     def _describe_item(self, item_id, now):
         counts = [self._sum_counts(item_id, scale, now) for scale in range(4)]
-        return ItemStatistics(self.user_counts[item_id], now - self.first_times.get(item_id, 0), counts)
+        return ItemStatistics(
+            self.user_counts[item_id], now - self.first_times.get(item_id, 0), counts, not self.graph.is_known(item_id)
+        )
 
     def _list_popular(self, length):
         item_ids = (

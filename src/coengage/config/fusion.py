@@ -25,6 +25,8 @@ class FusionNetwork(Section):
     format_version: Literal[1] = 1
     # Of the users in the replay that it was fitted on. Item counts are multiplied by it.
     sample_share: float = Field(default=1.0, gt=0, le=1)
+    # If the replay had too few targets that were newer than its version, the network must not demote such items.
+    protects_new_items: bool = False
     # By context: the linear weight of each feature, then the bias of each hidden unit.
     context_weights: _Weights = Field(
         default=(0.0,) * _CONTEXT_WEIGHT_COUNT, min_length=_CONTEXT_WEIGHT_COUNT, max_length=_CONTEXT_WEIGHT_COUNT

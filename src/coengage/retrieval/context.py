@@ -44,6 +44,7 @@ class Fusion(Struct):
     """The arrays of a FusionNetwork, which are empty without one, and the scratch memory of rescoring."""
 
     sample_share: float
+    protects_new_items: bool
     context_weights: Array[Float32]
     hidden_weights: Array[Float32]
     output_weights: Array[Float32]

@@ -35,6 +35,7 @@ _MIN_QUERY_COUNT = 500
 _TRAINING_SHARE = 0.75
 # In log recall. The network must earn the CPU time that it adds to every response.
 _MIN_NETWORK_GAIN = 0.005
+_MIN_NEW_ITEM_SHARE = 0.05  # Of the targets, for the network to learn how good items newer than the version are.
 _FUSION_WEIGHTS = {"item_queue_weight", "cluster_weight", "pool_weight", "trending_weight", "popular_weight"}
 
 
@@ -83,12 +84,16 @@ def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> Fusion
     if np.count_nonzero(labels[:training_count].any(axis=1)) < _MIN_QUERY_COUNT:
         return None
     inputs = FusionInputs._make(map(np.stack, zip(*result.fusion_inputs.values(), strict=True)))
+    new_item_share = labels[result.items[queries] >= replay.manifest.item_count].sum() / labels.sum()
     del result
     network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
     later_inputs, later_labels = inputs.select_queries(slice(training_count, None)), labels[training_count:]
     order = np.argsort(-compute_scores(network, later_inputs), axis=1, kind="stable")
     gain = score_labels(np.take_along_axis(later_labels, order, axis=1)) - score_labels(later_labels)
-    return fit_network(inputs, labels) if gain > _MIN_NETWORK_GAIN else None
+    if gain <= _MIN_NETWORK_GAIN:
+        return None
+    protects_new_items = bool(new_item_share < _MIN_NEW_ITEM_SHARE)
+    return fit_network(inputs, labels).model_copy(update={"protects_new_items": protects_new_items})
 
 
 def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:

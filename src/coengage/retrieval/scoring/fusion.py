@@ -32,6 +32,7 @@ from coengage.jit.vectors import (
 )
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.context import Context, Fusion, RequestState
+from coengage.retrieval.live.counters import get_counter
 from coengage.retrieval.requests import ALL_SOURCES
 from coengage.retrieval.scoring.accumulator import POSITION_COUNT, normalize_values, reset_accumulator, stage_keys
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT, COLUMN_LENGTH, FIRST_ROW, get_column, write_features
@@ -42,6 +43,7 @@ _OCTAVE_SHIFT = 7
 _LOGIT_UNIT = OCTAVE >> _OCTAVE_SHIFT  # One octave of an integer logit.
 _MAX_OUTPUT = 40 * _LOGIT_UNIT
 _MAX_VALUE = float(1 << 30)
+_MIN_PROTECTED_USERS = 3
 _REQUEST_WEIGHT_COUNT = FEATURE_COUNT + HIDDEN_COUNT
 
 
@@ -50,6 +52,7 @@ def create_fusion(network: FusionNetwork | None) -> Fusion:
         return Fusion()
     return Fusion(
         sample_share=network.sample_share,
+        protects_new_items=network.protects_new_items,
         context_weights=Array.convert(Float32, network.context_weights),
         hidden_weights=Array.convert(Float32, network.hidden_weights),
         output_weights=Array.convert(Float32, network.output_weights),
@@ -132,6 +135,17 @@ def _write_exponentials(fusion: Fusion, values: Array[Int32]) -> None:
 
 
 @compile_helper
+def _protect_new_items(context: Context, min_scores: Array[Int32]) -> None:
+    """Raise the minimum score of each new item with several users to the score that an untrained network gives."""
+    keys, known_count = context.fusion.keys, context.live.items.known_count
+    for row in range(context.fusion.candidate_count):
+        if keys[row] >= known_count:
+            counter = get_counter(context.live.counters, keys[row])
+            if counter.key == keys[row] and counter.user_count >= _MIN_PROTECTED_USERS:
+                min_scores[row] = int(min_scores[row] * ((1 - SUM_SHARE) / SUM_SHARE))
+
+
+@compile_helper
 def select_rescored(context: Context, request: RequestState) -> int:
     """Write the request's first results, and return their number."""
     accumulator, fusion = context.accumulator, context.fusion
@@ -143,6 +157,8 @@ def select_rescored(context: Context, request: RequestState) -> int:
     copy_elements(values, fusion.totals, count)
     normalize_values(accumulator, 1, SUM_SHARE * TOTAL_SCORE, 0.0)
     copy_elements(scores, values, count)
+    if fusion.protects_new_items:
+        _protect_new_items(context, scores)
     _write_exponentials(fusion, values)
     normalize_values(accumulator, 1, (1 - SUM_SHARE) * TOTAL_SCORE, 0.0)
     for block in range(0, count, LANE_COUNT):
