@@ -107,6 +107,16 @@ def test_retry_of_an_event_that_the_version_has_read_changes_nothing(deploy):
     assert deployment.get_items("ana", sources=U2I2I, exclude_seen=False) == expected["items"][::-1]
 
 
+def test_no_distinct_event_counts_as_a_retry(deploy):
+    deployment = deploy(create_two_interest_graph({}), ranking=RankingConfig(item_queue_weight=0))
+    # The two timestamps of ana's tent had the same 16-bit hash.
+    for user_id, age_ms in ("ana", 43_771), ("ben", 43_770):
+        deployment.send_events([(user_id, "lamp")], timestamp=NOW_MS - 60_000)
+        for timestamp in NOW_MS - age_ms, NOW_MS:
+            deployment.send_events([(user_id, "tent")], timestamp=timestamp)
+    assert deployment.recommend("ana", sources=U2I2I) == deployment.recommend("ben", sources=U2I2I)
+
+
 def test_trending_follows_event_weights_and_times(deploy):
     deployment, users = deploy(ranking=RankingConfig()), name_items(range(30), "user")
     deployment.send_events([(user_id, "month-old") for user_id in users], timestamp=NOW_MS - 30 * 86_400_000)

@@ -28,6 +28,7 @@ from coengage.retrieval.live.user_events import (
     get_block,
     get_block_events,
     get_block_keys,
+    get_event_time_ms,
 )
 from coengage.retrieval.profiles import Profile
 
@@ -127,7 +128,7 @@ def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profi
         for row in range(length - 1, -1, -1):
             engagement, key, level = engagements[count], keys[row], events[row].level
             engagement.time_ms, engagement.key, engagement.level, selector.live_keys[count] = (
-                events[row].time_ms,
+                get_event_time_ms(events[row]),
                 key,
                 level,
                 key,

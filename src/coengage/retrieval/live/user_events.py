@@ -40,8 +40,10 @@ class EventBlock(Struct):
 
 
 class LiveEvent(Struct):
-    time_ms: int  # Of the user's newest engagement with the item.
-    fingerprint: UInt16  # Of the timestamp and the type, to recognize a retry.
+    fingerprint: UInt32  # Of the timestamp and the type, to recognize a retry.
+    # The time of the user's newest engagement with the item.
+    seconds: UInt32
+    milliseconds: UInt16
     level: UInt8  # Of all the user's engagements with the item, or 0 if a later event has the same item.
     count_level: UInt8  # What the event added to the item's counters.
 
@@ -49,6 +51,11 @@ class LiveEvent(Struct):
 _HEADER_SIZE = get_size(EventBlock)
 _EVENT_SIZE = 4 + get_size(LiveEvent)
 _view_block, _as_events = define_view(EventBlock), define_cast(Array[LiveEvent])
+
+
+@compile_inline
+def get_event_time_ms(event: LiveEvent) -> int:
+    return 1000 * event.seconds + event.milliseconds
 
 
 @compile_inline

@@ -20,7 +20,7 @@ from coengage.index.strengths import STRENGTHS, quantize_strength
 from coengage.index.tables import Lookup
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt32
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.live.activities import (
     FIRST_OF_PAIR,
@@ -43,6 +43,7 @@ from coengage.retrieval.live.user_events import (
     get_block,
     get_block_events,
     get_block_keys,
+    get_event_time_ms,
     reserve_event,
 )
 from coengage.retrieval.messages import Node
@@ -61,7 +62,7 @@ _RETRY = -1
 
 class EventType(Struct):
     weight: Float32  # In units of `get_weight_unit`. Events of weight 0 are ignored.
-    fingerprint: UInt16
+    fingerprint: UInt32
     mask: UInt8  # The type's bit in a history.
 
 
@@ -132,7 +133,7 @@ def _append_event(
 ) -> bool:
     """Append the event to the user's newest block, and fill the activity's counts. Return false for a retry."""
     arena = writer.live.users.arena
-    fingerprint = ((timestamp * 0x2545F4914F6CDD1D >> 48) ^ event_type.fingerprint) & 0xFFFF
+    fingerprint = (timestamp + event_type.fingerprint) & 0xFFFFFFFF  # Distinct for one type within 49 days.
     earlier_position, earlier_row = _find_live_event(arena, profile.block_position, key, fingerprint)
     if earlier_position == _RETRY:
         return False
@@ -146,16 +147,13 @@ def _append_event(
         earlier_level, time_ms = detail & LEVEL_MASK, max(time_ms, 1000 * get_entry_time(history, detail))
     if earlier_position != NO_POSITION:
         earlier = get_block_events(arena, earlier_position)[earlier_row]
-        earlier_level, time_ms = earlier.level, max(time_ms, earlier.time_ms)
+        earlier_level, time_ms = earlier.level, max(time_ms, get_event_time_ms(earlier))
 
     block = get_block(arena, profile.block_position)
     event, earlier_weight = get_block_events(arena, profile.block_position)[block.length], _WEIGHTS[earlier_level]
     gain = math.log1p(event_type.weight / (1 + earlier_weight))
-    event.time_ms, event.fingerprint, event.level = (
-        time_ms,
-        fingerprint,
-        quantize_strength(STRENGTHS[earlier_level] + gain),
-    )
+    event.seconds, event.milliseconds = divmod(time_ms, 1000)
+    event.fingerprint, event.level = fingerprint, quantize_strength(STRENGTHS[earlier_level] + gain)
     event.count_level = activity.count_level = quantize_strength(gain * _get_level_factor(writer, profile) ** 2)
     activity.flags = FIRST_OF_PAIR if earlier_level == 0 else 0
     get_block_keys(arena, profile.block_position)[block.length] = key
@@ -189,7 +187,7 @@ def _find_previous_items(arena: Arena, profile: Profile, keys: Array[UInt32], ti
     while position != NO_POSITION and remaining_count > 0:
         block, events = get_block(arena, position), get_block_events(arena, position)
         for row in range(block.length - 1, max(block.length - remaining_count, 0) - 1, -1):
-            if events[row].time_ms <= time_ms:
+            if get_event_time_ms(events[row]) <= time_ms:
                 _add_previous_item(keys, get_block_keys(arena, position)[row])
             if keys[2] != NO_INDEX:
                 return
@@ -271,7 +269,7 @@ def _add_removals(writer: UserWriter, profile: Profile) -> None:
             key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]
             is_pair = event.level != 0 and find_key(get_history_items(history), 0, length, key) == length
             activity = _add_activity(writer, profile, key, REMOVAL | FIRST_OF_PAIR if is_pair else REMOVAL)
-            activity.event_time, activity.count_level = event.time_ms // 1000, event.count_level
+            activity.event_time, activity.count_level = event.seconds, event.count_level
         position = get_block(arena, position).previous_position
 
 

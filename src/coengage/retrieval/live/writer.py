@@ -68,7 +68,7 @@ class LiveWriter:
         self._event_types = {
             name: (
                 version_weights.get(name, weight) / get_weight_unit(version_weights),
-                zlib.crc32(name.encode()) & 0xFFFF,
+                zlib.crc32(name.encode()),
                 get_type_mask(name, version_weights),
             )
             for name, weight in event_weights.items()
