@@ -48,7 +48,7 @@ With frozen models kuairand reaches 81.1%, so the rest comes from the graph's li
 - **One fit.** A single task was duplicated after 5 s, or after three missed heartbeats, which native code that holds the GIL can cause. A custom `fit` now
   waits for the attempt to end. A paused worker therefore delays such a build by the scheduler's timeout of 30 s.
 - **Forks.** `multiprocessing.Pool` ends its children with SIGTERM. A child inherits the event loop's wakeup descriptor, so the worker took that signal as its own
-  and exited with code 0. A fork handler resets the descriptor.
+  and exited. A fork handler resets the descriptor.
 
 ## Identical users
 
