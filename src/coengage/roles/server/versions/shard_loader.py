@@ -8,11 +8,15 @@ from typing import NamedTuple, NoReturn
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.core.manifest import Manifest
+from coengage.core.resources import read_memory
 from coengage.core.tasks import start_task
 from coengage.index.validation import validate_shard
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.image import create_image
+
+_MEMORY_CHECK_INTERVAL = 1.0
+_MIN_AVAILABLE_SHARE = 0.05
 
 
 class MalformedGraphError(CoengageError):
@@ -60,15 +64,28 @@ class ShardLoader:
             return LoadedShard(manifest, shard, image_path, restoration, resources.pop_all())
 
     async def keep_standby(self, loaded: LoadedShard) -> None:
-        """Take over the `resources` of `loaded`, for at most `standby_duration`."""
+        """Take over the `resources` of `loaded`, for at most `standby_duration`, and only while memory is available."""
         await self.release_standby()
         self._standby = loaded._replace(resources=loaded.resources.pop_all())
-        loop = asyncio.get_running_loop()
-        self._standby_timer = loop.call_later(self._standby_duration, lambda: start_task(self.release_standby()))
+        self._schedule_standby_check(self._standby_duration)
 
     async def release_standby(self) -> None:
         if standby := self._take_standby():
             await standby.resources.aclose()
+
+    def _schedule_standby_check(self, remaining_seconds: float) -> None:
+        delay = min(remaining_seconds, _MEMORY_CHECK_INTERVAL)
+        self._standby_timer = asyncio.get_running_loop().call_later(
+            delay, self._check_standby, remaining_seconds - delay
+        )
+
+    def _check_standby(self, remaining_seconds: float) -> None:
+        """The current version's live state keeps growing, and would otherwise get this process killed."""
+        memory = read_memory()
+        if remaining_seconds > 0 and memory.available_bytes >= _MIN_AVAILABLE_SHARE * memory.total_bytes:
+            self._schedule_standby_check(remaining_seconds)
+        else:
+            start_task(self.release_standby())
 
     def _take_standby(self) -> LoadedShard | None:
         standby, self._standby = self._standby, None
