@@ -8,7 +8,7 @@ from coengage import Recommender
 from coengage.config import Config, parse_config, usage
 from tests.support.cluster import COMMAND
 
-CSV = "user_id,item_id,created_at\na,x,1\na,y,2\n,y,3\nb,x,4\n"
+CSV = "user_id,item_id,created_at\na,x,2024-03-01\na,y,2024-03-02\n,y,2024-03-03\nb,x,2024-03-04\n"
 
 
 def test_table_names_every_section_and_only_existing_keys():
