@@ -28,3 +28,17 @@ neighbors survive, whatever the count. Further reads and the fill come after all
 `head_limit` could have applied to every prefix. On Last.fm that cost 9% of recall@20 (0.2547 to 0.2319), so it is a share of 200.
 
 A remote list is always read whole, so reading deeper needs no further round. Long lists are the replicated ones anyway.
+
+## Carts
+
+A request's seed items weighed as much as one click each, so a long history drowned them. Together they now weigh four times the
+user's seeds, and come first, where the network reads its first-seed feature. On grocery, with three items of a real basket, the top 10's
+overlap with the home feed fell from 80% to 65% (500 requests). Bestsellers and the user's cluster are in both. We didn't measure recall,
+or try other ratios.
+
+## Where a request's time goes
+
+One profile at 500,000 nodes, compiled for AVX2, on a busy machine: 24.5 µs with a tuned entry budget of 4,096, a head limit and the network.
+Without the network it is 16.9, without the head limit 20.0, and with half the budget 22.0. Summing takes 23%, selection and sorting 18%,
+the features and network 19%, staging 13%, the head limit's own pass 7%, and JSON 7%. No instruction has over 2.1%. Restricting the head
+limit's pass to high scores might save 1 µs, which doesn't pay for a second path.
