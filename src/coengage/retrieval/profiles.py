@@ -1,17 +1,22 @@
 """Finds what the version and the live state hold about a shard's users."""
 
 from coengage.index.formats import NO_INDEX
+from coengage.index.histories import get_history_items, view_history_header
 from coengage.index.tables import Lookup, find_nodes, find_part, get_code, get_row, prefetch_offset
 from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32
+from coengage.jit.vectors import LANE_COUNT
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.live.id_map import NO_POSITION, prefetch_bucket, prefetch_first_node, prefetch_position
+from coengage.retrieval.live.id_map import NO_POSITION, Arena, prefetch_bucket, prefetch_first_node, prefetch_position
 from coengage.retrieval.live.items import is_bit_set
 from coengage.retrieval.live.pool import get_uncoded_cluster
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import find_newest_block, get_block
+
+_PREFETCHED_BLOCK_COUNT = 6
+_PREFETCHED_ITEM_COUNT = 256
 
 
 class Profile(Struct):
@@ -19,6 +24,17 @@ class Profile(Struct):
     codes: Array[UInt32]  # Empty if the version lacks the user.
     history: Bytes
     block_position: int  # Of the newest EventBlock, or NO_POSITION.
+
+
+@compile_inline
+def _prefetch_older_blocks(arena: Arena, profiles: Array[Profile]) -> None:
+    """Follow all users' lists of blocks in step, so that their cache misses overlap."""
+    for depth in range(1, _PREFETCHED_BLOCK_COUNT):
+        for row in range(len(profiles)):
+            position = profiles[row].block_position
+            for _ in range(depth):
+                position = get_block(arena, position).previous_position
+            prefetch_position(arena, position)
 
 
 @compile_helper
@@ -45,6 +61,10 @@ def find_profiles(
     for row in range(len(lookups)):
         profiles[row].block_position = find_newest_block(live.users, lookups[row])
         prefetch_position(live.users.arena, profiles[row].block_position)
+        history = profiles[row].history
+        for index in range(0, min(view_history_header(history, 0).length, _PREFETCHED_ITEM_COUNT), LANE_COUNT):
+            prefetch_element(get_history_items(history), index)
+    _prefetch_older_blocks(live.users.arena, profiles[: len(lookups)])
     return size
 
 
