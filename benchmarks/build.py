@@ -9,8 +9,8 @@ from pathlib import Path
 
 import click
 
-from benchmarks.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
-from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
+from benchmarks.support.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
+from benchmarks.support.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
 from coengage.evaluation.synthetic import Population
 

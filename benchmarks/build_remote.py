@@ -14,8 +14,8 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
-from benchmarks.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
 from benchmarks.build_stages import describe_lists
+from benchmarks.support.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
 from coengage.cli.options import pass_client
 from coengage.core.array_file import decode_arrays
 from coengage.core.errors import UnavailableError

@@ -19,8 +19,8 @@ import click
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.build_faults import FAULT_STAGE
 from benchmarks.request_load import RequestLoad, sample_user_ids
+from benchmarks.support.build_faults import FAULT_STAGE
 from coengage import Client
 from coengage.config import load_config
 from coengage.core.errors import UnavailableError

@@ -15,8 +15,8 @@ import numpy as np
 import pyarrow as pa
 import uvloop
 
-from benchmarks.cluster_setup import measure_cpu_seconds
-from benchmarks.ingest_workload import MEDIA_TYPES, encode_body, generate_batch
+from benchmarks.support.cluster_setup import measure_cpu_seconds
+from benchmarks.support.ingest_workload import MEDIA_TYPES, encode_body, generate_batch
 from coengage.config import Config
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT

@@ -8,8 +8,8 @@ import click
 import numpy as np
 import uvloop
 
-from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.ingest import send_batches
+from benchmarks.support.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from coengage.etcd.client import EtcdClient
 from coengage.evaluation.synthetic import MIXED_TRAFFIC, Population
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events

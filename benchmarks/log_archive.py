@@ -12,8 +12,8 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.ingest_workload import generate_batch
 from benchmarks.log_compaction import BATCH_SIZE, measure_reads
+from benchmarks.support.ingest_workload import generate_batch
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import open_cut
 from coengage.log.user_events import read_user_events

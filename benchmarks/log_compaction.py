@@ -10,7 +10,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.ingest_workload import generate_batch
+from benchmarks.support.ingest_workload import generate_batch
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import LogCut, open_cut
 from coengage.log.maintenance.schedule import run_maintenance

@@ -9,8 +9,8 @@ import numpy as np
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from benchmarks.baselines import BaselineRanker, list_models
-from benchmarks.datasets import DATASET_NAMES, load_dataset
+from benchmarks.support.baselines import BaselineRanker, list_models
+from benchmarks.support.datasets import DATASET_NAMES, load_dataset
 from coengage import Recommender
 from coengage.build.local_build import build_locally
 from coengage.config import Config, parse_config

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.uuid_population import UuidPopulation, format_uuids
+from benchmarks.support.uuid_population import UuidPopulation, format_uuids
 
 MAX_RATE_PER_PROCESS = 40_000
 OUTSTANDING_SECONDS = 0.35  # Until latency reaches this, no request waits for a free connection.

@@ -13,8 +13,8 @@ from urllib.parse import quote
 
 import click
 
-from benchmarks.cluster_setup import build_cluster, copy_cluster, measure_cpu_seconds, start_loaded_cluster
 from benchmarks.request_load import sample_user_ids
+from benchmarks.support.cluster_setup import build_cluster, copy_cluster, measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
 from coengage.evaluation.synthetic import Population
 from coengage.transport.credentials import write_credentials

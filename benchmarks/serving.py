@@ -15,12 +15,12 @@ import click
 import numpy as np
 import uvloop
 
-from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.ingest import send_batches
-from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
 from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad, sample_user_ids, sample_users
-from benchmarks.uuid_population import UuidPopulation
+from benchmarks.support.cluster_setup import measure_cpu_seconds, start_loaded_cluster
+from benchmarks.support.redis_peer_setup import copy_lists, measure_peer
+from benchmarks.support.uuid_population import UuidPopulation
 from coengage.evaluation.synthetic import MIXED_TRAFFIC, Population
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.timestamps import get_time_ms

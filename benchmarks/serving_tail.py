@@ -19,9 +19,9 @@ from urllib.parse import urlsplit
 import click
 import numpy as np
 
-from benchmarks.cluster_setup import start_loaded_cluster
 from benchmarks.request_load import LATENCY_LIMIT_MS, sample_user_ids
 from benchmarks.serving import Workload, measure_serving
+from benchmarks.support.cluster_setup import start_loaded_cluster
 from coengage import AsyncClient, Client, CoengageError
 from coengage.evaluation.synthetic import Population
 from tests.support.http_socket import HttpSocket, encode_request

@@ -13,7 +13,7 @@ import time
 import numpy as np
 import pandas as pd
 
-from benchmarks.cluster_setup import start_loaded_cluster
+from benchmarks.support.cluster_setup import start_loaded_cluster
 from coengage import AsyncClient
 from coengage.evaluation.synthetic import Population
 from coengage.events.timestamps import get_time_ms

@@ -7,7 +7,7 @@ Every node needs its top user and item neighbors, with at least 98% of the mass 
 Two hops of deterministic propagation at restart 0.5, as one capped sparse product per pair of node types. A step follows a U-I edge with probability 0.25. The same kernel computes I-I and U-U.
 
 ## Beam against Monte Carlo
-`python -m benchmarks.build_pagerank`: 500,000 synthetic nodes with the large budgets, 64 sources of each type. Cells are the captured mass of the user list / the item list / both merged. The setting is (item beam, other beams, edges read per remote row). Times are for item sources, on a busy machine.
+`python -m journal.experiments.build_pagerank`: 500,000 synthetic nodes with the large budgets, 64 sources of each type. Cells are the captured mass of the user list / the item list / both merged. The setting is (item beam, other beams, edges read per remote row). Times are for item sources, on a busy machine.
 
 | Method | µs per source | User sources | Item sources |
 | --- | --- | --- | --- |

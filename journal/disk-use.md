@@ -7,7 +7,7 @@ intermediate build files.
 
 ## Accounting
 
-`python -m benchmarks.disk_use` builds 1M nodes three times on 4 workers, with 2 shards of 2 replicas. In 0.3.0:
+`python -m journal.experiments.disk_use` builds 1M nodes three times on 4 workers, with 2 shards of 2 replicas. In 0.3.0:
 
 | Files | One copy, MB | Copies between builds | MB between builds | MB at the third build's peak |
 | --- | --: | --- | --: | --: |

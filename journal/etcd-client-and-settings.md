@@ -1,7 +1,7 @@
 # The etcd client and etcd's settings
 
 **Problem.** Ingest must resume within 5 s of any failure, the active pool may lag by 1 s, and the storage nodes' CPU
-counts against every response. Figures are from `python -m benchmarks.coordination`, with etcd 3.4.16 and three members
+counts against every response. Figures are from `python -m benchmarks.coordination` (in release 0.4.0), with etcd 3.4.16 and three members
 on one 32-core machine with other load. CPU figures are single runs.
 
 ## Hedging instead of a timeout per attempt

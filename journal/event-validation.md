@@ -7,7 +7,7 @@ use numba.
 **Design.** Every format becomes an Arrow table, and one function normalizes tables. Checks are vectorized. A loop over
 rows runs only for mixed types, unusual timestamp spellings, or to find the row of a failure.
 
-`python -m benchmarks.ingest_encoding`, events per CPU-second, range of three runs on a shared machine:
+`python -m journal.experiments.ingest_encoding`, events per CPU-second, range of three runs on a shared machine:
 
 | Batch size | Arrow, first version | Arrow | JSON, first version | JSON |
 | --- | --- | --- | --- | --- |

@@ -111,7 +111,7 @@ earlier protocol would mistake that key for its next group's commit, so the rela
 
 An import stored 10% of its rows twice. The client hedged after 3 s of silence, which backpressure makes common.
 It now probes `/healthz` while a large backfill batch waits, and hedges only after 2.4 s without an answer.
-`python -m benchmarks.ingest_pauses` pauses each of five nodes for 10 s. In one run, the slowest batch took 2.6 s, and
+`python -m journal.experiments.ingest_pauses` pauses each of five nodes for 10 s. In one run, the slowest batch took 2.6 s, and
 none of 72M rows was repeated.
 
 ## Third pass: many servers with few batches

@@ -11,7 +11,7 @@ the request path.
    state. Clock jumps are among the faults that must be harmless.
 3. **An HMAC challenge per connection**, in both directions, after which the transport is handed to the real protocol.
 
-`python -m benchmarks.peer_traffic`: three alternating runs on loopback, on a 32-core machine with other load. CPU is
+`python -m benchmarks.peer_traffic` (in release 0.4.0): three alternating runs on loopback, on a 32-core machine with other load. CPU is
 the sum of both ends. Rows are 256 bytes, a quarter of a 256 MB file, gathered with Arrow's `take`.
 
 | CPU | Plain TCP | HMAC challenge | Mutual TLS |

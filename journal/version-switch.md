@@ -33,7 +33,7 @@ fault in which reads succeed and writes fail. The simulation models etcd and the
 
 ## Cost
 
-`python -m benchmarks.version_switch --servers N`, on 32 cores shared with other jobs (load average 15 to 35), so CPU
+`python -m benchmarks.version_switch --servers N` (in release 0.4.0), on 32 cores shared with other jobs (load average 15 to 35), so CPU
 figures are noisy. The runs were not alternated. The 300 agents share 10 processes, which are nearly saturated during a switch.
 
 | Servers | Idle poll | Idle etcd (cores) | Idle agent (ms/s) | Switch (s), 3 runs | Without a lease (s) | Slowest confirmation (ms) | Switch with 10% dead (s) |

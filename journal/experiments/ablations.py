@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pyarrow.compute as pc
 
-from benchmarks.datasets import load_dataset
+from benchmarks.support.datasets import load_dataset
 from coengage.build.local_build import build_locally
 from coengage.config import parse_config
 from coengage.evaluation.fixed_split import Split, evaluate_rankers

@@ -5,9 +5,9 @@ Run from the repository root: python -m journal.experiments.locality_order
 
 import numpy as np
 
-from benchmarks.build_pagerank import create_graph
 from coengage.graph.lists import get_entry_rows, truncate_rows
 from coengage.graph.pagerank import NodeType
+from journal.experiments.build_pagerank import create_graph
 
 graph = create_graph(1_000_000)
 users, items = graph.nodes

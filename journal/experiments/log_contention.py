@@ -24,7 +24,7 @@ import psutil
 import structlog
 import uvloop
 
-from benchmarks.ingest_workload import generate_batch
+from benchmarks.support.ingest_workload import generate_batch
 from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
 from coengage.config import parse_config

@@ -8,8 +8,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from benchmarks.cluster_setup import start_loaded_cluster
 from benchmarks.serving import Workload, format_run, measure_serving
+from benchmarks.support.cluster_setup import start_loaded_cluster
 from coengage.evaluation.synthetic import Population
 
 directory, population = Path(sys.argv[1]), Population(10_000_000)

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from benchmarks.ingest_workload import generate_batch
+from benchmarks.support.ingest_workload import generate_batch
 from coengage.core.ids import get_slots, hash_ids
 
 DELTA, SPLIT = "DELTA_BINARY_PACKED", "BYTE_STREAM_SPLIT"

@@ -12,13 +12,13 @@ from pathlib import Path
 
 import uvloop
 
-from benchmarks.cluster_setup import measure_cpu_seconds, start_loaded_cluster
-from benchmarks.redis_peer_setup import copy_lists, measure_peer
 from benchmarks.reference_check import check_against_reference
 from benchmarks.request_load import sample_user_ids, sample_users
 from benchmarks.request_styles import STYLES, measure_style
 from benchmarks.serving import PEER_REQUEST_COUNT, REFERENCE_RATE_PER_SHARD, Workload, format_run, measure_serving
-from benchmarks.uuid_population import UuidPopulation
+from benchmarks.support.cluster_setup import measure_cpu_seconds, start_loaded_cluster
+from benchmarks.support.redis_peer_setup import copy_lists, measure_peer
+from benchmarks.support.uuid_population import UuidPopulation
 from coengage.evaluation.synthetic import Population
 
 

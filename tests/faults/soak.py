@@ -16,7 +16,7 @@ import click
 import httpx
 import psutil
 
-from benchmarks.cluster_setup import list_processes
+from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
 from coengage.transport.addresses import get_etcd_url
 from tests.support.cluster import LocalCluster

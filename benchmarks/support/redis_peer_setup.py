@@ -10,9 +10,9 @@ import numpy as np
 import pyarrow.parquet as pq
 from redis import Redis
 
-from benchmarks.cluster_setup import list_processes
-from benchmarks.redis_peer import HISTORY_LENGTH, LIST_LENGTH, NEIGHBOR_DTYPE, SEED_COUNT
 from benchmarks.request_load import LATENCY_LIMIT_MS, RequestLoad
+from benchmarks.support.cluster_setup import list_processes
+from benchmarks.support.redis_peer import HISTORY_LENGTH, LIST_LENGTH, NEIGHBOR_DTYPE, SEED_COUNT
 from coengage import AsyncClient
 from coengage.core.tasks import map_concurrently
 from tests.support.ports import reserve_ports
@@ -58,7 +58,7 @@ def start_server(command, port, **options):
 
 def measure_peer(values, users):
     """Load one application process up to saturation, and return its most efficient run within the latency limit."""
-    uvicorn = [sys.executable, "-m", "uvicorn", "benchmarks.redis_peer:app", *UVICORN_OPTIONS.split()]
+    uvicorn = [sys.executable, "-m", "uvicorn", "benchmarks.support.redis_peer:app", *UVICORN_OPTIONS.split()]
     with (
         reserve_ports() as port,
         start_server(["redis-server", "--bind", "127.0.0.1", "--save", ""], port + 1) as store,

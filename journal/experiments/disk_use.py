@@ -1,6 +1,6 @@
 """Accounts for a local cluster's disk use by role and file kind, during and after consecutive builds.
 
-python -m benchmarks.disk_use --nodes 1000000
+python -m journal.experiments.disk_use --nodes 1000000
 """
 
 import argparse

@@ -10,7 +10,7 @@ import click
 import numpy as np
 import uvloop
 
-from benchmarks.ingest_workload import generate_batch
+from benchmarks.support.ingest_workload import generate_batch
 from coengage import AsyncClient
 from coengage.client.importer import CONCURRENT_BATCHES
 from coengage.etcd.client import EtcdClient

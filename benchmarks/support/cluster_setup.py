@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.uuid_population import UuidPopulation, convert_file
+from benchmarks.support.uuid_population import UuidPopulation, convert_file
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 

@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 
-from benchmarks.ingest_workload import EVENT_TYPES, MEDIA_TYPES, encode_body, generate_batch
+from benchmarks.support.ingest_workload import EVENT_TYPES, MEDIA_TYPES, encode_body, generate_batch
 from coengage.events.decoding import decode_events
 from coengage.log.write.committer import encode_segment
 from coengage.log.write.writer import combine_batches
