@@ -1,7 +1,7 @@
 PYTHON ?= python3
 UV := .tools/bin/uv
 
-.PHONY: install demo test lint check
+.PHONY: install demo test lint check benchmark
 
 install: $(UV)
 	$(UV) sync --frozen --inexact --python $(PYTHON)
@@ -16,6 +16,10 @@ test: install
 check: lint
 	.venv/bin/pytest --numprocesses auto --maxprocesses 8 --ignore tests/retrieval/test_bounds.py \
 		tests/core tests/events tests/graph tests/model tests/retrieval tests/test_layers.py
+
+benchmark: $(UV)
+	$(UV) sync --frozen --inexact --all-groups --python $(PYTHON)
+	benchmarks/run_local.sh
 
 lint: install
 	.venv/bin/ruff check .

@@ -72,7 +72,7 @@ In the last row, one of the 7 client machines saw 60 to 218 ms for most of 20 s.
 
 **What remains** is about 0.1 s at the switch for requests without `min_version`. A request waits for the read in flight and then for its
 own, while etcd commits all acknowledgements. Overlapping reads could halve that, but the lease's state machine relies on
-their order. The reads were [later made cheaper](version-switch.md#the-wait-for-confirmations). Loopback results are in [docs/benchmarks.md](../docs/benchmarks.md#disturbances-and-overload).
+their order. The reads were [later made cheaper](version-switch.md#the-wait-for-confirmations). Loopback results are in [docs/benchmarks.md](earlier-measurements.md#disturbances-and-overload).
 
 On loopback, `benchmarks.serving_tail` compared release 0.2.0 (f33c0c1, with the newer benchmark script) with 378d0df, on an idle
 32-core machine with 10M nodes in 4 shards of 2 replicas. Each commit's runs share one cluster. A first attempt to keep both

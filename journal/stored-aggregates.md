@@ -58,7 +58,7 @@ ignore epochs, and repartitioning that forgets the unread offset. Another 300 se
 
 ## Results
 
-[The benchmarks](../docs/benchmarks.md#history) have the 90-day run and the recall. For release 0.4.0 we ran only its aggregation
+[The benchmarks](../docs/quality.md#history) have the 90-day run and the recall. For release 0.4.0 we ran only its aggregation
 function, on 4 of that log's 256 slots (23M rows): 0.34 to 0.64 µs per row, or 500 to 920 s for the log. That is a lower
 bound without decoding and all later stages. Its graph would have about 550M pairs, for which the machine had no disk.
 
