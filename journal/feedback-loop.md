@@ -33,8 +33,9 @@ No objective on such a log can be trusted without impressions, so tuning ends wh
   On five real logs it never rose by more than a factor of 2 between adjacent windows.
 
 With that rule and an exponent of at least 0.4, engagement is 18.2, 18.1 and 19.0% on seeds 0 to 2, or 98, 97 and 99% of
-item-kNN's, and 52 to 55% of the catalog is shown. After the network's protection of new items
-([learned-fusion.md](learned-fusion.md)), they gave 17.9, 17.8 and 18.0% (96, 95 and 94%), with 55, 56 and 49% of the catalog.
+item-kNN's, and 52 to 55% of the catalog is shown. We then protected new items from the network ([learned-fusion.md](learned-fusion.md)).
+From three users on, that gave 96, 95 and 94%, with 49 to 56% of the catalog. From eight users, which is served, it gave 97, 94 and
+99%, with 56 to 64%. Small changes move one seed's result by several percent.
 
 **Limits.** One synthetic population supports all this. The rule needs earlier traffic in the log, and misses a gradual
 rollout. A lasting legitimate jump freezes tuning on the older events. An event field that marks engagements with our own

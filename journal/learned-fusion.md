@@ -37,8 +37,8 @@ recall on the last quarter of the replay. A deployment that only needs recall@20
   That costs up to 0.2 points of recall@200. A floor of one half cost up to 0.5.
 - **It demoted new items.** On synthetic traffic whose trends start after the build, recall@20 was 17.2 against 23.1 for the
   sum, and for the new items 6 against 37. The replay's only new items were singletons that nobody else engaged with. If under
-  5% of a replay's targets are new, a new item with three users now keeps its whole share of the sums. The benchmark's scenario went from
-  16.6 to 23.6, and the real logs didn't change.
+  5% of a replay's targets are new, a new item with eight users now keeps its whole share of the sums. The benchmark's scenario went from
+  16.6 to 22.5. A threshold of three users gave 23.6, and didn't change the real logs, but did worse in the [closed loop](feedback-loop.md).
 - **The traffic threshold was too high.** After the import of an old log all counts are zero, which the network never saw,
   so it is off without recent traffic. A threshold of 250 events in 4 days also turned it off in deskdrop's quiet
   periods: recall@20 was 80.7, and is 82.3 with 25 events.

@@ -43,6 +43,6 @@ def rescore_candidates(network, candidates, idle_ms, seed_count, is_new_user):
     exponents, fractions = np.divmod(np.subtract(logits, max(logits, default=0)), 1)
     exponentials = 2**exponents * (1 + fractions)
     sums = np.array([score for _, score, *_ in candidates])
-    is_protected = [network.protects_new_items and item.is_new and item.user_count >= 3 for *_, item in candidates]
+    is_protected = [network.protects_new_items and item.is_new and item.user_count >= 8 for *_, item in candidates]
     min_scores = np.where(is_protected, 0.75, 0.25) * sums / (sums.sum() or 1)
     return 0.99 * np.maximum(0.75 * exponentials / (exponentials.sum() or 1), min_scores)
