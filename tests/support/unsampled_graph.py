@@ -29,8 +29,8 @@ PRODUCTION_PAIR_COUNT = 40_000_000_000  # At this size, hub damping affects none
 
 def fit_with_large_budgets(events, **ranking):
     with (
-        patch("coengage.build.pipeline.get_sampling_budget", return_value=LARGE_SAMPLING),
-        patch("coengage.build.pipeline.get_list_budget", return_value=LARGE_LISTS),
+        patch("coengage.build.index_assignment.get_sampling_budget", return_value=LARGE_SAMPLING),
+        patch("coengage.build.index_assignment.get_list_budget", return_value=LARGE_LISTS),
     ):
         return Recommender.fit(events, {"ranking": {"tune": False, **ranking}})
 
