@@ -222,7 +222,7 @@ operations and 1,239 versions. Up to 20 clusters saturated one machine with 32 c
 | `benchmarks.faults` | 236 kills, pauses, partitions, clock jumps, and old, empty, full or damaged disks. 55 each with `--busy` and `--rollbacks`. | 4.1 s for a fault of one node |
 | `benchmarks.storage_faults` | 51 on 1, 3 and 5 storage nodes: power cuts that lose unsynced writes, damaged checkpoints, and crashes or full disks during a checkpoint or a database transfer. Also 3 upgrades from 0.3.0 under load: rolling, with a full stop, and after a power cut. | 24 s for a restart of all nodes, which stay down for up to 8 s |
 
-Limits: some faults [make the cluster continue from an old disk](../docs/guarantees.md#an-old-disk-and-an-absent-storage-node), or wait
+Limits: some faults [make the cluster continue from an old disk](../docs/guarantees.md#storage-recovery), or wait
 for the absent node. The pauses exclude them, and nothing is checked from such a fault until the first build after its
 salvage, 549 s in all. The 52 faults on separate machines, without a violation, date from before 0.2.0.
 

@@ -64,7 +64,7 @@ events = read_event_table(pa.concat_tables(chunks))
 with (
     tempfile.TemporaryDirectory() as directory,
     mock.patch.object(LocalExecutor, "run_stage", run_traced_stage),
-    mock.patch("coengage.build.pipeline.get_partition_count", return_value=256),
+    mock.patch("coengage.build.index_assignment.get_partition_count", return_value=256),
 ):
     build_locally(events, parse_config({"ranking": {"tune": False}}), Path(directory))
 for stage, (live_files, seconds) in snapshots.items():
