@@ -63,7 +63,7 @@ rows that score higher let a single user's item trend.
 
 ## Cost
 
-`python -m benchmarks.active_pool` simulates 16 minutes of 463,000 events/s from 30M active users in 16 shards. It counts
+`python -m benchmarks.active_pool` of release 0.4.0 simulates 16 minutes of 463,000 events/s from 30M active users in 16 shards. It counts
 the writer, including page faults, but not the reading of the log.
 
 | Measured shards | Cores for 16 shards | Slowest poll | Live memory of 16 shards | Evictions of active users |

@@ -1,5 +1,7 @@
 # The full load on separate machines
 
+These runs had sharded lists. [replicated-load.md](replicated-load.md) has the later ones.
+
 ## Problem
 
 The target is 30 minutes of 250,000 requests/s and 463,000 events/s on a 50M-node graph, during builds and power cuts,

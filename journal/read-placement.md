@@ -58,4 +58,4 @@ Least-busy clients of the model without ingest, in 8 shards. Each row from the f
 **Wrong guess:** a model of two independent hops had predicted 44 ms for a hedged hop to any replica. Packets cost CPU time on these
 machines, so their number matters as much as the hop. With a random choice of server, the slowest machine sets p99 in every design.
 
-[full-load.md](full-load.md) has the product's figures.
+[replicated-load.md](replicated-load.md) has the product's figures.
