@@ -4,12 +4,13 @@
 was written from the brief and docs/, by an author who had written none of the product's code.
 
 `tests/faults/workload.py` records every attempt of plain HTTP clients (no `min_version`, a random server each time) and of
-`AsyncClient`: about 175 reads a second, open-loop, and 20 writes, with back-to-back builds, rollbacks, hides and
+`AsyncClient`: about 210 reads a second, open-loop, and 20 writes, with back-to-back builds, rollbacks, hides and
 deletions. `tests/faults/checker.py` uses only that history and the recorder's clock. Three settings differ from the
 defaults: `tune = false` for short builds, `stale_after = "15s"`, and `cluster_weight = 1e-6` (see "Wrong guesses").
 `--config refuse` adds `stale_policy = "refuse"`, and `--config retention` a history window and a retention of 20 s
 (and, from run 12, a second request process). `--busy` adds 2,400 pipelined requests a second per server, whose responses
 are all checked. A server then defers its acknowledgement of a switch, and frees old versions gradually.
+`--config sharded` replicates no item list, and with `--config partial` the growing graph outgrows `replicated_memory`.
 
 ## What is promised
 
@@ -28,10 +29,15 @@ are all checked. A server then defers its acknowledgement of a switch, and frees
 | A bot evicts nobody; an eviction is reported; a server killed during its replay hides nobody | Guarantee 4 | `test_pool_eligibility.py`: 200 and 1,024 users in one queue |
 | A stale graph is flagged or refused, also after a rollback | Brief, guarantee 5 | `staleness`: a cut precedes the first acknowledgement of a higher offset |
 | Hide, unhide and delete apply within a second | API | `hidden_items`, `deleted_users` (unless `pool_degraded`), `saved_events` |
+| That holds on every route, and for an item that only deleted users had | Guarantees, deletion | `hidden_items`, `deleted_ids`: a search of each whole body, from GET and POST recommendations and explanations, batches, both similarity routes and the example user |
+| A late retry or a repeated import restores no deleted user | Deletion | Two thirds of the deletions are followed by the user's events, live or as backfill |
+| An active user is in the pool of every shard's servers | Guarantee 4 | `broadcast`: any server ranks a visitor itself. If `/v1/explain` puts the visitor in the active user's cluster, it must get that user's item. |
+| With all lists replicated, a lost shard fails only its own users | Guarantee 2 | `shard_isolation`, during `kill_shard` without another fault |
 | A failure is a 503 with `Retry-After` | Guarantees | `refusals`, which also counts a malformed body |
 | Recovery needs no operator | Operations | After each local fault, within 3 minutes: all nodes up, every etcd member voting, no missing copy, no degraded pool |
-| An old disk and a lagging node form no quorum if a restarted server has seen more | Guarantees | `restart_from_old_majority`, under all checks |
-| If they do form one, the returning node salvages events and directives, and versions continue above its own | Guarantees | `fork_log`. All checks apply again once the next build is published, and none during the fault (about 90 s). |
+| An old disk and a lagging node form no quorum | Guarantees | `restart_from_old_majority`, under all checks |
+| After an exclusion, a restart needs no operator; `recover` with an intact majority loses nothing | Guarantees, operations | `restart_after_exclusion`, `recover_without_node` |
+| The next disk can be replaced once the status shows the last one as up, with no missing copy | Operations | `replace_disks_in_turn`. Each local run ends by erasing the workers, so that its last build reads the whole log. |
 | Damage to a running storage node is repaired | Guarantee 1 | Half of its files, etcd's too, are overwritten, truncated or deleted. The next fault follows after 11 to 50 s, which is sooner than the documented detection times. |
 | `/readyz` fails before the first version, without a lease, and at a start without the other shard | Operations | `readiness`. It does not check that a ready server answers 200. |
 | The library retries until its timeout, except in an overload | API | `library_retries` |
@@ -206,6 +212,81 @@ for one cluster alone.
     500 instead of 503, and the member crashed 25 ms later. The database has no checksums, so a value that still parsed
     would have been used. 0.4.0 [keeps the database in memory](etcd-database.md).
     In run 19 it also failed one server's writes for about a second. The library does not retry a 500.
+
+## Release 0.5.0
+
+No period is exempt from the checks any more. `--overlap` starts a fault every 0 to 8 s on nodes that no other fault holds, and
+never waits for a recovery. Only one storage node at a time loses data or has a wrong clock, and the next one follows as soon as
+the status permits. New faults are a system suspend (Python's monotonic clock stops, but not uvloop's or etcd's), partitions from
+the servers only, and the loss of a whole shard. All local runs shared a machine with a load average of 30 to 90 on 32 cores.
+
+| Run | Seeds | Faults | Result |
+| --- | --- | --- | --- |
+| 29 | Separate machines, on 3201285 | 50 | One `deleted_ids` violation in 157,680 operations and 78 versions: bug 14 |
+| 30 | 201, 202 | 130 | 3 `deleted_ids` and 16 `readiness` violations: bugs 14 and 15 |
+| 31 | 203, 204 | 140 | False `single_version` and `broadcast` reports (below), and no other |
+| 32 | 205-207 | 134 | No violation in the histories, but seed 206 never recovered from its 24th fault: bug 16 |
+| 33 | 206, 208, mostly storage faults | 130 | No hang. 26 false `single_version` reports, and no other. |
+| 34 | 209, only `kill_shard`; 210, `storage_campaign`; both without `--overlap` | 12 and 14 | No violation |
+| 35 | 211, 212 | 140 | No violation |
+| 36 | 213-217, on 38d81e7 | 262 | No violation in 502,528 operations and 137 versions. 251 faults overlapped another, and 61 began at a switch. |
+
+In run 36, seed 213 had `--busy`, 214 `partial` and `--rollbacks`, 215 `sharded` and 216 `retention`, with 58 faults each. Seed 217 had 30,
+with the pattern `replace_disks|^(kill|pause|partition)_node (server|controller|worker)-.$`.
+
+Run 29 had 11 virtual machines and a client, for 12 minutes: 25 power losses that dropped unsynced writes, 10 partitions,
+4 pauses, 2 clock steps, and 9 storage disks that were replaced back to back, one with its machine. Two of the power losses hit all
+storage nodes, and two all nodes. Others hit a second storage node during a rejoin or an exclusion. It predates the item queues
+and the stored aggregates, and was not repeated after the fixes.
+
+14. **Similar items listed a deleted user's own item without a flag.** Other shards learn from the broadcast that an item has
+    lost its last user, but that route reported only the lag of the log. It now reports a late broadcast too.
+15. **A starting server was ready although the other shard was dead.** It trusted the servers' reports in etcd, which stay until
+    a controller evicts them. Before lists were replicated, its replay needed the other shard, which concealed that. It now sends each
+    shard an empty read.
+16. **Two storage nodes waited for each other indefinitely.** One running member's log files were deleted while a second node was cut off.
+    The second node returned during its exclusion, and stopped its member. That member's removal needed two intact logs, and the
+    damaged member kept running because the quorum needed it. So writes were acknowledged with one intact etcd log. A damaged member now
+    stops in that state, if the quorum can form again without an operator. Faults that wait for a recovery can't reach this state.
+
+The false reports came from the checker:
+
+- Item queues add live entries to U2I2I lists and to similar items, so two responses of one version can differ. The lists that we
+  compared differed by one entry from some moment on. Setting the queues' weight to 0 would have left them untested. Instead, the compared requests now use items
+  that get no live traffic, and must still be equal.
+- `broadcast` matched two missing clusters: of a visitor whose item had left the history window, and of a user whose activity had expired.
+
+The checker detected all 22 mutations, at the time of runs 31 to 33. These are new or rewritten:
+
+| Mutation | Violations of the expected check |
+| --- | --- |
+| An empty storage node is up without its segments | Segments were lost, no build succeeded again, and 635 writes were never published |
+| Storage nodes don't wait for an absent one | `offsets`: 104 |
+| The similarity routes never report lag | `hidden_items`: 6 |
+| Similar items ignore blocked items | `deleted_ids`: 2 |
+| A repeated import restores a deleted user | `saved_events`: 4 |
+| A replay's clock omits suspends | `pool`: 81 |
+| Other shards' activities are dropped | `broadcast`: 55 |
+| A late broadcast is not reported | `broadcast`: 15 |
+| No list is replicated | `shard_isolation`: 296 |
+
+Two were missed at first. The third one above cut off all servers, so no hide was acknowledged meanwhile. The mutation that drops an event still
+selected batches by their old size.
+
+The reproductions of 22 faults that were reported for 0.4.0 found none of them. One needed a change: its search for an offset in a backup's
+manifest now allows a further field.
+
+### Changes to existing tests since 0.4.0
+
+These are less strict, each because the documented promise changed:
+
+- Five storage nodes restart without two others only if those were excluded before. The test now also requires that two of the remaining three refuse a write.
+- Damage to a running member's database may now cause errors and a replacement, but still no wrong value.
+- A stalled event of a deleted user is acknowledged and dropped by its timestamp, instead of refused. One with a timestamp after the deletion counts.
+
+The others are as strict or stricter. An old disk now forms no quorum even without a server that has seen more. A replaced disk must have
+its segments before its member starts, with no controller; writes during the replacement moved to `test_host_faults.py`. A restore must
+refuse other writes. A full live state must keep earlier events. The tests of forks, salvage and checkpoints went with their code.
 
 ## Release 0.4.0
 
