@@ -19,6 +19,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
 from coengage.evaluation.synthetic import Population
 from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.jit.types import Array, UInt8
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Envelope
 from coengage.retrieval.routing import pack_requests
@@ -70,10 +71,12 @@ def serve_requests(local_engine, records, shards, batch_size):
         batches += [
             (engine, own_records[start : start + batch_size]) for start in range(0, len(own_records), batch_size)
         ]
+    arrays = [Array(UInt8, batch.view(np.uint8)) for _, batch in batches]
     start_time, envelope = time.thread_time(), Envelope(1)
-    for engine, batch in batches:
-        for group in engine.group_requests(batch):
-            local_engine.run(engine.respond(group, lambda: envelope))
+    for (engine, batch), array in zip(batches, arrays, strict=True):
+        if engine.respond_locally(array, batch.itemsize, envelope) is None:
+            for group in engine.group_requests(batch):
+                local_engine.run(engine.respond(group, lambda: envelope))
     return time.thread_time() - start_time
 
 
