@@ -9,7 +9,7 @@ run_module() {
   .venv/bin/python -m "$@"
 }
 
-run_module benchmarks.serving --rate={5000,60000,100000,120000} --unrouted-rate 100000 --peer
+run_module benchmarks.serving --rate={5000,60000,100000,130000} --unrouted-rate 100000 --peer
 run_module benchmarks.serving --nodes 1000000 --rate 100000
 untuned=(--set ranking.tune=false --set ranking.item_queue_weight=0)
 run_module benchmarks.serving "${untuned[@]}" --rate={80000,150000}

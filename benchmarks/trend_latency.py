@@ -26,6 +26,7 @@ POOL_WINDOW = 900
 
 
 def read_code_members(cluster, output_directory):
+    cluster.run_command("build")  # The stored version names the workers by their ports before the restart.
     cluster.run_command("export", "--output-directory", output_directory, "--table", "codes")
     users = pd.read_parquet(output_directory / "codes").query("type == 'user'")
     return users.groupby("code")["id"].agg(list).tolist()

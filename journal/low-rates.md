@@ -78,7 +78,7 @@ lease, lag and staleness checks in a second place, and the other processes would
 
 **A busy process still waits.** Without any interval, it stays near 100% CPU from a moderate load on, in small batches. The existing
 controller now has three limits: 2 ms for local batches, 8 ms if over a quarter of the requests go to other shards, and
-`max_batch_delay` with rounds. It starts only if six requests are expected within the limit. The machine was too loaded to show
+`max_batch_delay` with rounds ([later revised](serving-efficiency.md)). It starts only if six requests are expected within the limit. The machine was too loaded to show
 their effect on 8 shards at 50,000 requests/s (request processes' µs per response, and p99):
 
 | | Without the two short limits | With them |

@@ -62,3 +62,22 @@ build per dataset with the list limits of large graphs.
 
 The last row reaches the aim of 250 bytes for free on the synthetic graph, but costs 1 to 2.6% of recall@200 on three real
 datasets, so it was not chosen. Graphs of up to 200,000 nodes keep their full lists.
+
+## Format 3 against the floor
+
+List entries now take 4 bytes up to 67M items, and history entries 8, because they keep a time and event types. These are bytes per node
+from `benchmarks.capacity_sizes --nodes 1000000`, one run of each release. The floors are estimates.
+
+| | 0.4.0 | Format 3 | Floor |
+| --- | --: | --: | --- |
+| Item lists | 374 with the next two rows | 189 | 165: 20 bits of index and 8 of level. At 50M nodes the index needs 25 bits, so 4 bytes are the floor for lists that allow prefixes |
+| Histories and user lists | | 155 | About 130, with 20-bit indexes |
+| User IDs and codes | | 11 | About 6 |
+| Item IDs and codes | 15 | 18 | About 8 |
+| Cluster lists, popular items and item counts | 2 | 23 | |
+| All | 391 | 396 | About 330 |
+| A live event, from 240 to 960 s at 30,000 events/s | 34 | 22 | 16: a key, a time, a fingerprint and two levels |
+
+So the item lists, which every server holds, shrank by a fifth, and the histories' times and the item counts took that back in total.
+The live state fell from 1,150 to 817 MB after 960 s, but rose from 149 to 227 MB after 60 s, because the counters and item queues have
+fixed sizes. The activity log is not included: 40 bytes per event, for the newest 16M of all shards or 60 s, and a sixteenth of that afterwards.

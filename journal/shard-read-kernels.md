@@ -62,3 +62,10 @@ At 5,000 requests/s, 8 shards give a quarter of their best figure. A batch of 16
 seven wakeups starts with cold caches. On the busy machine Python has 41% of that, Linux 34% and the kernels 20%, spread
 over many functions. The changes above gained 18% (on different machines). The rest needs longer
 batches or fewer shards: one shard gives 11,450 to 14,700 at that rate.
+
+## Reverted in release 0.5.0
+
+With replicated lists, a routed request sends no message, so the peer sockets are asyncio's again. That removed about 400 lines.
+The revert was not measured alone. By the table above, it costs 7 to 9% of a request process that needs rounds. With sharded item IDs at 100,000
+requests/s, a request process now takes 55 µs per response against 47 (one run each), which also includes shorter batches and the new engine
+([serving-efficiency.md](serving-efficiency.md)).
