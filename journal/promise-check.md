@@ -237,7 +237,11 @@ with the pattern `replace_disks|^(kill|pause|partition)_node (server|controller|
 Run 29 had 11 virtual machines and a client, for 12 minutes: 25 power losses that dropped unsynced writes, 10 partitions,
 4 pauses, 2 clock steps, and 9 storage disks that were replaced back to back, one with its machine. Two of the power losses hit all
 storage nodes, and two all nodes. Others hit a second storage node during a rejoin or an exclusion. It predates the item queues
-and the stored aggregates, and was not repeated after the fixes.
+and the stored aggregates.
+
+Run 37 repeated that layout on 79e2aa1, with seed 301: 31 random faults in 200 s, without waiting for recovery, then the three storage
+disks in turn, and both workers' disks. It had no violation in 82,813 operations. `shard_isolation` had no case, because no shard lost all its
+servers. The disks were back after 8, 76 and 10 s. The slow one was on a slow machine, which needed five passes to catch up with new segments.
 
 14. **Similar items listed a deleted user's own item without a flag.** Other shards learn from the broadcast that an item has
     lost its last user, but that route reported only the lag of the log. It now reports a late broadcast too.

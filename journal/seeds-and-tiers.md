@@ -42,3 +42,8 @@ One profile at 500,000 nodes, compiled for AVX2, on a busy machine: 24.5 µs wit
 Without the network it is 16.9, without the head limit 20.0, and with half the budget 22.0. Summing takes 23%, selection and sorting 18%,
 the features and network 19%, staging 13%, the head limit's own pass 7%, and JSON 7%. No instruction has over 2.1%. Restricting the head
 limit's pass to high scores might save 1 µs, which doesn't pay for a second path.
+
+## A trend of one user
+
+`benchmarks.trend_latency --nodes 100000` now misses an item with a single engager in 86 of 150 trials. Release 0.4.0 missed 4 of 500.
+The fault checker finds such items in the pool, so we suspect the tuned weights or the network, but we didn't isolate the cause.
