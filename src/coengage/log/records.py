@@ -6,15 +6,18 @@ import numpy as np
 import pyarrow as pa
 
 from coengage.core.ids import get_slots, hash_ids
+from coengage.events.attributes import ATTRIBUTE_SCHEMA
 from coengage.events.schema import LOGGED_EVENT_SCHEMA
 
 USER_HASH_SIZE = 16
 NO_CUTOFF = 0
+ATTRIBUTE_KEY = ["item_id", "attribute"]  # As KEY_COLUMNS, whose record types are few enough to be read at once.
 
 
 class RecordType(StrEnum):
     EVENT = "event"
     HIDE = "hide"  # With is_hidden=False, an unhide.
+    ATTRIBUTE = "attribute"
     DELETION = "deletion"
     DIRECTIVE = "directive"  # Hides and deletions in format versions 1 and 2. See legacy_directives.py.
 
@@ -32,6 +35,7 @@ _DELETION_FIELDS = [
 
 ROW_SCHEMAS = {
     RecordType.EVENT: _EVENT_ROW_SCHEMA,
+    RecordType.ATTRIBUTE: pa.schema([*ATTRIBUTE_SCHEMA, *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.HIDE: pa.schema([("item_id", pa.string()), ("is_hidden", pa.bool_()), *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.DELETION: pa.schema([*_DELETION_FIELDS, *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.DIRECTIVE: _EVENT_ROW_SCHEMA,
@@ -51,8 +55,7 @@ def replace_column(rows: pa.Table, name: str, values: pa.Array | pa.ChunkedArray
 def remove_superseded(record_type: RecordType, rows: pa.Table) -> pa.Table:
     """Keep each key's last record, in offset order. It gets the key's latest time, in case a clock was set back."""
     ordered_rows = rows.sort_by("offset")  # Stable, so the order within a commit is kept.
-    groups = ordered_rows.append_column("index", [np.arange(len(rows))]).group_by(
-        KEY_COLUMNS[record_type], use_threads=False
-    )
+    key = ATTRIBUTE_KEY if record_type == RecordType.ATTRIBUTE else KEY_COLUMNS[record_type]
+    groups = ordered_rows.append_column("index", [np.arange(len(rows))]).group_by(key, use_threads=False)
     maxima = groups.aggregate([("index", "max"), ("acknowledged_at", "max")]).sort_by("index_max")
     return replace_column(ordered_rows.take(maxima["index_max"]), "acknowledged_at", maxima["acknowledged_at_max"])

@@ -1,0 +1,11 @@
+"""The schema and the limits of item attributes."""
+
+import pyarrow as pa
+
+MAX_ATTRIBUTE_COUNT = 32
+MAX_NAME_BYTES = 64
+MAX_VALUE_COUNT = 256  # Of one item and attribute. A value has the length limit of an ID.
+NO_ATTRIBUTE = ""  # The name in a row that only registers its item.
+
+# A row replaces the item's values of one attribute, and an empty list removes them. A row's values are distinct.
+ATTRIBUTE_SCHEMA = pa.schema({"item_id": pa.string(), "attribute": pa.string(), "values": pa.list_(pa.string())})
