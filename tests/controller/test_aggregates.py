@@ -16,6 +16,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import hash_columns, hash_events
+from coengage.log.retractions import EventRange
 from coengage.publication.progress import BuildError
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
 from tests.support.graph_reference import ACKNOWLEDGED_AT, create_events, create_topic_events
@@ -125,12 +126,28 @@ def generate_event(generator, now_ms, earlier_rows):
     return user, generator.choice(ITEMS), generator.choice([*TYPES, "click", "click"]), timestamp
 
 
-@pytest.mark.parametrize("seed", range(40))
+def retract_random_range(generator, log, rows, retracted_offsets):
+    """Append a retraction or an undo to `log`, and apply it to `retracted_offsets`."""
+    first_offset, start_time = generator.randrange(log.offset + 1), generator.choice(rows)[5]
+    event_range, is_covered = generator.choice(
+        [
+            (EventRange(first_offset), lambda offset, _: offset >= first_offset),
+            (EventRange(first_offset, first_offset + 2), lambda offset, _: 0 <= offset - first_offset <= 2),
+            (EventRange(start_time=start_time), lambda _, time: time >= start_time),
+            (EventRange(end_time=start_time), lambda _, time: time < start_time),
+        ]
+    )
+    log.retract_events(event_range, is_undo := generator.random() < 0.4)
+    update_offsets = retracted_offsets.difference_update if is_undo else retracted_offsets.update
+    update_offsets(row[4] for row in rows if is_covered(*row[4:]))
+
+
+@pytest.mark.parametrize("seed", range(60))
 def test_incremental_builds_select_the_events_of_a_build_from_scratch(tmp_path, monkeypatch, seed):
     generator, log, rows, deletions, now_ms = random.Random(seed), MemoryLog(), [], [], ACKNOWLEDGED_AT
     monkeypatch.setattr("coengage.build.aggregate_merger.get_partition_count", lambda *_: generator.choice([1, 2, 4]))
     sections = {"build": {"event_budget": 25, "history_window": generator.choice([None, "20d"])}, "events": {}}
-    builder, config = Builder(tmp_path, log), parse_config(sections)
+    builder, config, retracted_offsets = Builder(tmp_path, log), parse_config(sections), set()
     for _ in range(16):
         for _ in range(generator.randrange(0 if rows else 1, 4)):
             now_ms += int(generator.choice([0, 0.1, 0.1, 1, 1, 1, 3, 3, 12, -1]) * generator.random() * DAY_MS)
@@ -142,13 +159,16 @@ def test_incremental_builds_select_the_events_of_a_build_from_scratch(tmp_path, 
                 deletions.append((user, log.offset, now_ms))
             if generator.random() < 0.3:
                 log.merge_last_segments()
+            if seed >= 40 and generator.random() < 0.3:
+                retract_random_range(generator, log, rows, retracted_offsets)
         if generator.random() < 0.3:
             config = generate_config(generator, sections)
         if builder.aggregates and generator.random() < 0.15:
             builder.lose_parts(lambda _: generator.random() < 0.5)
         if generator.random() < 0.05:
             builder.aggregates = None
-        expected_events = select_expected_events(rows, deletions, config, builder.published_offset, now_ms)
+        kept_rows = [row for row in rows if row[4] not in retracted_offsets]
+        expected_events = select_expected_events(kept_rows, deletions, config, builder.published_offset, now_ms)
 
         builder.update_aggregates(config, now_ms, lambda: generator.random() < 0.9)
 
@@ -191,6 +211,19 @@ def test_daily_builds_read_each_segment_once_and_write_the_files_of_a_build_from
     assert 5990 < manifest.event_count <= 6000 and manifest.is_budget_binding
     clicks, purchases = (manifest.retained_events[name] for name in ("click", "purchase"))
     assert purchases.event_count > 2 * clicks.event_count and purchases.max_age_seconds > 3 * clicks.max_age_seconds
+
+
+def test_only_a_retraction_of_aggregated_events_rereads_the_log(tmp_path, config):
+    builder = Builder(tmp_path, log := MemoryLog())
+    append_day(log, 0)
+    builder.update_aggregates(config, append_day(log, 1))
+    now_ms = append_day(log, 2)
+    for event_range, expected_offsets in (EventRange(start_time=now_ms), {3}), (EventRange(2, 2), {1, 2, 3}):
+        log.retract_events(event_range)
+        builder.update_aggregates(config, now_ms)
+        assert {offset for offset, _ in count_reads(log)} == expected_offsets
+    builder.update_aggregates(config, now_ms)
+    assert not log.reads and len(builder.read_graph_events()) == 2000
 
 
 def test_parts_of_one_slot_share_one_read(tmp_path, config, monkeypatch):

@@ -1,4 +1,4 @@
-"""A log in this process, with the cuts, merges and deletions of a real one."""
+"""A log in this process, with the cuts, merges, deletions and retractions of a real one."""
 
 from dataclasses import dataclass, field
 
@@ -10,6 +10,7 @@ from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.events.schema import add_log_columns
 from coengage.log.cut import LogCut, select_window
 from coengage.log.records import RecordType, add_slots
+from coengage.log.retractions import create_retraction, decode_retractions
 from coengage.log.segment import CommittedRows, Segment
 from coengage.log.tombstones import Tombstones, create_deletions
 
@@ -38,6 +39,7 @@ class MemoryLog:
     offset: int = 0
     tables: dict = field(default_factory=dict)  # By segment.
     deletions: dict = field(default_factory=dict)
+    retractions: list = field(default_factory=list)
     reads: list = field(default_factory=list)  # (segment, slots)
 
     def append_events(self, events, time_ms):
@@ -50,6 +52,11 @@ class MemoryLog:
         rows = create_deletions([user_id], HASH_KEY)
         rows = rows.append_column("offset", [[self.offset]]).append_column("acknowledged_at", [[time_ms]])
         self.deletions[describe_segment(RecordType.DELETION, 1, time_ms, self.offset)] = rows
+
+    def retract_events(self, event_range, is_undo=False):
+        self.offset += 1
+        rows = create_retraction(event_range, is_undo)
+        self.retractions.append(rows.append_column("offset", [[self.offset]]).append_column("acknowledged_at", [[0]]))
 
     def merge_last_segments(self):
         inputs = {segment: self.tables.pop(segment) for segment in list(self.tables)[-2:]}
@@ -70,4 +77,6 @@ class MemoryLog:
 
     def create_cut(self, config, published_offset, time_ms):
         window, segments = select_window(config, list(self.tables), published_offset, time_ms)
-        return MemoryCut(config, self.offset, time_ms, window, segments, list(self.deletions), HASH_KEY, self)
+        retractions = decode_retractions(pa.concat_tables(self.retractions)) if self.retractions else ()
+        fields = config, self.offset, time_ms, window, segments, list(self.deletions), HASH_KEY
+        return MemoryCut(*fields, self, retractions=retractions)

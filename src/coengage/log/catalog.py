@@ -16,6 +16,7 @@ EPOCHS_PREFIX = "/log/epochs/"  # + epoch ID: the file name of the epoch's last 
 RECENT_PREFIX = "/log/recent/"  # + epoch ID/index: copies of each writer's last descriptors, which tailers poll.
 COMMIT_COUNTER_KEY = f"{RECENT_PREFIX}counter"  # Its version counts the commits of all writers.
 NEWEST_KEY = "/log/newest"  # Its mod_revision is the offset of the last commit that changes a graph.
+NEWEST_RETRACTION_KEY = "/log/newest-retraction"  # Its mod_revision is the offset of the last retraction or undo.
 PIN_KEY = "/log/pin"  # The revisions in the names of the running build's files, one per line. Empty: all files.
 
 # Their descriptors take 40% of etcd's quota, and their names fit into one request, which a cut's pin needs.
@@ -46,6 +47,10 @@ class Catalog(NamedTuple):
     @property
     def deletion_segments(self) -> list[Segment]:
         return self._select_segments(RecordType.DELETION)
+
+    @property
+    def retraction_segments(self) -> list[Segment]:
+        return self._select_segments(RecordType.RETRACTION)
 
     def _select_segments(self, record_type: RecordType) -> list[Segment]:
         return [segment for segment in self.segments if segment.holds_records(record_type)]

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import ClassVar
 
@@ -11,6 +11,7 @@ import pyarrow as pa
 from coengage.config import Config
 from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.errors import UnavailableError
+from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
 from coengage.log.archive.store import Archive
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
@@ -18,6 +19,7 @@ from coengage.log.epoch import get_name_revision
 from coengage.log.hash_key import get_hash_key
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.restore_state import check_no_restore
+from coengage.log.retractions import Retraction, read_retractions, remove_retracted
 from coengage.log.segment import Segment
 from coengage.log.tombstones import Tombstones
 from coengage.transport.cluster_clock import ClusterClock
@@ -40,6 +42,7 @@ class LogCut:
     event_segments: list[Segment]
     deletion_segments: list[Segment]
     hash_key: bytes = field(repr=False)
+    retractions: Sequence[Retraction] = field(default=(), kw_only=True)
 
     @property
     def row_count(self) -> int:
@@ -53,11 +56,19 @@ class LogCut:
     def first_epoch(self) -> int:
         return int(self.window.start_time_ms) // self.epoch_ms if self.epoch_ms else 0
 
+    def is_changed_by_retraction(self, log_offset: int) -> bool:
+        """Return whether a retraction or undo after an earlier cut at `log_offset` may cover one of its events."""
+        return any(
+            retraction.events.limit_offsets(log_offset).select_segments(self.event_segments)
+            for retraction in self.retractions
+            if retraction.offset > log_offset
+        )
+
     def create_filter(self, slots: range) -> Callable[[pa.Table], pa.Table]:
-        """Return a function that removes the rows of `slots` that are deleted or outside the window."""
+        """Return a function that removes the rows of `slots` that are deleted, retracted or outside the window."""
         deletions = asyncio.run(self._read_deletions(slots)) if self.deletion_segments else None
         tombstones = Tombstones(self.hash_key, deletions)
-        return lambda rows: tombstones.remove_deleted(self.window.select_rows(rows))
+        return lambda rows: tombstones.remove_deleted(remove_retracted(self.window.select_rows(rows), self.retractions))
 
     def read_rows(self, slots: range) -> Iterator[pa.Table]:
         """Yield all rows of `event_segments` in `slots`."""
@@ -129,8 +140,13 @@ async def open_cut(
         window, event_segments = select_window(config, catalog.history_segments, published_log_offset, now.expiry_ms)
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
-        pin_revision = await _replace_pin(etcd, fence, pin_revision, event_segments + deletion_segments)
-        yield LogCut(config, catalog.revision, now.earliest_ms, window, event_segments, deletion_segments, hash_key)
+        pinned_segments = event_segments + deletion_segments + catalog.retraction_segments
+        pin_revision = await _replace_pin(etcd, fence, pin_revision, pinned_segments)
+        async with FileClient(config) as files:
+            reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
+            retractions = await read_retractions(reader, catalog.retraction_segments)
+        segments = event_segments, deletion_segments
+        yield LogCut(config, catalog.revision, now.earliest_ms, window, *segments, hash_key, retractions=retractions)
     finally:
         with contextlib.suppress(UnavailableError):
             is_own_pin = Compare(PIN_KEY, "mod_revision", "==", pin_revision)

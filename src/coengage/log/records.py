@@ -19,6 +19,7 @@ class RecordType(StrEnum):
     HIDE = "hide"  # With is_hidden=False, an unhide.
     ATTRIBUTE = "attribute"
     DELETION = "deletion"
+    RETRACTION = "retraction"  # With is_undo=True, its reversal.
     DIRECTIVE = "directive"  # Hides and deletions in format versions 1 and 2. See legacy_directives.py.
 
 
@@ -32,16 +33,18 @@ _DELETION_FIELDS = [
     ("fingerprint", pa.uint32()),
     ("cutoff_ms", pa.int64()),  # Releases 0.3.0 and 0.4.0 could set it: the events acknowledged after it stay.
 ]
+_RETRACTION_FIELDS = [("event_range", pa.string()), ("is_undo", pa.bool_())]  # An EventRange as JSON.
 
 ROW_SCHEMAS = {
     RecordType.EVENT: _EVENT_ROW_SCHEMA,
     RecordType.ATTRIBUTE: pa.schema([*ATTRIBUTE_SCHEMA, *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.HIDE: pa.schema([("item_id", pa.string()), ("is_hidden", pa.bool_()), *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.DELETION: pa.schema([*_DELETION_FIELDS, *_COMMIT_FIELDS, _SLOT_FIELD]),
+    RecordType.RETRACTION: pa.schema([*_RETRACTION_FIELDS, *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.DIRECTIVE: _EVENT_ROW_SCHEMA,
 }
 # A record supersedes the earlier records that have the same value in this column.
-KEY_COLUMNS = {RecordType.HIDE: "item_id", RecordType.DELETION: "user_hash"}
+KEY_COLUMNS = {RecordType.HIDE: "item_id", RecordType.DELETION: "user_hash", RecordType.RETRACTION: "event_range"}
 
 
 def add_slots(rows: pa.Table) -> pa.Table:

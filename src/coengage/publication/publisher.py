@@ -41,6 +41,7 @@ class Publisher:
 
     def __init__(self) -> None:
         self.is_shard_lost = False  # Servers fail to load a shard of the current graph, so only a build helps.
+        self.retraction_offset = 0  # The newest in the log. A version that predates it is published again.
         self._snapshot = Snapshot()
         self._servers: dict[str, ServerReport] = {}
         self._now = 0.0
@@ -126,7 +127,7 @@ class Publisher:
         current, candidate = publication.current, publication.candidate
         if proposal:
             graph = proposal.graph
-        elif current and self._needs_reassignment(current):
+        elif current and (self._needs_reassignment(current) or current.retraction_offset < self.retraction_offset):
             graph = current.graph
         else:
             return _drop_candidate(publication)
@@ -150,7 +151,9 @@ class Publisher:
         previous = publication.previous
         template = previous if previous and previous.graph == graph else publication.current
         assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
-        candidate = VersionRecord(publication.last_version + 1, graph, assignments)
+        # A rollback may resume the previous version's live state. Any other version replays the log.
+        retraction_offset = previous.retraction_offset if previous and template is previous else self.retraction_offset
+        candidate = VersionRecord(publication.last_version + 1, graph, assignments, retraction_offset)
         return replace(publication, candidate=candidate, switching=False, last_version=candidate.version)
 
     def _find_rejection(self, version: int, groups: list[list[Holding]]) -> str | None:

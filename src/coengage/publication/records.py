@@ -35,6 +35,7 @@ class VersionRecord:
     version: int
     graph: GraphSummary
     assignments: dict[str, int]  # Server name -> shard. Entries are added, never changed.
+    retraction_offset: int = 0  # The live state of this version reflects the retractions up to this log offset.
 
 
 @dataclass(frozen=True)

@@ -31,6 +31,7 @@ from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
 from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, replace_column
 from coengage.log.restore_state import RESTORE_KEY, RestoreState
+from coengage.log.retractions import decode_retractions, remove_retracted
 from coengage.log.segment import MERGED_DIRECTORY, encode_merged_segment
 from coengage.log.tombstones import Tombstones
 from coengage.log.write.quorum import QuorumUploader
@@ -97,8 +98,11 @@ class _Part(NamedTuple):
 
 
 def _plan_parts(manifest: BackupManifest) -> list[_Part]:
-    """The events come last, so that they have higher offsets than the deletions that they have survived."""
-    parts = [_Part(record_type, []) for record_type in KEY_COLUMNS]
+    """The events come last, so that they have higher offsets than the deletions that they have survived.
+
+    Retractions name the old offsets, so they are applied to the events instead of being restored.
+    """
+    parts = [_Part(record_type, []) for record_type in KEY_COLUMNS if record_type != RecordType.RETRACTION]
     part_size = _PART_BYTES
     for file in manifest.files:
         if file.segment.record_type == RecordType.EVENT:
@@ -151,6 +155,7 @@ class _Restorer:
         hash_key = await get_hash_key(self._etcd) if has_deletions else b""
         self._records = {kind: _decode_records(self._record_contents, kind, hash_key) for kind in KEY_COLUMNS}
         self._tombstones = Tombstones(hash_key, self._records[RecordType.DELETION])
+        self._retractions = decode_retractions(self._records[RecordType.RETRACTION])
 
     async def restore_parts(self, parts: list[_Part], report_progress: ReportProgress) -> RestoreResult:
         outage_start = None
@@ -180,7 +185,7 @@ class _Restorer:
             return replace_column(rows, "offset", pa.repeat(offset, len(rows)))
 
         def convert_events(rows: pa.Table) -> pa.Table:
-            events = set_offset(self._tombstones.remove_deleted(rows))
+            events = set_offset(self._tombstones.remove_deleted(remove_retracted(rows, self._retractions)))
             return replace_column(events, "backfill", pa.repeat(True, len(events)))
 
         contents = await asyncio.to_thread(self._reader.read_files, part.files)

@@ -22,6 +22,7 @@ from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType, remove_superseded
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
+from coengage.log.retractions import Retraction, read_retractions, remove_retracted
 from coengage.log.tail.commit_times import PollHistory
 from coengage.log.tail.poller import Poll, SharedPolls
 from coengage.log.tail.tombstone_cache import TombstoneCache
@@ -40,7 +41,7 @@ class LogChunk(NamedTuple):
 
     hides: pa.Table = HIDE_SCHEMA.empty_table()  # At most one row per item.
     deletions: pa.Table = DELETION_SCHEMA.empty_table()  # Of all slots, above the subscription's `log_offset`.
-    events: pa.Table = LOGGED_EVENT_SCHEMA.empty_table()  # Without backfill and without deleted users' events.
+    events: pa.Table = LOGGED_EVENT_SCHEMA.empty_table()  # Without backfill, and without deleted or retracted events.
     read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
 
@@ -114,6 +115,7 @@ class Subscription:
         self._tombstones = tombstones
         # The records up to these offsets are applied. The version's build has applied the earlier deletions.
         self._event_offset, self._hide_offset, self._deletion_offset = 0, 0, log_offset
+        self._retractions: list[Retraction] = []
 
     def start_replay(self) -> None:
         """Treat the next read like the first one, after `apply` has blocked for long. It sets `caught_up` again."""
@@ -131,6 +133,7 @@ class Subscription:
                 poll = await self._wait_for_segments(self._event_offset)
                 await self._apply_hides(poll.catalog, apply)
                 await self._apply_deletions(poll.catalog, apply)
+                await self._load_retractions(poll.catalog)
                 await self._apply_events(poll.catalog, apply)
                 await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset))
             except UnavailableError as error:
@@ -161,6 +164,13 @@ class Subscription:
                 await apply(LogChunk(deletions=chunk))
         self._deletion_offset = max(self._deletion_offset, catalog.revision)
 
+    async def _load_retractions(self, catalog: Catalog) -> None:
+        """They affect only later reads. For the applied events, the controller publishes a version that replays."""
+        loaded_offset = self._retractions[-1].offset if self._retractions else 0
+        segments = Window(loaded_offset).select_segments(catalog.retraction_segments)
+        retractions = await read_retractions(self._record_reader, segments)
+        self._retractions += [retraction for retraction in retractions if retraction.offset > loaded_offset]
+
     async def _apply_events(self, catalog: Catalog, apply: _Apply) -> None:
         segments = self._window.select_segments(Window(self._event_offset).select_segments(catalog.event_segments))
         live_segments = [segment for segment in segments if segment.holds_live_events]
@@ -169,7 +179,7 @@ class Subscription:
             async for group, rows in groups:
                 if not group or group[0].is_merged:
                     rows = await asyncio.to_thread(self._select_merged_rows, rows)
-                rows = await self._tombstones.remove_deleted(rows)
+                rows = await self._tombstones.remove_deleted(remove_retracted(rows, self._retractions))
                 if not self.caught_up.is_set():
                     rows = self._history.correct_times(rows)
                 for chunk in (chunks := _split_table(rows.select(LOGGED_EVENT_SCHEMA.names))):

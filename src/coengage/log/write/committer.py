@@ -10,7 +10,7 @@ from coengage.core.clock import read_clock
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
-from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
+from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
 from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
 from coengage.log.records import RecordType
 from coengage.log.restore_state import NO_RESTORE_CONDITION, check_no_restore
@@ -113,6 +113,8 @@ class Committer:
         operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
         if segment.record_type != RecordType.HIDE:
             operations.append(Put(NEWEST_KEY, b""))
+        if segment.record_type == RecordType.RETRACTION:
+            operations.append(Put(NEWEST_RETRACTION_KEY, b""))
         if check:
             operations += check.create_marker(segment.name, now.latest_ms)
         operations += [sender.relayed_commit_operation for sender in senders]

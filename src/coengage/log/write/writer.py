@@ -16,6 +16,7 @@ from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
 from coengage.log.records import KEY_COLUMNS, RecordType, add_slots
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
+from coengage.log.retractions import EventRange, create_retraction
 from coengage.log.tombstones import create_deletions
 from coengage.log.write.backpressure import Backpressure
 from coengage.log.write.commit_queue import CommitQueue, Group
@@ -47,9 +48,10 @@ class LogWriter:
         self._backfill_queue = _BackfillQueue(config, create_committer())
         self._hide_queue = _RecordQueue(RecordType.HIDE, etcd, create_committer())
         self._deletion_queue = _RecordQueue(RecordType.DELETION, etcd, create_committer())
+        self._retraction_queue = _RecordQueue(RecordType.RETRACTION, etcd, create_committer())
 
     async def __aenter__(self) -> Self:
-        queues = self._live_queue, self._backfill_queue, self._hide_queue, self._deletion_queue
+        queues = self._live_queue, self._backfill_queue, self._hide_queue, self._deletion_queue, self._retraction_queue
         loops = [self._backpressure.run(), self.clock.run(), *(queue.run() for queue in queues)]
         self._tasks = [asyncio.create_task(loop) for loop in loops]
         return self
@@ -79,6 +81,11 @@ class LogWriter:
         rows = pa.table({"user_id": pa.array(user_ids, pa.string())})
         return await self._append_rows(self._deletion_queue, rows, received_at)
 
+    async def append_retraction(
+        self, events: EventRange, *, is_undo: bool = False, received_at: float | None = None
+    ) -> int:
+        return await self._append_rows(self._retraction_queue, create_retraction(events, is_undo), received_at)
+
     async def _append_rows(self, queue: CommitQueue, rows: pa.Table, received_at: float | None) -> int:
         if rows.num_rows == 0:
             return await read_newest_offset(self._etcd)
@@ -91,7 +98,7 @@ def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
 
 
 class _RecordQueue(CommitQueue):
-    """Commits hides or deletions."""
+    """Commits records other than events."""
 
     def __init__(self, record_type: RecordType, etcd: EtcdClient, committer: Committer) -> None:
         super().__init__(MAX_BATCH_AGE)

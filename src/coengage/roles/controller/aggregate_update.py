@@ -32,7 +32,7 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     Those that may lack an event must be marked as unread.
     """
     rule = RetentionRule(cut.cut_time_ms, cut.config.events.lifetimes, cut.epoch_ms, cut.first_epoch)
-    if previous is None or previous.rule.epoch_ms != rule.epoch_ms:
+    if previous is None or previous.rule.epoch_ms != rule.epoch_ms or cut.is_changed_by_retraction(previous.log_offset):
         return StoredAggregates(rule, published_offset, (AggregatePart(unread_offset=published_offset),))
     old_lifetimes = previous.rule.lifetimes
     has_lower_levels = rule.cut_time_ms < previous.rule.cut_time_ms or any(

@@ -15,6 +15,7 @@ from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import Compare, Delete, Put
 from coengage.etcd.membership import list_nodes
 from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.log.retractions import read_retraction_offset
 from coengage.publication.ages import estimate_cut_times
 from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
 from coengage.publication.progress import BuildError
@@ -100,6 +101,7 @@ class PublicationLoop:
         """Read the snapshot and apply one decision. Return whether another one is expected soon."""
         if read_clock() - self._members_read_at >= MEMBERSHIP_POLL_INTERVAL:
             self._members = {node.name for node in await list_nodes(self._leadership.etcd, "server")}
+            self.publisher.retraction_offset = await read_retraction_offset(self._leadership.etcd)
             self._members_read_at = read_clock()
         snapshot = await self._reader.read_snapshot()
         known_times = self._new_cut_times | self._cut_times
