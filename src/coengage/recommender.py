@@ -7,7 +7,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NoReturn, Self
+from typing import Any, NoReturn, Self, Unpack
 
 import msgspec
 import numpy as np
@@ -25,11 +25,13 @@ from coengage.core.result_tables import CHUNK_ROW_COUNT, concatenate_tables, cre
 from coengage.core.results import Acknowledgement, ImportResult, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.id_text import Id, format_id, format_ids
 from coengage.events.read_options import EventInput, ReadOptions
+from coengage.events.request_options import RecommendationKeywords, format_options
 from coengage.events.schema import DELETION_SCHEMA, add_log_columns
 from coengage.events.tables import ReadReport, read_event_table
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Request, check_range, parse_sources
+from coengage.retrieval.options import parse_options
+from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Request, check_range
 from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
@@ -44,15 +46,14 @@ def _encode_ids(ids: Iterable[Id] | None) -> list[bytes]:
 def _create_request(
     user_id: Id | None,
     count: int,
-    sources: str | Iterable[str] | None,
-    exclude_seen: bool,
+    fields: Mapping[str, Any],
     seed_items: Iterable[Id] | None,
     exclude_items: Iterable[Id] | None,
 ) -> Request:
     user, seeds = b"" if user_id is None else format_id(user_id).encode(), _encode_ids(seed_items)
     if not user and not seeds:
         raise InvalidInputError("user_id is required without seed_items")
-    return Request(user, count, parse_sources(sources), exclude_seen, seeds, _encode_ids(exclude_items))
+    return Request(user, count, seed_items=seeds, exclude_items=_encode_ids(exclude_items), **fields)
 
 
 def _read_time_ms(clock: Callable[[], float]) -> int:
@@ -162,13 +163,12 @@ class Recommender:
         user_id: Id | None = None,
         count: int = DEFAULT_COUNT,
         *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
+        **options: Unpack[RecommendationKeywords],
     ) -> Recommendations:
         """Return candidates for a user, for `seed_items`, or for both."""
-        request = _create_request(user_id, count, sources, exclude_seen, seed_items, exclude_items)
+        request = _create_request(user_id, count, self._parse_options(options), seed_items, exclude_items)
         with self._request_lock:  # Otherwise other threads take the GIL at each kernel call, which triples the time.
             return self._answer([request])[0]
 
@@ -176,38 +176,32 @@ class Recommender:
         self,
         user_ids: Iterable[Id],
         count: int = DEFAULT_COUNT,
-        *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
+        **options: Unpack[RecommendationKeywords],
     ) -> list[Recommendations]:
         """Return candidates for each user, in order."""
-        source_mask = parse_sources(sources)
-        return self._answer([Request(user, count, source_mask, exclude_seen) for user in _encode_ids(user_ids)])
+        fields = self._parse_options(options)
+        return self._answer([Request(user, count, **fields) for user in _encode_ids(user_ids)])
 
     def recommend_table(
         self,
         user_ids: Iterable[Id] | None = None,
         count: int = DEFAULT_COUNT,
-        *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
+        **options: Unpack[RecommendationKeywords],
     ) -> pa.Table:
         """Return an Arrow table with one row per candidate, for `user_ids` in order or for all users of the graph."""
-        return concatenate_tables(self.iterate_tables(user_ids, count, sources=sources, exclude_seen=exclude_seen))
+        return concatenate_tables(self.iterate_tables(user_ids, count, **options))
 
     def iterate_tables(
         self,
         user_ids: Iterable[Id] | None = None,
         count: int = DEFAULT_COUNT,
-        *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
+        **options: Unpack[RecommendationKeywords],
     ) -> Iterator[pa.Table]:
         """Yield the result of `recommend_table` in parts of at most CHUNK_ROW_COUNT rows."""
         check_range("count", count, 1, MAX_COUNT)
-        source_mask = parse_sources(sources)
+        fields = self._parse_options(options)
         for ids in self._split_users(user_ids, CHUNK_ROW_COUNT // count):
-            requests = [Request(user_id.encode(), count, source_mask, exclude_seen) for user_id in ids]
+            requests = [Request(user_id.encode(), count, **fields) for user_id in ids]
             result = self._engine.rank(requests, _read_time_ms(self._clock))
             item_ids = self._engine.read_item_ids(result.items)
             yield create_table(ids, np.diff(result.offsets), item_ids, result.scores, result.sources)
@@ -223,13 +217,12 @@ class Recommender:
         user_id: Id | None = None,
         count: int = DEFAULT_COUNT,
         *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
+        **options: Unpack[RecommendationKeywords],
     ) -> dict[str, Any]:
         """Return the candidates of `recommend` with the seed items and the cluster behind each."""
-        request = _create_request(user_id, count, sources, exclude_seen, seed_items, exclude_items)
+        request = _create_request(user_id, count, self._parse_options(options), seed_items, exclude_items)
         return self._engine.explain(request, _read_time_ms(self._clock))
 
     def send_events(self, events: EventInput, **read_options: Any) -> ImportResult:
@@ -260,6 +253,9 @@ class Recommender:
                 self._tombstones.add_deletions(deletions)
                 self._engine.apply_deletions(deletions.select(DELETION_SCHEMA.names), self._last_deletion_ms)
             return Acknowledgement(len(ids), self._offset)
+
+    def _parse_options(self, options: Mapping[str, Any]) -> dict[str, Any]:
+        return parse_options(format_options(options))
 
     def _split_users(self, user_ids: Iterable[Id] | None, chunk_size: int) -> Iterator[list[str]]:
         users = range(self.manifest.user_count) if user_ids is None else format_ids(user_ids)

@@ -5,9 +5,9 @@ import importlib.util
 import operator
 import os
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from types import ModuleType
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
@@ -30,6 +30,7 @@ from coengage.core.results import (
 )
 from coengage.core.tasks import map_concurrently
 from coengage.events.id_text import Id, format_id, format_ids
+from coengage.events.request_options import RecommendationKeywords, format_options
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -132,14 +133,13 @@ class AsyncClient:
         user_id: Id | None = None,
         count: int = 200,
         *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
+        **options: Unpack[RecommendationKeywords],
     ) -> Recommendations:
         """Return candidates for a user, for `seed_items`, or for both."""
         parameters = format_id_parameters(user_id, seed_items, exclude_items)
-        parameters |= self._create_parameters(count, sources, exclude_seen)
+        parameters |= format_options(options) | self._create_parameters(count)
         create_request = create_get_request if seed_items is None and exclude_items is None else create_post_request
         request = create_request("/v1/recommendations", parameters)
         return await self._read(request, Recommendations, parameters.get("user_id"))
@@ -148,25 +148,21 @@ class AsyncClient:
         self,
         user_ids: Iterable[Id],
         count: int = 200,
-        *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
+        **options: Unpack[RecommendationKeywords],
     ) -> list[Recommendations]:
         """Return candidates for each user, in order. A long call can span versions."""
-        batches = await self._request_batches(user_ids, count, sources, exclude_seen, lambda _, results: results)
+        batches = await self._request_batches(user_ids, count, options, lambda _, results: results)
         return [result for batch in batches for result in batch]
 
     async def recommend_table(
         self,
         user_ids: Iterable[Id],
         count: int = 200,
-        *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
+        **options: Unpack[RecommendationKeywords],
     ) -> "pa.Table":
         """Return the results of `recommend_batch` as an Arrow table with one row per candidate."""
         tables = await asyncio.to_thread(load_arrow_module, "coengage.core.result_tables")
-        batches = await self._request_batches(user_ids, count, sources, exclude_seen, tables.convert_results)
+        batches = await self._request_batches(user_ids, count, options, tables.convert_results)
         return tables.concatenate_tables(batches)
 
     async def get_similar_items(self, item_id: Id, count: int = 200) -> SimilarItems:
@@ -182,14 +178,13 @@ class AsyncClient:
         user_id: Id | None = None,
         count: int = 200,
         *,
-        sources: str | Iterable[str] | None = None,
-        exclude_seen: bool = True,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
+        **options: Unpack[RecommendationKeywords],
     ) -> dict[str, Any]:
         """Return the candidates of `recommend` with the seed items and the cluster behind each."""
         parameters = format_id_parameters(user_id, seed_items, exclude_items)
-        parameters |= self._create_parameters(count, sources, exclude_seen)
+        parameters |= format_options(options) | self._create_parameters(count)
         return self._decode_versioned(await self._send(create_post_request("/v1/explain", parameters)))
 
     async def send_events(
@@ -278,11 +273,10 @@ class AsyncClient:
         self,
         user_ids: Iterable[Id],
         count: int,
-        sources: str | Iterable[str] | None,
-        exclude_seen: bool,
+        options: Mapping[str, Any],
         convert_results: Callable[[list[str], list[Recommendations]], Batch],
     ) -> list[Batch]:
-        options = self._create_parameters(count, sources, exclude_seen)  # `sources` may be an iterator.
+        options = format_options(options)  # Once, because a value may be an iterator.
 
         async def request_batch(ids: list[str]) -> Batch:
             parameters = {"user_ids": ids} | options | self._create_parameters(count)  # With the newest min_version.
@@ -300,14 +294,8 @@ class AsyncClient:
             self._event_types = (await self.get_status())["event_types"]
         return self._event_types
 
-    def _create_parameters(
-        self, count: int, sources: str | Iterable[str] | None = None, exclude_seen: bool = True
-    ) -> dict[str, Any]:
+    def _create_parameters(self, count: int) -> dict[str, Any]:
         parameters: dict[str, Any] = {"count": operator.index(count)}
-        if sources is not None:
-            parameters["sources"] = sources if isinstance(sources, str) else ",".join(sources)
-        if not exclude_seen:
-            parameters["exclude_seen"] = False
         if self._min_version:
             parameters["min_version"] = self._min_version
         return parameters

@@ -1,6 +1,6 @@
 """Parameters of the retrieval routes. Validation and the OpenAPI document both use these types.
 
-A field of RecommendationOptions, passed on in `create_request`, is an option of GET, POST, batch and explain requests.
+A field of both RecommendationOptions and Request is an option of GET, POST, batch and explain requests.
 """
 
 from types import NoneType
@@ -8,12 +8,12 @@ from typing import Annotated, ClassVar, Literal, TypeAlias, TypeVar
 from urllib.parse import parse_qsl
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from coengage.core.errors import InvalidInputError
 from coengage.events.schema import MAX_ID_BYTES
+from coengage.retrieval.options import parse_options
 from coengage.retrieval.requests import (
-    ALL_SOURCES,
     DEFAULT_COUNT,
     MAX_COUNT,
     MAX_EXCLUDE_ITEMS,
@@ -21,14 +21,12 @@ from coengage.retrieval.requests import (
     SOURCE_BITS,
     Request,
     check_range,
-    parse_sources,
 )
 
 Parameters = TypeVar("Parameters", bound=msgspec.Struct)
 
 _NULL = msgspec.Raw(b"null")
 _SOURCE_PATTERN = f"({'|'.join(SOURCE_BITS)})"
-_ALL_SOURCE_NAMES = ",".join(SOURCE_BITS)
 
 TextId: TypeAlias = Annotated[
     str, Meta(min_length=1, max_length=MAX_ID_BYTES, description=f"An ID of 1 to {MAX_ID_BYTES} UTF-8 bytes.")
@@ -69,18 +67,21 @@ class SimilarUsersQuery(ListOptions, kw_only=True):
 
 
 class RecommendationOptions(ListOptions, kw_only=True):
-    sources: SourceText | SourceList = _ALL_SOURCE_NAMES
-    exclude_seen: Annotated[bool, Meta(description="Whether to omit the items that the user engaged with.")] = True
+    sources: SourceText | SourceList | UnsetType = UNSET
+    exclude_seen: Annotated[bool, Meta(description="Omit the user's own items. True by default.")] | UnsetType = UNSET
 
-    def create_request(self, user_id: str | int | None, *item_lists: tuple[bytes, ...]) -> Request:
+    def create_request(self, user_id: str | int | None, **item_lists: tuple[bytes, ...]) -> Request:
         encoded_id = b"" if user_id is None else encode_id(user_id, "user_id")
-        sources = ALL_SOURCES if self.sources == _ALL_SOURCE_NAMES else parse_sources(self.sources)
-        return Request(encoded_id, self.count, sources, self.exclude_seen, *item_lists)
+        options = {name: value for name in _OPTION_NAMES if (value := getattr(self, name)) is not UNSET}
+        return Request(encoded_id, **parse_options(options | item_lists))
+
+
+_OPTION_NAMES = [name for name in RecommendationOptions.__struct_fields__ if name in Request._fields]
 
 
 class RecommendationQuery(RecommendationOptions, kw_only=True):
     user_id: TextId
-    sources: SourceText = _ALL_SOURCE_NAMES
+    sources: SourceText | UnsetType = UNSET
 
     def to_request(self) -> Request:
         return self.create_request(self.user_id)
@@ -106,7 +107,8 @@ class RecommendationBody(RecommendationOptions, kw_only=True):
         if self.user_id is None and not self.seed_items:
             raise InvalidInputError("invalid request body: user_id is required unless seed_items is given")
         seed_items = encode_ids(self.seed_items, "an ID in seed_items")
-        return self.create_request(self.user_id, seed_items, encode_ids(self.exclude_items, "an ID in exclude_items"))
+        exclude_items = encode_ids(self.exclude_items, "an ID in exclude_items")
+        return self.create_request(self.user_id, seed_items=seed_items, exclude_items=exclude_items)
 
 
 def parse_query(query: bytes, parameter_type: type[Parameters]) -> Parameters:
