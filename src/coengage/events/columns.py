@@ -21,6 +21,8 @@ def normalize_name(name: object) -> str:
 class ColumnMatcher:
     """`column_names` holds the columns that the caller named, by field. `partition_keys` are columns in a path."""
 
+    fields: Sequence[EventField] = EVENT_FIELDS
+
     def __init__(self, column_names: Mapping[str, str] = {}, partition_keys: Iterable[str] = ()) -> None:
         self._column_names = column_names
         self._partition_keys = list(partition_keys)
@@ -33,7 +35,7 @@ class ColumnMatcher:
     def match(self, names: Sequence[Any]) -> dict[str, Any]:
         """Map each event field that the input has to its column's name."""
         columns = {}
-        for field in EVENT_FIELDS:
+        for field in self.fields:
             candidates = self.find_candidates(names, field)
             if len(candidates) > 1:
                 advice = f"name only one of them {field.name}, or set {describe_option(field.column_option)}"

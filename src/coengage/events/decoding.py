@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, InvalidInputError, UnsupportedMediaTypeError
 from coengage.events.columns import ColumnMatcher
-from coengage.events.ipc import MAX_DECODED_BYTES, check_limit, read_event_stream
+from coengage.events.ipc import MAX_DECODED_BYTES, check_limit, read_stream, write_stream
 from coengage.events.python_values import convert_values
 from coengage.events.schema import (
     CLIENT_EVENT_SCHEMA,
@@ -50,22 +50,27 @@ _ERROR_PATTERN = re.compile(r"(?P<cause>.*?)(?: - at `\$(?:\[(?P<row>\d+)\])?(?:
 _MISSING_FIELD_PATTERN = re.compile(r"missing required field `(\w+)`")
 
 
+def choose_json_decoder(content_type: str) -> Callable[[bytes, Any], list[Any]] | None:
+    """Return the function that decodes a body to rows of a given type, or None for an Arrow stream."""
+    media_type = content_type.partition(";")[0].strip().lower()
+    if media_type in (JSON_MEDIA_TYPE, ""):
+        return _decode_array
+    if media_type in (NDJSON_MEDIA_TYPE, "application/ndjson", "application/jsonl"):
+        return _decode_lines
+    if media_type == ARROW_MEDIA_TYPE:
+        return None
+    raise UnsupportedMediaTypeError(
+        f"expected Content-Type {JSON_MEDIA_TYPE}, {NDJSON_MEDIA_TYPE} or {ARROW_MEDIA_TYPE}, got {media_type!r}"
+    )
+
+
 def decode_events(
     body: bytes, content_type: str, event_types: Collection[str] | None, default_timestamp: int
 ) -> pa.Table:
     """Return the events of a request body in EVENT_SCHEMA. Any invalid row refuses the whole body."""
     check_limit(len(body), MAX_BODY_BYTES, "bytes")
-    media_type, matcher = content_type.partition(";")[0].strip().lower(), ColumnMatcher()
-    if media_type in (JSON_MEDIA_TYPE, ""):
-        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_array, matcher)
-    elif media_type in (NDJSON_MEDIA_TYPE, "application/ndjson", "application/jsonl"):
-        table = _decode_json(body.removeprefix(codecs.BOM_UTF8), _decode_lines, matcher)
-    elif media_type == ARROW_MEDIA_TYPE:
-        table = _parse_timestamps(read_event_stream(body, matcher))
-    else:
-        raise UnsupportedMediaTypeError(
-            f"expected Content-Type {JSON_MEDIA_TYPE}, {NDJSON_MEDIA_TYPE} or {ARROW_MEDIA_TYPE}, got {media_type!r}"
-        )
+    decode_rows, matcher = choose_json_decoder(content_type), ColumnMatcher()
+    table = _decode_json(body, decode_rows, matcher) if decode_rows else _parse_timestamps(read_stream(body, matcher))
     events = normalize_events(table, event_types, default_timestamp)
     matcher.reject_durations(events)
     check_limit(events.get_total_buffer_size(), MAX_DECODED_BYTES, "bytes after decoding")
@@ -74,10 +79,7 @@ def decode_events(
 
 def encode_events(events: pa.Table) -> bytes:
     """Return `events` (EVENT_SCHEMA) as a request body of ARROW_MEDIA_TYPE."""
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, CLIENT_EVENT_SCHEMA) as writer:
-        writer.write_table(pa.Table.from_arrays(events.combine_chunks().columns, schema=CLIENT_EVENT_SCHEMA))
-    return sink.getvalue().to_pybytes()
+    return write_stream(pa.Table.from_arrays(events.columns, schema=CLIENT_EVENT_SCHEMA))
 
 
 def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
@@ -103,13 +105,13 @@ def _parse_timestamps(table: pa.Table) -> pa.Table:
 
 def _decode_array(body: bytes, row_type: Any) -> list[Any]:
     try:
-        return _get_decoder(list[row_type]).decode(body)
+        return _get_decoder(list[row_type]).decode(body.removeprefix(codecs.BOM_UTF8))
     except _JSON_ERRORS as error:
         raise _convert_json_error(error, None) from error
 
 
 def _decode_lines(body: bytes, row_type: Any) -> list[Any]:
-    decoder = _get_decoder(row_type)
+    decoder, body = _get_decoder(row_type), body.removeprefix(codecs.BOM_UTF8)
     with contextlib.suppress(*_JSON_ERRORS):
         return decoder.decode_lines(body)
     events: list[Any] = []  # decode_lines names no row, so the lines are decoded again one by one.

@@ -30,13 +30,20 @@ def check_limit(value: int, limit: int, unit: str) -> None:
         raise BatchTooLargeError(f"a batch may have at most {limit} {unit}, got {value}: send smaller batches")
 
 
-def read_event_stream(body: bytes, matcher: ColumnMatcher) -> pa.Table:
-    """Return the stream's event columns, with all their offsets, indexes and strings validated."""
+def write_stream(table: pa.Table) -> bytes:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table.combine_chunks())
+    return sink.getvalue().to_pybytes()
+
+
+def read_stream(body: bytes, matcher: ColumnMatcher | None = None) -> pa.Table:
+    """Return the columns, or with `matcher` the event columns, with their offsets, indexes and strings validated."""
     try:
         _check_decoded_size(body)
         table = pa.ipc.open_stream(pa.BufferReader(body), options=_READ_OPTIONS).read_all()
-        check_limit(table.num_rows, MAX_BATCH_ROWS, "events")
-        if (names := table.schema.names) != _FIELD_NAMES:
+        check_limit(table.num_rows, MAX_BATCH_ROWS, "events" if matcher else "rows")
+        if matcher and (names := table.schema.names) != _FIELD_NAMES:
             columns = matcher.match(names)
             table = table.select(list(columns.values())).rename_columns(list(columns))
         table.validate(full=True)

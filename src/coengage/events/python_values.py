@@ -14,6 +14,7 @@ from coengage.events.invalid_rows import reject_rows
 from coengage.events.schema import ID_FIELDS
 
 MAX_EXACT_FLOAT = 2**53
+LIST_TYPES = (list, tuple, set, np.ndarray)
 _ARROW_TYPES = {str: pa.string(), int: pa.int64(), float: pa.float64()}
 
 

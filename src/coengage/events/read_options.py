@@ -8,6 +8,7 @@ from coengage.core.errors import InvalidInputError, describe_option
 from coengage.events.schema import EVENT_FIELDS
 
 IGNORED_COLUMN = "-"
+FORMAT_OPTIONS = ("columns", "separator", "quoting", "null_markers", "id_format", "table")  # Of some formats only.
 OPTION_CHOICES = {"quoting": ("double", "backslash", "escaped", "none"), "id_format": ("text", "number")}
 
 
@@ -39,11 +40,11 @@ class ReadOptions:
 
     def __init__(self, **keywords: Any) -> None:
         for name, value in keywords.items():
-            if name not in OPTION_NAMES:
-                raise TypeError(f"unknown option {name!r}; expected one of {', '.join(OPTION_NAMES)}")
+            if name not in self.list_names():
+                raise TypeError(f"unknown option {name!r}; expected one of {', '.join(self.list_names())}")
             if name in OPTION_CHOICES and value not in (None, *OPTION_CHOICES[name]):
                 raise InvalidInputError(f"{name} must be one of {', '.join(OPTION_CHOICES[name])}, got {value!r}")
-            if name in ("columns", "null_markers") and isinstance(value, str):
+            if name in ("columns", "null_markers", "attributes") and isinstance(value, str):
                 value = [part.strip() for part in value.split(",")]
             if value is not None:
                 setattr(self, name, value)
@@ -53,11 +54,26 @@ class ReadOptions:
                 cause = "must be text without quotes, backslashes and line breaks"
                 raise InvalidInputError(f"{describe_option('separator')} {cause}, got {self.separator!r}")
 
+    @classmethod
+    def list_names(cls) -> Sequence[str]:
+        return OPTION_NAMES
+
     @property
     def column_names(self) -> dict[str, str]:
         """The columns that the caller named, by field."""
         names = {field.name: getattr(self, field.column_option, "") for field in EVENT_FIELDS}
         return {field: str(name) for field, name in names.items() if name != ""}
+
+
+class ItemReadOptions(ReadOptions):
+    """The keywords of `upsert_items`."""
+
+    attributes: Sequence[str] | None = None
+    list_separator: str | None = None
+
+    @classmethod
+    def list_names(cls) -> Sequence[str]:
+        return "item_column", "attributes", "list_separator", "skip_invalid_rows", *FORMAT_OPTIONS
 
 
 OPTION_NAMES = (*(field.column_option for field in EVENT_FIELDS), *ReadOptions.__annotations__)

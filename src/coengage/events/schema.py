@@ -29,15 +29,15 @@ class EventField(NamedTuple):
 
 
 _JSON_ID = str | int | float
-_OPENAPI_ID = (
+OPENAPI_ID = (
     Annotated[str, Meta(min_length=1, max_length=MAX_ID_BYTES)]
     | Annotated[int, Meta(extra_json_schema={"minimum": -(2**63), "maximum": 2**64 - 1})]
 )
 
 # Generates the Arrow, JSON and OpenAPI schemas, and the column options. `normalize_events` has each field's checks.
 EVENT_FIELDS = (
-    EventField("user_id", pa.string(), _JSON_ID, _OPENAPI_ID, "The user's ID.", "user_column", is_required=True),
-    EventField("item_id", pa.string(), _JSON_ID, _OPENAPI_ID, "The item's ID.", "item_column", is_required=True),
+    EventField("user_id", pa.string(), _JSON_ID, OPENAPI_ID, "The user's ID.", "user_column", is_required=True),
+    EventField("item_id", pa.string(), _JSON_ID, OPENAPI_ID, "The item's ID.", "item_column", is_required=True),
     EventField(
         "event_type",
         pa.dictionary(pa.int32(), pa.string()),

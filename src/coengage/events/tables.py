@@ -17,10 +17,10 @@ import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, InvalidInputError, describe_option
 from coengage.core.results import ImportResult
-from coengage.events.read_options import EventInput, ReadOptions
+from coengage.events.read_options import FORMAT_OPTIONS, EventInput, ReadOptions
 from coengage.events.readers.base import ColumnSelector
 from coengage.events.readers.columnar import read_arrow_stream, read_pandas
-from coengage.events.readers.conversion import EventConverter
+from coengage.events.readers.conversion import ChunkConverter, EventConverter
 from coengage.events.readers.formats import Reader, choose_reader, list_format_options
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.paths import list_files
@@ -29,7 +29,6 @@ from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP
 
 Source = InputFile | tuple[Reader, Any]  # A file, or a reader with its in-memory input.
 
-_FORMAT_OPTIONS = ("columns", "separator", "quoting", "null_markers", "id_format", "table")
 _READ_ERRORS = (
     InvalidInputError,
     OSError,
@@ -84,7 +83,7 @@ def list_sources(events: EventInput, options: ReadOptions) -> list[Source]:
             return option in list_format_options(source, options.table)
 
     sources = _split_input(events)
-    for option in _FORMAT_OPTIONS:
+    for option in FORMAT_OPTIONS:
         if getattr(options, option) is not None and not any(is_applicable(option, source) for source in sources):
             raise InvalidInputError(f"{describe_option(option)} does not apply to the format of any input")
     return sources
@@ -97,7 +96,7 @@ def _split_input(events: EventInput) -> list[Source]:
         return [(read_arrow_stream, events)]
     values: Any = [events] if isinstance(events, str | os.PathLike | Mapping) else events
     if not isinstance(values, Iterable) or isinstance(values, io.IOBase):
-        raise InvalidInputError(f"events must be dicts, a table or paths, got {type(events).__name__}")
+        raise InvalidInputError(f"the input must be dicts, a table or paths, got {type(events).__name__}")
     iterator = iter(values)
     head = list(itertools.islice(iterator, 1))
     if not head or not isinstance(head[0], str | os.PathLike):
@@ -118,19 +117,27 @@ def read_source(
 ) -> Iterator[pa.Table]:
     """Yield tables in EVENT_SCHEMA, in input order. If `event_types` is None, every type is valid."""
     converter = EventConverter(options, event_types, default_timestamp)
+    return read_tables(source, "events", ColumnSelector, converter, report)
+
+
+def read_tables(
+    source: Source, input_name: str, selector_type: type[ColumnSelector], converter: ChunkConverter, report: ReadReport
+) -> Iterator[pa.Table]:
+    """Yield the results of `converter`. Errors start with the file's path, or else with `input_name`."""
+    options = converter.options
     file = source if isinstance(source, InputFile) else None
-    with prefix_errors(file.path if file else "events"):
+    with prefix_errors(file.path if file else input_name):
         read_chunks, content = source if isinstance(source, tuple) else (choose_reader(source, options.table), source)
-        selector = ColumnSelector(options, file.partitions if file else {}, report.add_columns)
+        selector = selector_type(options, file.partitions if file else {}, report.add_columns)
         for chunk in read_chunks(content, selector):
-            events, skipped_counts = converter.convert(chunk)
+            table, skipped_counts = converter.convert(chunk)
             report.add_skipped_counts(skipped_counts)
             if file:
                 file.update_position()
-            if events:
+            if table:
                 if not options.timestamp_format:
-                    selector.reject_durations(events)
-                yield events
+                    selector.reject_durations(table)
+                yield table
 
 
 def read_event_table(

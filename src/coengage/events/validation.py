@@ -41,8 +41,8 @@ def normalize_events(
     if event_types and not event_type_map and (events := _accept_client_batch(table, event_types)):
         return events
     columns = {
-        "user_id": _normalize_ids(_get_column(table, "user_id"), "user_id"),
-        "item_id": _normalize_ids(_get_column(table, "item_id"), "item_id"),
+        "user_id": normalize_ids(_get_column(table, "user_id"), "user_id"),
+        "item_id": normalize_ids(_get_column(table, "item_id"), "item_id"),
         "event_type": _normalize_event_types(_get_column(table, "event_type"), event_types, event_type_map),
         "timestamp": convert_timestamps(_get_column(table, "timestamp"), default_timestamp),
     }
@@ -149,7 +149,7 @@ def _format_ids(ids: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     return ids.cast(pa.string())
 
 
-def _normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+def normalize_ids(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     if (
         column.type == pa.string()
         and column.num_chunks == 1

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from coengage.core.errors import InvalidEventError, InvalidInputError, describe_option
 from coengage.events.columns import ColumnMatcher
 from coengage.events.read_options import IGNORED_COLUMN, ReadOptions
-from coengage.events.schema import DEFAULT_EVENT_TYPE, EVENT_FIELDS
+from coengage.events.schema import DEFAULT_EVENT_TYPE
 
 CHUNK_ROWS = 1 << 17
 TEXT_BLOCK_SIZE = 1 << 22
@@ -43,12 +43,15 @@ class Chunk:
 class ColumnSelector(ColumnMatcher):
     """Selects the columns of one input, and checks the options against them."""
 
+    kept_markers: frozenset[str] = frozenset()  # The usual markers of missing values that are values by default.
+
     def __init__(
         self, options: ReadOptions, partitions: Mapping[str, str | None], on_columns: Callable[[dict[str, Any]], None]
     ) -> None:
         super().__init__(options.column_names, partitions)
         self.options = options
         self.partitions = partitions
+        self.id_fields = [field.name for field in self.fields if field.is_required]
         self._on_columns = on_columns
 
     def select(self, names: Sequence[Any], advice: str = NESTED_ADVICE) -> dict[str, Any]:
@@ -56,14 +59,14 @@ class ColumnSelector(ColumnMatcher):
         self.check_columns(columns, names, advice)
         return columns
 
-    def check_columns(self, columns: dict[str, Any], names: Sequence[Any], advice: str = NESTED_ADVICE) -> None:
-        """Raise if a required column is absent or an option matches nothing. Otherwise report `columns`."""
+    def check_fields(self, columns: dict[str, Any], names: Sequence[Any], advice: str) -> None:
+        """Raise if a required column is absent or an option matches nothing."""
         renames_types = any(str(name).casefold() != DEFAULT_EVENT_TYPE for name in self.options.event_type_map)
         dependent_options = {
             "event_type": renames_types and "--event-type (event_type_map in Python)",
             "timestamp": self.options.timestamp_format and describe_option("timestamp_format"),
         }
-        for field in EVENT_FIELDS:
+        for field in self.fields:
             name, option = self.options.column_names.get(field.name), dependent_options.get(field.name)
             if field.name not in columns and (field.is_required or option or name not in (None, IGNORED_COLUMN)):
                 purpose = f" for {option}" if option else ""
@@ -74,11 +77,19 @@ class ColumnSelector(ColumnMatcher):
                 error = InvalidEventError(0, field.name, cause)
                 error.message = cause
                 raise error
+
+    def check_columns(self, columns: dict[str, Any], names: Sequence[Any], advice: str = NESTED_ADVICE) -> None:
+        """Check and report `columns`."""
+        self.check_fields(columns, names, advice)
         is_untimed = "timestamp" not in columns and "timestamp" not in self.options.column_names
         if is_untimed and (time_names := [name for name in names if _TIME_NAME_PATTERN.search(str(name))]):
             advice = f"set {describe_option('timestamp_column')} to the events' time, or to {IGNORED_COLUMN} for none"
             warnings.warn(f"the columns {time_names!s:.300} are not read as timestamps; {advice}", stacklevel=1)
         self._on_columns(columns)
+
+    def get_absent_value(self, field: str) -> object:
+        """Return the value of `field` in a record without its key."""
+        return None
 
     def get_column(self, table: pa.Table, name: str) -> pa.Array | pa.ChunkedArray:
         if name in table.column_names:

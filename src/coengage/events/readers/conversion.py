@@ -1,6 +1,7 @@
 """Conversion of a reader's chunks to validated events."""
 
 import dataclasses
+from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Collection
 from typing import Any
@@ -10,11 +11,10 @@ import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, describe_option
 from coengage.events.invalid_rows import InvalidRowsError
-from coengage.events.python_values import convert_values
+from coengage.events.python_values import LIST_TYPES, convert_values
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import Chunk
 from coengage.events.readers.cell_ids import CellIdConverter
-from coengage.events.readers.records import LIST_TYPES
 from coengage.events.schema import ID_FIELDS
 from coengage.events.timestamp_parser import TimestampParser
 from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events
@@ -59,29 +59,22 @@ def locate_error(chunk: Chunk, row: int, field: str | None, cause: str) -> Inval
     return error
 
 
-class EventConverter:
+class ChunkConverter(ABC):
     """Converts the chunks of one reader, in order."""
 
-    def __init__(self, options: ReadOptions, event_types: Collection[str] | None, default_timestamp: int) -> None:
-        self._skips_invalid_rows = options.skip_invalid_rows
-        self._event_types = event_types
-        self._default_timestamp = default_timestamp
-        self._timestamp_parser = TimestampParser(options.timestamp_format)
-        self._cell_converters = {field: CellIdConverter(field, options.id_format) for field in ID_FIELDS}
-        self._event_type_map = options.event_type_map
+    def __init__(self, options: ReadOptions) -> None:
+        self.options = options
 
     def convert(self, chunk: Chunk) -> tuple[pa.Table | None, Counter[str]]:
-        """Return the valid events if there are any, and the number of skipped rows by cause."""
-        events, skipped_counts = None, Counter(chunk.malformed_rows.values())
+        """Return the valid rows if there are any, and the number of skipped rows by cause."""
+        table, skipped_counts = None, Counter(chunk.malformed_rows.values())
         faults: list[tuple[int, str | None, str]] = [(row, None, cause) for row, cause in chunk.malformed_rows.items()]
         if faults:
             chunk = chunk.take(np.flatnonzero(~np.isin(chunk.rows, list(chunk.malformed_rows))))
-        while len(chunk.rows) and events is None:  # Each failed attempt removes all rows with one kind of fault.
+        while len(chunk.rows) and table is None:  # Each failed attempt removes all rows with one kind of fault.
             try:
-                if chunk.has_untyped_cells and not isinstance(chunk.columns["item_id"], list):
-                    chunk.columns["item_id"] = self._cell_converters["item_id"].parse_lists(chunk.columns["item_id"])
-                chunk = expand_item_lists(chunk)
-                events = self.convert_columns(chunk)
+                chunk = self.expand_rows(chunk)
+                table = self.convert_columns(chunk)
             except InvalidRowsError as error:
                 advice = _NULL_ADVICE if chunk.has_untyped_cells and error.cause == MISSING_VALUE else ""
                 faults.append((int(chunk.rows[error.row]), error.field, error.cause + advice))
@@ -91,10 +84,32 @@ class EventConverter:
                 if error.row is None:
                     raise
                 raise locate_error(chunk, int(chunk.rows[error.row]), error.field, error.cause) from None
-        if faults and not self._skips_invalid_rows:
+        if faults and not self.options.skip_invalid_rows:
             row, field, cause = min(faults, key=lambda fault: fault[0])
             raise locate_error(chunk, row, field, cause + _SKIP_ADVICE)
-        return events, skipped_counts
+        return table, skipped_counts
+
+    def expand_rows(self, chunk: Chunk) -> Chunk:
+        return chunk
+
+    @abstractmethod
+    def convert_columns(self, chunk: Chunk) -> pa.Table:
+        """Return the validated rows, or raise InvalidEventError."""
+
+
+class EventConverter(ChunkConverter):
+    def __init__(self, options: ReadOptions, event_types: Collection[str] | None, default_timestamp: int) -> None:
+        super().__init__(options)
+        self._event_types = event_types
+        self._default_timestamp = default_timestamp
+        self._timestamp_parser = TimestampParser(options.timestamp_format)
+        self._cell_converters = {field: CellIdConverter(field, options.id_format) for field in ID_FIELDS}
+        self._event_type_map = options.event_type_map
+
+    def expand_rows(self, chunk: Chunk) -> Chunk:
+        if chunk.has_untyped_cells and not isinstance(chunk.columns["item_id"], list):
+            chunk.columns["item_id"] = self._cell_converters["item_id"].parse_lists(chunk.columns["item_id"])
+        return expand_item_lists(chunk)
 
     def convert_columns(self, chunk: Chunk) -> pa.Table:
         columns = {field: simplify_column(values, field) for field, values in chunk.columns.items()}

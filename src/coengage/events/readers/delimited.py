@@ -17,7 +17,6 @@ from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.header import MAX_TITLE_LINES, SEPARATORS, SUBSTITUTE_SEPARATOR, create_header, find_header
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.quoting import MALFORMED_CELL, Dialect, encode_text
-from coengage.events.schema import ID_FIELDS
 
 MAX_RECORD_SIZE = 1 << 26  # A quote that is open for more characters counts as unclosed.
 NULL_MARKERS = arrow_csv.ConvertOptions().null_values  # Several spellings of NA, NULL and NaN.
@@ -55,7 +54,7 @@ class DelimitedReader:
         # The fields that the file itself has, without those of Hive partitions.
         self._cell_names = {field: name for field, name in columns.items() if name in names}
         self._arrow_names = [name if name in columns.values() else "" for name in names]
-        markers = NULL_MARKERS if options.null_markers is None else options.null_markers
+        markers = set(NULL_MARKERS) - selector.kept_markers if options.null_markers is None else options.null_markers
         self._convert_options = arrow_csv.ConvertOptions(
             column_types=dict.fromkeys(self._cell_names.values(), pa.string()),
             include_columns=list(set(self._cell_names.values())),
@@ -160,9 +159,10 @@ class DelimitedReader:
 
     def _find_repeated_headers(self, chunk: Chunk) -> list[int]:
         names = {encode_text(mark + name): name for name in self._header.names if name for mark in ("", "\ufeff")}
-        candidates = pc.indices_nonzero(pc.is_in(chunk.columns["user_id"], pa.array(list(names)))).to_pylist()
-        pairs = {index: {chunk.columns[field][index].as_py() for field in ID_FIELDS} for index in candidates}
-        indexes = [index for index, pair in pairs.items() if len(pair.intersection(names)) == len(ID_FIELDS)]
+        id_fields = self._selector.id_fields
+        candidates = pc.indices_nonzero(pc.is_in(chunk.columns[id_fields[0]], pa.array(list(names)))).to_pylist()
+        pairs = {index: {chunk.columns[field][index].as_py() for field in id_fields} for index in candidates}
+        indexes = [index for index, pair in pairs.items() if len(pair.intersection(names)) == len(id_fields)]
         for index in indexes:
             if any(names.get(chunk.columns[field][index].as_py()) != name for field, name in self._cell_names.items()):
                 cause = "a second header has other columns; pass the files without concatenating them"

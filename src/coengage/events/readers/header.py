@@ -10,7 +10,6 @@ from typing import NamedTuple
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.events.columns import normalize_name
 from coengage.events.readers.base import TIME_INDEX_NAME, ColumnSelector
-from coengage.events.schema import EVENT_FIELDS, EVENT_SCHEMA, ID_FIELDS
 
 MAX_TITLE_LINES = 50
 SEPARATORS = (",", "\t", ";", "|", "::", "\x01", " ")
@@ -38,7 +37,7 @@ def split_line(line: str, separator: str) -> list[str]:
 
 
 def count_id_columns(names: Sequence[object], selector: ColumnSelector) -> int:
-    return sum(bool(selector.find_candidates(names, field)) for field in EVENT_FIELDS if field.is_required)
+    return sum(bool(selector.find_candidates(names, field)) for field in selector.fields if field.is_required)
 
 
 def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector) -> Header:
@@ -49,14 +48,14 @@ def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSel
         score = (count_id_columns(cells, selector), 0 if candidate == " " else sum(map(bool, cells)))
         if score > best_score:
             best_score, line_count, separator, names = score, index + 1, candidate, cells
-        if score[0] == len(ID_FIELDS):
+        if score[0] == len(selector.id_fields):
             break
     rows = [dict(zip(names, split_line(line, separator), strict=False)) for line in lines[line_count:]]
     if rows and names[:1] == [""] and re.match(r"\d{4}-\d\d-\d\d", rows[0].get("", "")):
         names[0] = TIME_INDEX_NAME
     advice = f" or {describe_option('separator')}" if len(names) < 2 else ""
     columns = selector.select(names, f"{advice}; {_COLUMNS_ADVICE}")
-    id_names = [columns[field] for field in ID_FIELDS]
+    id_names = [columns[field] for field in selector.id_fields]
     if all(name.startswith("'") for name in id_names):
         raise InvalidInputError(f"line {line_count} has single quotes; export the file with double quotes or none")
     if is_data_row(names, id_names, rows):
@@ -91,7 +90,7 @@ def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]
 def create_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector, names: list[str]) -> Header:
     """Choose the separator for the `names` that the caller gave. They replace a header with usual ID names."""
     columns = selector.select(names, "")
-    absent_fields = [field for field in EVENT_SCHEMA.names if field not in columns]
+    absent_fields = [field.name for field in selector.fields if field.name not in columns]
     for name in set(names) - set(columns.values()):
         if matches := difflib.get_close_matches(name, absent_fields, cutoff=0.75):
             raise InvalidInputError(f"{describe_option('columns')} has {name!r}; write {matches[0]}, or - to ignore it")
@@ -99,7 +98,7 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
         cells = split_line(line, separator)
         # A space separates only lines without another separator: it also occurs inside timestamps and titles.
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
-            id_cells = [cells[names.index(columns[field])] for field in ID_FIELDS if columns[field] in names]
+            id_cells = [cells[names.index(columns[field])] for field in selector.id_fields if columns[field] in names]
             has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
             is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))
             return Header(index + 1 if is_header else 0, separator, names, columns)

@@ -15,7 +15,6 @@ from coengage.core.errors import InvalidInputError
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.records import RecordConverter, read_records
-from coengage.events.schema import ID_FIELDS
 
 _VALUE_START = re.compile(r"[^\s,]")
 _DECODER = json.JSONDecoder()
@@ -63,7 +62,9 @@ def parse_uniform_block(block: str, schema: pa.Schema, selector: ColumnSelector,
     except (ValueError, pa.ArrowException):
         return None
     columns = {field: selector.get_column(table, name) for field, name in names.items()}
-    has_exact_ids = all(field in columns and columns[field].type in (pa.string(), pa.int64()) for field in ID_FIELDS)
+    has_exact_ids = all(
+        field in columns and columns[field].type in (pa.string(), pa.int64()) for field in selector.id_fields
+    )
     if not has_exact_ids or any(column.null_count for column in columns.values()):
         return None
     return Chunk(columns, np.arange(first_row, first_row + len(table)))

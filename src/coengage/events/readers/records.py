@@ -7,10 +7,8 @@ from typing import Any
 
 import numpy as np
 
+from coengage.events.python_values import LIST_TYPES
 from coengage.events.readers.base import CHUNK_ROWS, Chunk, ColumnSelector
-from coengage.events.schema import ID_FIELDS
-
-LIST_TYPES = (list, tuple, set, np.ndarray)
 
 
 def read_records(records: Iterable[Any], selector: ColumnSelector) -> Iterator[Chunk]:
@@ -63,13 +61,14 @@ class RecordConverter:
             self._selector.check_columns(names, list(dict.fromkeys(itertools.chain.from_iterable(matches))))
             self._are_columns_checked = True
         columns, partitions = {}, self._selector.partitions
-        for field in dict.fromkeys([*ID_FIELDS, *names]):
+        for field in dict.fromkeys([*self._selector.id_fields, *names]):
             name = names.get(field, field)
             if all(match.get(field) == name and name in keys for keys, match in matches.items()):
                 columns[field] = list(map(itemgetter(name), records))
             else:
                 keys: list[Any] = [matches[tuple(record)].get(field) for record in records]
+                absent = self._selector.get_absent_value(field)
                 columns[field] = [
-                    record.get(key, partitions.get(key)) for record, key in zip(records, keys, strict=True)
+                    record.get(key, partitions.get(key, absent)) for record, key in zip(records, keys, strict=True)
                 ]
         return columns
