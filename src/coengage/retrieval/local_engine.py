@@ -114,6 +114,13 @@ class LocalEngine:
             for writer in self._writers:
                 self.run(writer.prepare_hides(hides))()
 
+    def apply_attributes(self, attributes: pa.Table) -> None:
+        with self._lock:
+            for writer in self._writers:
+                self.run(writer.prepare_attributes(attributes))()
+            for engine in self.engines:
+                engine.expire_trending()
+
     def apply_deletions(self, deletions: pa.Table, now_ms: int) -> None:
         with self._lock:
             self.set_clock(now_ms)

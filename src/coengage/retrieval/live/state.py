@@ -16,6 +16,7 @@ from coengage.jit.memory import (
     map_private_memory,
 )
 from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt32, get_size
+from coengage.retrieval.attributes.store import Attributes, create_attributes, describe_layout
 from coengage.retrieval.live.counters import (
     LEADER_BUCKET_COUNT,
     LEADER_COUNT,
@@ -50,6 +51,7 @@ class LiveState(Struct):
     counters: Counters
     item_queues: ItemQueues
     items: LiveItems
+    attributes: Attributes
     users: IdMap  # From this shard's user IDs to their newest EventBlock.
     deleted_users: Bytes  # A bitmap by index.
 
@@ -61,7 +63,7 @@ def _round_up_to_power_of_two(count: int) -> int:
 def map_live_state(
     files: ShardFiles, shard: int, path: Path | None, pool_window: float, live_bytes: int
 ) -> tuple[LiveState, list[NDArray[np.uint8]]]:
-    """Return the state in the file at `path`, or else in private memory, and the regions of that memory."""
+    """Return the state in the file at `path`, or else in private memory, and the regions to prefault."""
     user_boundaries, item_count = files.common["user_boundaries"].tolist(), files.item_count
     user_count, arena_size = user_boundaries[shard + 1] - user_boundaries[shard], min(live_bytes, MAX_ARENA_SIZE)
     pool = Pool(
@@ -80,7 +82,9 @@ def map_live_state(
     queue_count = min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
     queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count if item_count >= queue_count else 0
     user_bucket_count = _round_up_to_power_of_two(max(bucket_count, user_count // 2))
+    attribute_layout = describe_layout(item_count, item_count + new_item_count, live_bytes)
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
+        **attribute_layout,
         "words": (int, word_count * pool.block_count, word_count),
         "owners": (UInt32, word_count * pool.block_count, word_count),
         "first_level_words": (int, first_level_word_count, first_level_word_count),
@@ -114,10 +118,12 @@ def map_live_state(
             new_keys=IdMap(arena=arena, buckets=arrays["item_buckets"]),
             **{name: arrays[name] for name in ("new_positions", "hidden", "orphaned", "blocked")},
         ),
+        attributes=create_attributes(arrays),
         users=IdMap(arena=arena, buckets=arrays["user_buckets"]),
         deleted_users=arrays["deleted_users"],
     )
-    return state, list(regions.values())
+    # The attributes span so many addresses that a search for their resident pages would be slow.
+    return state, [region for name, region in regions.items() if name not in attribute_layout]
 
 
 def _map_regions(sizes: dict[str, NDArray[np.int64]], path: Path | None) -> dict[str, NDArray[np.uint8]]:

@@ -15,6 +15,7 @@ from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt32, get_dtype
+from coengage.retrieval.attributes.updates import prepare_attribute_rows
 from coengage.retrieval.live.activities import (
     IN_VERSION,
     KEYS_PER_ACTIVITY,
@@ -122,6 +123,10 @@ class LiveWriter:
         item_ids, is_hidden = Rows.from_arrow(hides["item_id"]), Array[bool](bool, hides["is_hidden"].to_numpy())
         nodes = Array[Node](Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids)))
         return lambda: set_items_hidden(self._live.items, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
+
+    def prepare_attributes(self, attributes: pa.Table) -> Exchange[Callable[[], None]]:
+        """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA."""
+        return prepare_attribute_rows(self._shard, attributes)
 
     def apply_deletions(self, deletions: pa.Table) -> None:
         """Apply `deletions` in DELETION_SCHEMA before any later event. `resolve_removals` must follow."""

@@ -1,0 +1,1 @@
+"""Item attributes in the live state, and the request options that read them. See journal/filters.md."""
