@@ -19,8 +19,10 @@ from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
 from coengage.evaluation.synthetic import Population
 from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.jit.compile import get_declared_types
 from coengage.jit.types import Array, UInt8
 from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.local_responses import NOT_LOCAL, respond_locally
 from coengage.retrieval.requests import Envelope
 from coengage.retrieval.routing import pack_requests
 from coengage.retrieval.warmup import compile_kernels
@@ -72,9 +74,12 @@ def serve_requests(local_engine, records, shards, batch_size):
             (engine, own_records[start : start + batch_size]) for start in range(0, len(own_records), batch_size)
         ]
     arrays = [Array(UInt8, batch.view(np.uint8)) for _, batch in batches]
-    start_time, envelope = time.thread_time(), Envelope(1)
+    envelope, respond = Envelope(1), respond_locally.compile(get_declared_types(respond_locally))
+    for engine in local_engine.engines:
+        engine.set_local_envelope(envelope)
+    start_time = time.thread_time()
     for (engine, batch), array in zip(batches, arrays, strict=True):
-        if engine.respond_locally(array, batch.itemsize, envelope) is None:
+        if engine.needs_rounds or respond(engine.local_steps, array, batch.itemsize) == NOT_LOCAL:
             for group in engine.group_requests(batch):
                 local_engine.run(engine.respond(group, lambda: envelope))
     return time.thread_time() - start_time

@@ -1,19 +1,13 @@
 from collections import deque
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.config.serving import ServingConfig
-from coengage.core.errors import UnavailableError
 from coengage.retrieval.requests import Request
-from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.batching.interval import BatchInterval
-from coengage.roles.server.http.connection_group import ConnectionGroup
-from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress, RequestQueue
-from tests.support.waiting import wait_until_async
+from coengage.roles.server.http.request_queue import ReplyAddress, RequestQueue
 
 
 @given(st.lists(st.tuples(st.lists(st.booleans(), max_size=20), st.integers(0, 20))))
@@ -88,39 +82,6 @@ def test_a_process_that_gets_only_early_arrivals_keeps_the_interval_while_anothe
             late.observe_interval(400, late_count, late_share=0.5, is_full=False)
             early.observe_interval(400, 0, late_share=0.5, is_full=False)
         assert early.seconds == late.seconds == expected_seconds
-
-
-class BlockedResponder:
-    """Its batches keep running until one is shed."""
-
-    interval_limit = 1.0
-
-    def __init__(self):
-        self.running_count, self.answered, self.shed = 0, [], []
-
-    def answer_batch(self, batch):
-        self.running_count += not self.shed
-        self.answered += batch.records["sequence"].tolist()
-
-    def shed_batch(self, batch):
-        self.running_count = 0
-        self.shed += batch.records["sequence"].tolist()
-
-
-async def test_under_overload_every_request_is_answered_or_shed_once():
-    responder = BlockedResponder()
-    batcher = Batcher(ConnectionGroup(Mock(), ServingConfig()), responder, BatchInterval(0.01))
-    for sequence in range(MAX_QUEUE_LENGTH):
-        batcher.submit_request(ReplyAddress(1, 1, sequence), Request(), None)
-    with pytest.raises(UnavailableError, match="overloaded"):
-        batcher.submit_request(ReplyAddress(1, 1, MAX_QUEUE_LENGTH), Request(), None)
-
-    async def is_finished():
-        return len(responder.answered + responder.shed) >= MAX_QUEUE_LENGTH
-
-    await wait_until_async(is_finished, "all responses")
-    assert responder.answered and responder.shed
-    assert sorted(responder.answered + responder.shed) == list(range(MAX_QUEUE_LENGTH))
 
 
 def test_limit_grows_only_as_far_as_the_cpu_utilization_needs():

@@ -19,6 +19,7 @@ from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
 from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.live.counters import SCALE_COUNT
+from coengage.retrieval.local_responses import LocalSteps
 from coengage.retrieval.messages import (
     MAX_MESSAGE_SIZE,
     RANK_REQUESTS,
@@ -103,7 +104,6 @@ class Engine:
         self._has_all_item_ids = shard.files.is_replicated(ITEM_IDS)
         self.needs_rounds = not (self._has_all_item_ids and shard.files.is_replicated(ITEM_LISTS))
         self._messages = MessageBuilder(shard_count)
-        self._own_message = self._messages.view_message(shard.number)
         self._router = Router(
             own_shard=shard.number,
             outbox=self._messages.outbox,
@@ -128,8 +128,16 @@ class Engine:
         )
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
         self.vectors: Array[int] = Array(int, self._vectors)  # The address and size of each of the latest responses.
-        self._writer = ResponseWriter(
-            output=shard.reader.output, vectors=self.vectors, cells=allocate_array(Span, 2 * MAX_COUNT)
+        self._writer, local_writer = (
+            ResponseWriter(output=shard.reader.output, vectors=self.vectors, cells=allocate_array(Span, 2 * MAX_COUNT))
+            for _ in range(2)
+        )
+        self.local_steps = LocalSteps(
+            router=self._router,
+            message=self._messages.view_message(shard.number),
+            context=self._context,
+            batch=_create_batch(shard_count),
+            writer=local_writer,
         )
         self._envelope: Envelope | None = None
         self._idle_batches: list[Batch] = []
@@ -152,19 +160,9 @@ class Engine:
     def expire_trending(self) -> None:
         self._context.trending_time_ms = -(1 << 62)
 
-    def respond_locally(self, records: Bytes, record_size: int, envelope: Envelope) -> int | None:
-        """Fill `vectors` and return the number of degraded responses, or return None if another shard is needed."""
-        count = len(records) // record_size
-        if self.needs_rounds:
-            return None
-        route_requests(self._router, records, record_size, 0)
-        if self._router.own_count < count:
-            return None
-        batch = self._take_batch()
-        open_batch(self._context, batch, self._own_message)  # Without rounds, no query overwrites the message.
-        plan_list_reads(self._context, batch)
-        rank_requests(self._context, batch)
-        return self._finish_batch(batch, count, envelope)
+    def set_local_envelope(self, envelope: Envelope) -> None:
+        """Set what `respond_locally` writes around the results of `local_steps`."""
+        self.local_steps.writer.fragments = Array(UInt8, encode_fragments(envelope))
 
     def group_requests(self, records: NDArray[np.void]) -> list[RequestGroup]:
         """Split contiguous `records`, each of which starts with a PACKED_REQUEST, by the shard of their users."""

@@ -35,6 +35,7 @@ UNKNOWN_ROUTE = MAX_ROUTE_COUNT - 1  # The index of the requests that match no r
 _STATUS_LIMIT = 600
 # A row starts with the responses of the retrieval routes, in the column of their status.
 _COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*range(_STATUS_LIMIT), *Counter))}
+BATCH_COLUMN, DEGRADED_COLUMN = _COLUMNS[Counter.BATCHES], _COLUMNS[Counter.DEGRADED_RESPONSES]
 _PROCESS_ID_COLUMN = len(_COLUMNS)
 _LATENCY_SUM_COLUMN = _PROCESS_ID_COLUMN + 1  # In microseconds.
 _FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1
@@ -52,7 +53,7 @@ class RequestMetrics(NamedTuple):
 
 
 @compile_entry
-def _add_latencies(row: Array[int], records: Bytes, record_size: int, offset: int, now: float) -> None:
+def add_latencies(row: Array[int], records: Bytes, record_size: int, offset: int, now: float) -> None:
     for start in range(offset, len(records), record_size):
         latency, column = now - _as_float64(records[start:])[0], _FIRST_BUCKET_COLUMN
         for bound in LATENCY_BOUNDS:
@@ -65,7 +66,7 @@ class SharedMetrics:
     def __init__(self, path: Path, row: int) -> None:
         self._table = np.frombuffer(map_shared_file(path), np.int64).reshape(-1, _COLUMN_COUNT)
         self._row = self._table[row].data
-        self._row_array: Array[int] = Array(int, self._table[row])
+        self.row_array: Array[int] = Array(int, self._table[row])
 
     def increment(self, status_or_counter: int | Counter, amount: int = 1) -> None:
         self._row[_COLUMNS[status_or_counter]] += amount
@@ -79,7 +80,7 @@ class SharedMetrics:
 
     def record_latencies(self, records: Bytes, record_size: int, offset: int) -> None:
         """Record requests that are answered now. At `offset`, each record has the `time.monotonic` of its arrival."""
-        _add_latencies(self._row_array, records, record_size, offset, time.monotonic())
+        add_latencies(self.row_array, records, record_size, offset, time.monotonic())
 
     def record_latency(self, arrival_time: float) -> None:
         record = struct.pack("d", arrival_time)

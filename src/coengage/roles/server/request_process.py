@@ -23,6 +23,7 @@ from coengage.core.tasks import start_task
 from coengage.retrieval.warmup import compile_event_loop_kernels, compile_kernels
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.batching.direct import DirectResponder, compile_direct_kernel
 from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.control_channel import ControlChannel
@@ -69,6 +70,11 @@ def lower_background_priority() -> None:
     asyncio.get_running_loop().set_default_executor(executor)
 
 
+def _compile_all_kernels() -> None:
+    compile_kernels()
+    compile_direct_kernel()
+
+
 class RequestProcess:
     """The main process calls the public methods through the control channel, `configure` first."""
 
@@ -100,7 +106,8 @@ class RequestProcess:
         self._clients = ConnectionGroup(metrics, config.serving)
         arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
         interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
-        batcher = Batcher(self._clients, Responder(retriever, self._clients, self._forwarder), interval)
+        responder = Responder(retriever, self._clients, self._forwarder)
+        batcher = Batcher(self._clients, DirectResponder(retriever, self._clients), responder, interval)
         reads, main_process = ReadRunner(retriever, self._clients.read_memory), MainProcessClient(self.channel)
         routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
         self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)
@@ -128,6 +135,7 @@ class RequestProcess:
     async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:
             loaded = await open_version(files, self._config.serving)
+            await asyncio.to_thread(compile_direct_kernel)
             await asyncio.to_thread(lambda: loaded.engine)  # It allocates huge pages.
             self._versions[files.version] = loaded
 
@@ -147,7 +155,7 @@ class RequestProcess:
             self._peer_acceptor.start()
             self._failover_acceptor.start()
             start_task(self._clients.enforce_timeouts())
-            start_task(asyncio.to_thread(compile_kernels))  # In a new cluster, this overlaps the first build.
+            start_task(asyncio.to_thread(_compile_all_kernels))  # In a new cluster, this overlaps the first build.
 
     async def answer_ping(self) -> bool:
         return True

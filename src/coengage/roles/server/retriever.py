@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
 from coengage.config.serving import ServingConfig
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.engine import PackedResponses, RequestGroup
 from coengage.retrieval.explanation import explain
@@ -72,6 +73,12 @@ class ServingSnapshot:
 
     def is_stale(self) -> bool:
         return self.state.get_age() > self._retriever.config.stale_after
+
+    def get_healthy_seconds(self) -> float:
+        """Return for how long the lease lasts at least, and no response needs the flag `stale` or `pool_degraded`."""
+        loaded, stale_after = self.loaded, self._retriever.config.stale_after
+        lag = max(loaded.get_log_lag(), loaded.get_pool_lag())
+        return min(self.state.lease_deadline - read_clock(), stale_after - self.state.get_age(), loaded.max_lag - lag)
 
     def check_staleness(self) -> bool:
         """Return whether responses are stale, or raise UnavailableError if the policy refuses them."""

@@ -8,8 +8,9 @@ import numpy as np
 
 from coengage.core.errors import OVERLOAD_DETAIL, OverloadError
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
+from coengage.roles.server.batching.direct import DirectResponder
 from coengage.roles.server.batching.interval import BatchInterval
-from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.batching.responder import LOCAL_INTERVAL, Responder
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress
 
@@ -23,10 +24,12 @@ _STALL_SECONDS = 0.03
 class Batcher:
     """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
 
-    def __init__(self, clients: ConnectionGroup, responder: Responder, interval: BatchInterval) -> None:
+    def __init__(
+        self, clients: ConnectionGroup, direct: DirectResponder, responder: Responder, interval: BatchInterval
+    ) -> None:
         self._connections, self._sockets = clients.connections, clients.sockets
         clients.on_queued_requests = self._request_cycle
-        self._responder = responder
+        self._direct, self._responder = direct, responder
         self._loop = asyncio.get_running_loop()
         self._interval = interval
         self._queue = clients.sockets.queue
@@ -56,9 +59,17 @@ class Batcher:
 
     def _handle_readable(self) -> None:
         if not self._is_scheduled:
-            self._is_scheduled = True
             self._read_at = time.monotonic()
-            self._run_cycle()
+            if not self._answer_readable(self._read_at):
+                self._is_scheduled = True
+                self._run_cycle()
+
+    def _answer_readable(self, now: float) -> bool:
+        """Return whether one kernel call could replace `_run_cycle`."""
+        if now - self._checked_at > _STALL_SECONDS or not self._direct.answer_readable((self._read_at + now) / 2):
+            return False
+        self._read_at = self._checked_at = now
+        return True
 
     def _read_requests(self) -> None:
         now = time.monotonic()
@@ -91,6 +102,12 @@ class Batcher:
         self._interval.observe_interval(count, count - early_count, late_share, is_full)
         self._dispatch_requests()
 
+    def _finish_unobserved_interval(self) -> None:
+        if self._answer_readable(time.monotonic()):
+            self._schedule_cycle()
+        else:
+            self._run_cycle()
+
     def _run_cycle(self) -> None:
         self._read_requests()
         self._dispatch_requests()
@@ -106,11 +123,19 @@ class Batcher:
             self._backlog_since = min(self._backlog_since, now)
         try:
             if queue.length and responder.running_count < _MAX_RUNNING_BATCHES:
-                self._interval.set_limit(responder.interval_limit)
-                self._interval.observe_batch(now, queue.length, responder.running_count > 0)
-                responder.answer_batch(queue.pop_batch(MAX_BATCH_SIZE))
+                self._answer_batch(now)
         finally:
             self._schedule_cycle()
+
+    def _answer_batch(self, now: float) -> None:
+        queue, responder = self._queue, self._responder
+        self._interval.observe_arrivals(*self._direct.take_arrivals())
+        self._interval.observe_batch(now, queue.length, responder.running_count > 0)
+        remaining_count = min(queue.length, MAX_BATCH_SIZE) - self._direct.answer_queued(MAX_BATCH_SIZE)
+        if remaining_count > 0:
+            responder.answer_batch(queue.pop_batch(remaining_count))
+        responder.finish_shedding()
+        self._interval.set_limit(responder.interval_limit if remaining_count > 0 else LOCAL_INTERVAL)
 
     def _schedule_cycle(self) -> None:
         # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
@@ -129,4 +154,4 @@ class Batcher:
             if self._interval.start_interval():
                 self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
             else:
-                self._loop.call_later(delay, self._run_cycle)
+                self._loop.call_later(delay, self._finish_unobserved_interval)

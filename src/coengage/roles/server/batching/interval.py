@@ -83,10 +83,13 @@ class BatchInterval:
         if not target:
             self._sums[self._column] = self._sums[self._column + 1] = 0.0
 
+    def observe_arrivals(self, count: int, has_concurrency: bool) -> None:
+        self._request_count += count
+        self._has_concurrency |= has_concurrency
+
     def observe_batch(self, now: float, size: int, overlaps_previous: bool) -> None:
         """Periodically try an interval, if requests overlap and are frequent enough to gain from it."""
-        self._request_count += size
-        self._has_concurrency |= overlaps_previous or size > 1
+        self.observe_arrivals(size, overlaps_previous or size > 1)
         if (elapsed := now - self._period_start) < _PROBE_PERIOD:
             return
         self._observe_utilization(elapsed)

@@ -1,4 +1,4 @@
-"""Answers a batch of recommendation requests: at once from local memory, and in tasks where a request must wait."""
+"""Answers the requests that direct.py leaves, in tasks, because they may wait for other servers or for etcd."""
 
 import asyncio
 from collections import defaultdict, deque
@@ -13,13 +13,13 @@ from coengage.retrieval.requests import MAX_BATCH_SIZE
 from coengage.roles.server.batching.sender import OVERLOAD_ERROR, ResponseSender
 from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.connection_group import ConnectionGroup
-from coengage.roles.server.http.request_queue import NO_MIN_VERSION, RECORD_SIZE, Batch
+from coengage.roles.server.http.request_queue import NO_MIN_VERSION, Batch
 from coengage.roles.server.http.responses import convert_error
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.retriever import Retriever, ServingSnapshot
 
 # The longest interval between batches at a moderate CPU utilization, without and with messages to other shards.
-_LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008
+LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008
 _MAX_WAITING_REQUESTS = 4 * MAX_BATCH_SIZE  # For the answers of one other shard.
 
 
@@ -31,7 +31,7 @@ class Responder:
     def __init__(self, retriever: Retriever, clients: ConnectionGroup, forwarder: ReadForwarder) -> None:
         self._retriever, self._forwarder = retriever, forwarder
         self._sender, self._metrics = ResponseSender(clients), clients.metrics
-        self.interval_limit = _LOCAL_INTERVAL  # For batches like the latest.
+        self.interval_limit = LOCAL_INTERVAL  # For batches like the latest.
         self.running_count = 0  # Of the tasks for which further batches should wait.
         self._finished_count = 0
         self._shed_batches: deque[tuple[int, Callable[[], None]]] = deque()  # With the `_finished_count` to wait for.
@@ -42,14 +42,12 @@ class Responder:
             self._start_running(self._forward_batch(batch))
         else:
             self._answer_by_version(batch)
-        if self._shed_batches:
-            self._finish_shedding()
 
     def shed_batch(self, batch: Batch) -> None:
-        """Refuse `batch`. A call of `answer_batch` must follow."""
+        """Refuse `batch`. A call of `finish_shedding` must follow."""
         self._shed_batches.append((self._finished_count + self.running_count, self._sender.start_shedding(batch)))
 
-    def _finish_shedding(self) -> None:
+    def finish_shedding(self) -> None:
         """Send the refusals that had to wait for an earlier response on their connection, or that need Python."""
         while self._shed_batches and self._shed_batches[0][0] <= self._finished_count:
             self._shed_batches.popleft()[1]()
@@ -61,7 +59,7 @@ class Responder:
             finally:
                 self.running_count -= 1
                 self._finished_count += 1
-                self._finish_shedding()
+                self.finish_shedding()
 
         self.running_count += 1
         start_task(run_work())
@@ -108,17 +106,9 @@ class Responder:
 
     def _answer_from_snapshot(self, batch: Batch, snapshot: ServingSnapshot) -> None:
         engine = snapshot.loaded.engine
-        self.interval_limit = _REMOTE_INTERVAL if engine.needs_rounds else _LOCAL_INTERVAL
+        self.interval_limit = _REMOTE_INTERVAL if engine.needs_rounds else LOCAL_INTERVAL
         self._metrics.increment(Counter.BATCHES)
-        try:
-            degraded_count = engine.respond_locally(batch.data, RECORD_SIZE, snapshot.create_http_envelope())
-        except Exception as error:
-            self._sender.refuse_requests(batch, convert_error(error))
-            return
-        if degraded_count is None:
-            self._answer_by_shard(batch, snapshot)
-        else:
-            self._send_responses(batch, degraded_count, snapshot)
+        self._answer_by_shard(batch, snapshot)
 
     def _answer_by_shard(self, batch: Batch, snapshot: ServingSnapshot) -> None:
         """Other shards' users are answered in the background, so that no request waits for another one's peer."""

@@ -43,7 +43,7 @@ def get_template(pattern: bytes, options: Request, min_version: int | None) -> T
 class DirectSockets:
     def __init__(self) -> None:
         self.epoll, self.queue = select.epoll(), RequestQueue()
-        self._poller = Poller(
+        self.poller = Poller(
             epoll=self.epoll.fileno(),
             clients=allocate_array(Client, DESCRIPTOR_LIMIT),
             events=allocate_array(UInt8, _EVENT_CAPACITY * EVENT_SIZE),
@@ -52,13 +52,13 @@ class DirectSockets:
             ciphertext=allocate_array(UInt8, OUTPUT_CAPACITY),
             queue=self.queue.memory,
         )
-        self._clients, self._buffer = self._poller.clients.values, self._poller.buffer.values.data
+        self._clients, self._buffer = self.poller.clients.values, self.poller.buffer.values.data
         self._registrations: dict[int, tuple[Template, Callable[[bytes], None]]] = {}
         self._executor = ThreadPoolExecutor(1)
         self._background_write: Future[bool] | None = None
         # Calls without work compile the kernels before the first request.
         template = get_template(b"", Request(), None)
-        set_template(self._poller, 0, template)
+        set_template(self.poller, 0, template)
         self.match_input(b"", template, 0, 0)
         self.read_requests(0.0)
         self.write_responses(create_batch([]), allocate_array(int, 0))
@@ -80,7 +80,7 @@ class DirectSockets:
         """`counts` is as in `get_counts`. `on_mismatch` gets the unmatched input, and must remove the socket."""
         self._wait_for_background_write()
         self._clients[descriptor] = connection_id, descriptor, *counts, tls_session, 0
-        set_template(self._poller, descriptor, template)
+        set_template(self.poller, descriptor, template)
         self._registrations[descriptor] = template, on_mismatch
         self.epoll.register(descriptor, _EVENT_MASK)
 
@@ -98,13 +98,14 @@ class DirectSockets:
 
     def read_requests(self, arrival_time: float) -> None:
         """Append the requests that have arrived to the queue. If that fills, a later call reads the other sockets."""
-        poller, queue = self._poller, self.queue
+        poller, queue = self.poller, self.queue
         while queue.length < MAX_QUEUE_LENGTH:
             result = receive_requests(poller, MAX_QUEUE_LENGTH - queue.length, arrival_time)
             queue.adopt_records()
             if result == ALL_READ:
                 return
             if result != HAS_MORE_EVENTS:
+                poller.unmatched_descriptor = 0
                 _, on_mismatch = self._registrations[result]
                 on_mismatch(self._buffer[poller.unmatched_start : poller.unmatched_end].tobytes())
 
@@ -114,13 +115,13 @@ class DirectSockets:
         if len(data) > MAX_INPUT_BYTES or initial_length >= MAX_QUEUE_LENGTH:
             return 0, data
         self._buffer[: len(data)] = data
-        size = match_buffer(self._poller, len(data), template, connection_id, sequence, time.monotonic())
+        size = match_buffer(self.poller, len(data), template, connection_id, sequence, time.monotonic())
         queue.adopt_records()
         return queue.length - initial_length, data[size:]
 
     def write_responses(self, batch: Batch, vectors: Array[int], may_encrypt: bool = True) -> bool:
         """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
-        return send_responses(self._poller, batch.data, vectors, may_encrypt) == batch.size
+        return send_responses(self.poller, batch.data, vectors, may_encrypt) == batch.size
 
     def write_in_background(self, batch: Batch, vectors: Array[int]) -> Future[bool]:
         """Run `write_responses` in a thread, except for TLS sessions, which only one thread may use.

@@ -32,6 +32,7 @@ class Poller(Struct):
     buffer: Bytes
     buffer_client: Client  # For input that Python has read.
     ciphertext: Bytes
+    unmatched_descriptor: int  # No socket is read until the caller has handled this one, and has reset it to 0.
     unmatched_start: int
     unmatched_end: int
     queue: QueueMemory
@@ -43,6 +44,8 @@ def receive_requests(poller: Poller, free_count: int, arrival_time: float) -> in
 
     Return ALL_READ, HAS_MORE_EVENTS, or the descriptor of a socket that has failed, closed or sent unmatched input.
     """
+    if poller.unmatched_descriptor:
+        return poller.unmatched_descriptor
     queue = poller.queue
     end_row = queue.end_row + free_count
     if poller.next_event >= poller.event_count:
@@ -69,7 +72,7 @@ def receive_requests(poller: Poller, free_count: int, arrival_time: float) -> in
             is_drained &= is_data
         matched_size = match_requests(client, poller.buffer[:size], queue, arrival_time)
         if matched_size < size or not is_drained:
-            poller.unmatched_start, poller.unmatched_end = matched_size, size
+            poller.unmatched_descriptor, poller.unmatched_start, poller.unmatched_end = descriptor, matched_size, size
             return descriptor
     return ALL_READ
 

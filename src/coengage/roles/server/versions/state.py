@@ -26,7 +26,7 @@ class ServingState(NamedTuple):
         return max(read_clock() - self.cut_clock_time, time.time() - self.cut_unix_time)
 
 
-def _encode_state(state: ServingState) -> bytes:
+def encode_state(state: ServingState) -> bytes:
     fields = _FIELDS.pack(*state)
     return fields + zlib.crc32(fields).to_bytes(4, "little")
 
@@ -36,21 +36,21 @@ class SharedServingState:
 
     def __init__(self, path: Path, create: bool = False) -> None:
         self._state = ServingState()
-        self._encoded = _encode_state(self._state)
+        self._encoded = encode_state(self._state)
         if create:
             path.write_bytes(self._encoded)
         with path.open("r+b") as file:
-            self._memory = mmap.mmap(file.fileno(), 0)
+            self.memory = mmap.mmap(file.fileno(), 0)
 
     def write(self, state: ServingState) -> None:
-        self._memory[:] = _encode_state(state)
+        self.memory[:] = encode_state(state)
 
     def read(self) -> ServingState:
         for _ in range(1000):
-            encoded = self._memory[:]
+            encoded = self.memory[:]
             if encoded == self._encoded:
                 return self._state
             state = ServingState(*_FIELDS.unpack_from(encoded))
-            if _encode_state(state) == encoded:  # Otherwise the read overlapped a write.
+            if encode_state(state) == encoded:  # Otherwise the read overlapped a write.
                 self._state, self._encoded = state, encoded
         return ServingState()

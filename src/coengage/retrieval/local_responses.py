@@ -1,0 +1,33 @@
+"""All steps of a batch in one kernel, for requests that need no other shard."""
+
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.types import Bytes, Struct
+from coengage.retrieval.batch_ranking import rank_requests
+from coengage.retrieval.context import Batch, Context
+from coengage.retrieval.planning import open_batch, plan_list_reads
+from coengage.retrieval.response_json import ResponseWriter, write_responses
+from coengage.retrieval.routing import Router, route_requests
+
+NOT_LOCAL = -1
+
+
+class LocalSteps(Struct):
+    """The arguments of the steps, on a server that holds all item lists and IDs."""
+
+    router: Router
+    message: Bytes  # The router's message to the own shard. Without rounds, no query overwrites it.
+    context: Context
+    batch: Batch
+    writer: ResponseWriter
+
+
+@compile_entry
+def respond_locally(steps: LocalSteps, records: Bytes, record_size: int) -> int:
+    """Write the responses and return how many are degraded, or return NOT_LOCAL if a user is another shard's."""
+    route_requests(steps.router, records, record_size, 0)
+    if steps.router.own_count * record_size < len(records):
+        return NOT_LOCAL
+    open_batch(steps.context, steps.batch, steps.message)
+    plan_list_reads(steps.context, steps.batch)
+    rank_requests(steps.context, steps.batch)
+    return write_responses(steps.context, steps.batch, steps.writer)
