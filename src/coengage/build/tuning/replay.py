@@ -36,6 +36,7 @@ _TRAINING_SHARE = 0.75
 # In log recall. The network must earn the CPU time that it adds to every response.
 _MIN_NETWORK_GAIN = 0.005
 _MIN_NEW_ITEM_SHARE = 0.05  # Of the targets, for the network to learn how good items newer than the version are.
+_SAMPLE_TRENDING_EXPONENT = 0.25  # Of the users' share. Sampling harms the graph more than the trending list.
 _FUSION_WEIGHTS = {"item_queue_weight", "cluster_weight", "pool_weight", "trending_weight", "popular_weight"}
 
 
@@ -96,6 +97,12 @@ def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> Fusion
     return fit_network(inputs, labels).model_copy(update={"protects_new_items": protects_new_items})
 
 
+def _estimate_count_ratio(log: ReplayLog, user_share: float) -> float:
+    """Return a candidate's typical count in the sample over that in the log. A rare item's exceeds `user_share`."""
+    items = log.items[log.is_first]
+    return float(user_share ** np.mean(np.bincount(items)[items] > 1))
+
+
 def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:
     """Return `inputs.ranking` with the live parameters, or unchanged if the log's times allow no replay."""
     ranking, configured_names = inputs.ranking, inputs.config.ranking.model_fields_set
@@ -111,10 +118,12 @@ def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConf
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
         replay = _build_version(inputs, log, cut, Path(directory))
         values = choose_live_parameters(replay, rows, ranking)
+        values["trending_weight"] = round(values["trending_weight"] * sample_share**_SAMPLE_TRENDING_EXPONENT, 3)
         ranking = ranking.model_copy(update={name: values[name] for name in values.keys() - configured_names})
         if not ranking.learn_fusion or configured_names & {"fusion", *_FUSION_WEIGHTS}:
             return ranking
         query_count = min(end // _EVENTS_PER_QUERY, _MAX_NETWORK_QUERIES)
         rows = log.sample_queries(cut, end, query_count, int(_NEW_USER_SHARE * query_count))
         network = _fit_fusion(replay, rows, ranking)
-    return ranking.model_copy(update={"fusion": network and network.model_copy(update={"sample_share": sample_share})})
+    count_ratio = _estimate_count_ratio(log, sample_share)
+    return ranking.model_copy(update={"fusion": network and network.model_copy(update={"sample_share": count_ratio})})

@@ -27,10 +27,8 @@ MIN_VALIDATION_USERS = 300
 MAX_VALIDATION_USERS = 8000
 MAX_CLUSTERED_USERS = 50_000  # The first users get codes. The validation users are among them.
 HELD_OUT_SHARE = 0.2
-# A sample of users thins out every item's engagers. These median degrees are needed to tune the graph's parameters,
-# and to tune the live sources and the fusion. See journal/replay-tuning.md.
+# A sample of users thins out every item's engagers. This median degree is needed to tune the graph's parameters.
 MIN_GRAPH_DEGREE = 16
-MIN_REPLAY_DEGREE = 4
 _ITERATION_COUNT = 4
 _MIN_VARIANCE_RATIO = 1e-5  # The U-I matrix can have a rank below DIMENSION.
 
@@ -90,7 +88,7 @@ class SampleProperties(NamedTuple):
 def read_validation_sample(
     store: Store, source: GraphEvents, config: Config
 ) -> tuple[ValidationSample, SampleProperties] | None:
-    """Return None if the log is too small, or its sample too sparse, to tell parameter values apart."""
+    """Return None if the log is too small to tell parameter values apart."""
     events, share = read_user_sample(store, source)
     aggregate = aggregate_events(events, config.events.weights)
     if feedback_start_ms := find_feedback_start(aggregate.histories):
@@ -102,8 +100,6 @@ def read_validation_sample(
         return None
     items = sample.histories.items
     degree = float(np.median(np.bincount(items)[items])) if share < 1 else np.inf
-    if degree < MIN_REPLAY_DEGREE:
-        return None
     return sample, SampleProperties(compute_time_span(sample.histories), feedback_start_ms, degree >= MIN_GRAPH_DEGREE)
 
 
