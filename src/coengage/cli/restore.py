@@ -35,7 +35,7 @@ def command(
     with show_progress("Restoring the log") as report_progress:
         event_count, offset, lost_counts = asyncio.run(restore_log(config, reader, report_progress, force=force))
     if lost_counts:
-        advice = ". Repeat the lost hides and deletions" if lost_counts.keys() - {RecordType.EVENT} else ""
+        advice = ". Repeat the lost changes of items and users" if lost_counts.keys() - {RecordType.EVENT} else ""
         click.echo(f"Warning: damaged files lost {describe_losses(lost_counts)}{advice}", err=True)
     if as_json:
         print_json({"accepted": event_count, "offset": offset, "lost_records": lost_counts})

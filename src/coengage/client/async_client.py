@@ -14,15 +14,17 @@ import msgspec
 
 from coengage.client.connection import Endpoint, Request
 from coengage.client.failover import EndpointPool, get_body
-from coengage.client.json_events import send_json_events
+from coengage.client.json_events import send_json_events, send_json_rows
 from coengage.client.routing import ShardRouter
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.results import (
     MAX_BATCH_USERS,
     MAX_DIRECTIVE_IDS,
     Acknowledgement,
+    HiddenItems,
     ImportProgress,
     ImportResult,
+    Item,
     RecommendationBatch,
     Recommendations,
     SimilarItems,
@@ -215,15 +217,46 @@ class AsyncClient:
 
         if not IS_FULL_DISTRIBUTION:
             return await send_json_events(send_batch, events, backfill, on_progress, read_options)
-        # An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls.
-        if not self._is_importer_loaded:
-            await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
-            self._is_importer_loaded = True
+        await self._load_importer()
         from coengage.client.importer import Importer
         from coengage.events.read_options import ReadOptions
 
         importer = Importer(send_batch, backfill, on_progress)
         return await importer.send_events(events, ReadOptions(**read_options), self.get_event_types)
+
+    async def upsert_items(
+        self,
+        /,
+        items: "EventInput",
+        *,
+        on_progress: Callable[[ImportProgress], None] | None = None,
+        **read_options: Any,
+    ) -> ImportResult:
+        """Set attributes from rows such as {"item_id": "tent", "country": ["DE", "FR"]}, within a second.
+
+        None and [] remove an attribute, and an absent one is kept. Large inputs are saved in batches, in order.
+        `read_options` are the keywords of ItemReadOptions.
+        """
+        if not IS_FULL_DISTRIBUTION:
+            return await send_json_rows(self._send_ordered, "/v1/items", items, on_progress, read_options)
+        await self._load_importer()
+        from coengage.client.importer import ItemImporter
+        from coengage.events.read_options import ItemReadOptions
+
+        return await ItemImporter(self._send_ordered, on_progress).send_items(items, ItemReadOptions(**read_options))
+
+    async def get_item(self, item_id: Id) -> Item:
+        """Return an item's saved attributes, and whether it is hidden."""
+        request = create_get_request("/v1/items", {"item_id": format_id(item_id)})
+        return msgspec.json.decode(await self._send(request, BULK_HEDGE_SECONDS), type=Item)
+
+    async def list_hidden_items(self) -> list[str]:
+        item_ids, page = [], HiddenItems([], "")
+        while page.next_after is not None:
+            request = create_get_request("/v1/items/hidden", {"after": page.next_after})
+            page = msgspec.json.decode(await self._send(request, BULK_HEDGE_SECONDS), type=HiddenItems)
+            item_ids += page.item_ids
+        return item_ids
 
     async def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove items from all responses, within a second and without a build."""
@@ -331,11 +364,19 @@ class AsyncClient:
     async def _find_responsive_endpoint(self) -> Endpoint:
         return (await self._pool.send(Request("GET", "/healthz"), self._timeout, READ_HEDGE_SECONDS)).attempt.endpoint
 
+    async def _load_importer(self) -> None:
+        """An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls."""
+        if not self._is_importer_loaded:
+            await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
+            self._is_importer_loaded = True
+
+    async def _send_ordered(self, request: Request) -> bytes:
+        """Send without hedging: a paused server could apply an abandoned `hide` after a later `unhide`."""
+        return (await self._pool.send(request, self._timeout, first=await self._find_responsive_endpoint())).body
+
     async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
-        """Directives are not hedged: a paused server could apply an abandoned `hide` after a later `unhide`."""
         total = Acknowledgement(0, 0)
         for batch in split_ids(ids, MAX_DIRECTIVE_IDS):
-            request = create_post_request(path, {field: batch})
-            body, _ = await self._pool.send(request, self._timeout, first=await self._find_responsive_endpoint())
+            body = await self._send_ordered(create_post_request(path, {field: batch}))
             total = total.combine(msgspec.json.decode(body, type=Acknowledgement))
         return total

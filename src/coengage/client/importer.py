@@ -1,4 +1,4 @@
-"""Streaming upload of events: several files are read while several batches are in flight."""
+"""Streaming upload of events and items."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -11,18 +11,23 @@ from coengage.core.errors import BatchTooLargeError, InvalidEventError
 from coengage.core.results import Acknowledgement, ImportProgress, ImportResult
 from coengage.core.tasks import create_task_group, map_concurrently
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
-from coengage.events.read_options import EventInput, ReadOptions
+from coengage.events.ipc import write_stream
+from coengage.events.item_tables import read_items
+from coengage.events.read_options import EventInput, ItemReadOptions, ReadOptions
 from coengage.events.readers.input_file import InputFile
 from coengage.events.schema import UNKNOWN_TIMESTAMP
 from coengage.events.tables import ReadReport, Source, list_sources, read_source
 from coengage.events.timestamps import get_time_ms
 
 BATCH_BYTES = 6 << 20  # An event takes at least 22 bytes, so a batch is within the server's row limit too.
+ITEM_BATCH_BYTES = 2 << 20
 CONCURRENT_FILES = 4
 CONCURRENT_BATCHES = 8
 MAX_INLINE_RECORDS = 1000
 
-Batch = tuple[pa.Table, bytes]  # Events, and their request body.
+Batch = tuple[pa.Table, bytes]  # Rows, and their request body.
+Send = Callable[[Request], Awaitable[bytes]]
+OnProgress = Callable[[ImportProgress], None] | None
 
 
 def is_short_record_list(events: EventInput) -> bool:
@@ -31,24 +36,49 @@ def is_short_record_list(events: EventInput) -> bool:
     return isinstance(events, dict)
 
 
-class Importer:
-    """The state of one `send_events` call."""
+class _Uploader:
+    """The state of one call that sends tables."""
 
     def __init__(
-        self,
-        send: Callable[[Request], Awaitable[bytes]],
-        backfill: bool,
-        on_progress: Callable[[ImportProgress], None] | None,
+        self, send: Send, target: str, batch_bytes: int, encode: Callable[[pa.Table], bytes], on_progress: OnProgress
     ) -> None:
-        self._send = send
-        self._target = "/v1/events?backfill=true" if backfill else "/v1/events"
-        self._default_timestamp = UNKNOWN_TIMESTAMP if backfill else get_time_ms()
+        self._send, self._target, self._batch_bytes, self._encode = send, target, batch_bytes, encode
         self._on_progress = on_progress
-        self._semaphore = asyncio.Semaphore(CONCURRENT_BATCHES)
         self._total = Acknowledgement(0, 0)
         self._files: list[InputFile] = []
         self._report = ReadReport()
-        self._batch_bytes = BATCH_BYTES
+
+    def _encode_batches(self, tables: Iterable[pa.Table]) -> Iterator[Batch]:
+        for table in tables:
+            if table.nbytes > self._batch_bytes and len(table) > 1:
+                yield from self._encode_batches([table[: len(table) // 2], table[len(table) // 2 :]])
+            else:
+                yield table, self._encode(table)
+
+    async def _send_batch(self, batch: Batch) -> None:
+        rows, body = batch
+        try:
+            response = await self._send(Request("POST", self._target, body, ARROW_MEDIA_TYPE))
+        except BatchTooLargeError:  # A proxy may have a lower limit than the servers: nginx allows 1 MiB by default.
+            if len(rows) == 1:
+                raise
+            self._batch_bytes = min(self._batch_bytes, rows.nbytes * 3 // 4)
+            for part in self._encode_batches([rows]):
+                await self._send_batch(part)
+            return
+        self._total = self._total.combine(msgspec.json.decode(response, type=Acknowledgement))
+        if self._on_progress:
+            read_bytes, total_bytes = sum(file.position for file in self._files), sum(file.size for file in self._files)
+            self._on_progress(ImportProgress(self._total.accepted, read_bytes, total_bytes, [*self._report.columns]))
+
+
+class Importer(_Uploader):
+    """Several files are read while several batches are in flight."""
+
+    def __init__(self, send: Send, backfill: bool, on_progress: OnProgress) -> None:
+        super().__init__(send, "/v1/events" + "?backfill=true" * backfill, BATCH_BYTES, encode_events, on_progress)
+        self._default_timestamp = UNKNOWN_TIMESTAMP if backfill else get_time_ms()
+        self._semaphore = asyncio.Semaphore(CONCURRENT_BATCHES)
 
     async def send_events(
         self, events: EventInput, options: ReadOptions, get_event_types: Callable[[], Awaitable[list[str]]]
@@ -84,25 +114,19 @@ class Importer:
     def _read_batches(self, source: Source, options: ReadOptions, event_types: list[str] | None) -> Iterator[Batch]:
         return self._encode_batches(read_source(source, options, event_types, self._default_timestamp, self._report))
 
-    def _encode_batches(self, tables: Iterable[pa.Table]) -> Iterator[Batch]:
-        for table in tables:
-            if table.nbytes > self._batch_bytes and len(table) > 1:
-                yield from self._encode_batches([table[: len(table) // 2], table[len(table) // 2 :]])
-            else:
-                yield table, encode_events(table)
 
-    async def _send_batch(self, batch: Batch) -> None:
-        events, body = batch
-        try:
-            response = await self._send(Request("POST", self._target, body, ARROW_MEDIA_TYPE))
-        except BatchTooLargeError:  # A proxy may have a lower limit than the servers: nginx allows 1 MiB by default.
-            if len(events) == 1:
-                raise
-            self._batch_bytes = min(self._batch_bytes, events.nbytes * 3 // 4)
-            for part in self._encode_batches([events]):
-                await self._send_batch(part)
-            return
-        self._total = self._total.combine(msgspec.json.decode(response, type=Acknowledgement))
-        if self._on_progress:
-            read_bytes, total_bytes = sum(file.position for file in self._files), sum(file.size for file in self._files)
-            self._on_progress(ImportProgress(self._total.accepted, read_bytes, total_bytes, [*self._report.columns]))
+class ItemImporter(_Uploader):
+    """Sends one batch at a time, because an item's last row must win."""
+
+    def __init__(self, send: Send, on_progress: OnProgress) -> None:
+        super().__init__(send, "/v1/items", ITEM_BATCH_BYTES, write_stream, on_progress)
+
+    async def send_items(self, items: EventInput, options: ItemReadOptions) -> ImportResult:
+        sources = await asyncio.to_thread(list_sources, items, options)
+        self._files = [source for source in sources if isinstance(source, InputFile)]
+        batches = self._encode_batches(
+            table for source in sources for table in read_items(source, options, self._report)
+        )
+        while batch := await asyncio.to_thread(next, batches, None):
+            await self._send_batch(batch)
+        return self._report.create_result(self._total.accepted, self._total.offset)

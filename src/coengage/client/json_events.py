@@ -1,4 +1,4 @@
-"""`send_events` in the coengage-client distribution, which has no PyArrow. The server alone reads the fields."""
+"""Events and items in the coengage-client distribution, which has no PyArrow. The server alone reads the fields."""
 
 import asyncio
 import datetime
@@ -30,6 +30,8 @@ def _convert_value(value: object) -> object:
         return float(value)  # NaN is encoded as null.
     if isinstance(value, datetime.date):
         return str(value)
+    if isinstance(value, list | tuple | set):
+        return list(map(_convert_value, value))
     try:
         return format_id(value)
     except InvalidInputError:
@@ -59,10 +61,20 @@ async def send_json_events(
     on_progress: Callable[[ImportProgress], None] | None,
     read_options: Mapping[str, Any],
 ) -> ImportResult:
-    if read_options:
-        raise InvalidInputError(f"to use the options {', '.join(read_options)}, {_ADVICE}")
     # With one default timestamp for all attempts, a retry counts once.
     target = "/v1/events?" + ("backfill=true" if backfill else f"default_timestamp={time.time_ns() // 1_000_000}")
+    return await send_json_rows(send, target, events, on_progress, read_options)
+
+
+async def send_json_rows(
+    send: Callable[[Request], Awaitable[bytes]],
+    target: str,
+    rows: object,
+    on_progress: Callable[[ImportProgress], None] | None,
+    read_options: Mapping[str, Any],
+) -> ImportResult:
+    if read_options:
+        raise InvalidInputError(f"to use the options {', '.join(read_options)}, {_ADVICE}")
     total = Acknowledgement(0, 0)
 
     async def send_batch(batch: list[dict[str, object]]) -> None:
@@ -83,7 +95,7 @@ async def send_json_events(
         if on_progress:
             on_progress(ImportProgress(total.accepted, 0, 0, []))
 
-    batches = _read_batches(events)
+    batches = _read_batches(rows)
     while batch := await asyncio.to_thread(next, batches, None):  # The caller's iterator may block.
         await send_batch(batch)
     return ImportResult(total.accepted, total.offset, 0, {}, [])

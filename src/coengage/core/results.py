@@ -32,6 +32,20 @@ class SimilarUsers(Struct, frozen=True):
     scores: list[float]
 
 
+class Item(Struct, frozen=True):
+    item_id: str
+    attributes: dict[str, list[str]]
+    registered: bool
+    """Whether any upsert has named the item."""
+    hidden: bool
+
+
+class HiddenItems(Struct, frozen=True):
+    item_ids: list[str]
+    next_after: str | None
+    """The `after` of the next page, or None on the last."""
+
+
 class Acknowledgement(Struct, frozen=True):
     accepted: int
     offset: int

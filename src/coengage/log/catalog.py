@@ -41,6 +41,10 @@ class Catalog(NamedTuple):
         return self._select_segments(RecordType.EVENT)
 
     @property
+    def attribute_segments(self) -> list[Segment]:
+        return self._select_segments(RecordType.ATTRIBUTE)
+
+    @property
     def hide_segments(self) -> list[Segment]:
         return self._select_segments(RecordType.HIDE)
 

@@ -55,10 +55,19 @@ def replace_column(rows: pa.Table, name: str, values: pa.Array | pa.ChunkedArray
     return rows.set_column(rows.schema.get_field_index(name), name, values)
 
 
+def _group_by_key(record_type: RecordType, rows: pa.Table) -> pa.TableGroupBy:
+    key = ATTRIBUTE_KEY if record_type == RecordType.ATTRIBUTE else KEY_COLUMNS[record_type]
+    return rows.append_column("index", [np.arange(len(rows))]).group_by(key, use_threads=False)
+
+
+def keep_last_rows(record_type: RecordType, rows: pa.Table) -> pa.Table:
+    """Return each key's last row."""
+    return rows.take(_group_by_key(record_type, rows).aggregate([("index", "max")])["index_max"])
+
+
 def remove_superseded(record_type: RecordType, rows: pa.Table) -> pa.Table:
     """Keep each key's last record, in offset order. It gets the key's latest time, in case a clock was set back."""
     ordered_rows = rows.sort_by("offset")  # Stable, so the order within a commit is kept.
-    key = ATTRIBUTE_KEY if record_type == RecordType.ATTRIBUTE else KEY_COLUMNS[record_type]
-    groups = ordered_rows.append_column("index", [np.arange(len(rows))]).group_by(key, use_threads=False)
+    groups = _group_by_key(record_type, ordered_rows)
     maxima = groups.aggregate([("index", "max"), ("acknowledged_at", "max")]).sort_by("index_max")
     return replace_column(ordered_rows.take(maxima["index_max"]), "acknowledged_at", maxima["acknowledged_at_max"])

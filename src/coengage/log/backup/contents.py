@@ -11,7 +11,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.files import compute_checksum
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
-from coengage.log.records import RecordType, remove_superseded
+from coengage.log.records import ROW_SCHEMAS, RecordType, remove_superseded
 from coengage.log.segment import (
     Block,
     MergedSegmentEncoder,
@@ -43,6 +43,8 @@ class SegmentContent(NamedTuple):
         """Return the rows of `slots` in the intact blocks."""
         first_slots = range(slots.start - self.segment.block_width + 1, slots.stop)
         blocks = [block for block in self.intact_blocks if block.first_slot in first_slots]
+        if not blocks:
+            return ROW_SCHEMAS[self.segment.record_type].empty_table()
         return decode_blocks(blocks, [self.content[block.start : block.end] for block in blocks], slots)
 
     def count_lost_rows(self) -> int:
@@ -56,15 +58,15 @@ def list_steps(block_width: int) -> list[range]:
     return [range(first_slot, first_slot + step) for first_slot in range(0, SLOT_COUNT, step)]
 
 
-def rewrite_events(
+def rewrite_segments(
     inputs: Sequence[SegmentContent], transform: Callable[[pa.Table], pa.Table], name: str, offsets: tuple[int, int]
 ) -> tuple[Segment, list[Buffer]]:
-    """Return one merged segment with the transformed events of `inputs`, and the first and last of `offsets`."""
+    """Return one merged segment with the transformed rows of `inputs`, and the first and last of `offsets`."""
     segments = [source.segment for source in inputs]
     row_count = sum(segment.row_count for segment in segments)
     block_width = choose_block_width(row_count)
     event_types = unite_event_types(segment.event_types for segment in segments)
-    encoder = MergedSegmentEncoder(RecordType.EVENT, event_types, block_width)
+    encoder = MergedSegmentEncoder(segments[0].record_type, event_types, block_width)
     for slots in list_steps(block_width):
         encoder.add_rows(transform(pa.concat_tables(source.decode_rows(slots) for source in inputs)), slots)
     decoded_size = sum(segment.decoded_size for segment in segments) * encoder.row_count // max(row_count, 1)

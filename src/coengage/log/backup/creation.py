@@ -13,7 +13,7 @@ from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import Archive
-from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_events
+from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_segments
 from coengage.log.backup.manifest import (
     SEGMENT_SUFFIX,
     BackupFile,
@@ -107,11 +107,13 @@ class _EventFilter:
     def remove_deleted(self, source: SegmentContent, is_previous_copy: bool) -> tuple[Segment, Buffer]:
         """Return `source` without deleted users' events. It is encoded again only if it has any."""
         segment, deleted_slots = source.segment, self._new_slots if is_previous_copy else self._slots
+        if segment.record_type != RecordType.EVENT:
+            return segment, source.content
         steps = (slots for slots in list_steps(segment.block_width) if not deleted_slots.isdisjoint(slots))
         if all(len(self._tombstones.remove_deleted(rows)) == len(rows) for rows in map(source.decode_rows, steps)):
             return segment, source.content
         offsets = segment.first_offset, segment.last_offset
-        segment, blocks = rewrite_events([source], self._tombstones.remove_deleted, MERGED_DIRECTORY, offsets)
+        segment, blocks = rewrite_segments([source], self._tombstones.remove_deleted, MERGED_DIRECTORY, offsets)
         return segment, b"".join(blocks)
 
 
@@ -122,7 +124,7 @@ class _LogCopier:
         self._storage_nodes, self._archive = config.cluster.storage_nodes, Archive(config)
         self._etcd, self._files, self._store, self._report_progress = etcd, files, store, report_progress
         self._previous_segments = {file.source_name: file.segment for file in store.previous.files}
-        self._copies: dict[str, BackupFile] = {}  # Of event segments, by source name.
+        self._copies: dict[str, BackupFile] = {}  # Of event and attribute segments, by source name.
 
     async def copy_log(self, catalog: Catalog) -> tuple[bytes, list[BackupFile]]:
         """Copy the segments of `catalog`, or those that replace them meanwhile. Return the hash key and the files."""
@@ -132,13 +134,17 @@ class _LogCopier:
                 records = {kind: await self._read_records(catalog, kind, hash_key) for kind in KEY_COLUMNS}
                 event_filter = _EventFilter(hash_key, records[RecordType.DELETION], self._store.previous)
                 event_segments = await expand_bundles(self._archive, catalog.history_segments)
-                event_files = await self._copy_event_segments(event_segments, event_filter)
-                return hash_key, [
-                    self._save_records(kind, rows) for kind, rows in records.items() if rows
-                ] + event_files
+                copies = await self._copy_segments(event_segments + catalog.attribute_segments, event_filter)
+                return hash_key, [self._save_records(kind, rows) for kind, rows in records.items() if rows] + copies
             except MissingFileError:
                 current = await read_catalog(self._etcd)
-                segments = [segment for segment in current.segments if segment.first_offset <= catalog.revision]
+                # A merge may have dropped attribute records in favor of those in later merged segments.
+                later_segments = {segment for segment in current.attribute_segments if segment.is_merged}
+                segments = [
+                    segment
+                    for segment in current.segments
+                    if segment.first_offset <= catalog.revision or segment in later_segments
+                ]
                 bundles = tuple(bundle for bundle in current.bundles if bundle.first_offset <= catalog.revision)
                 if (segments, bundles) == (catalog.segments, catalog.bundles):
                     raise
@@ -154,16 +160,17 @@ class _LogCopier:
         self._store.save_segment(segment, b"".join(blocks))
         return BackupFile(self._store.get_name(segment), segment)
 
-    async def _copy_event_segments(self, segments: list[Segment], event_filter: _EventFilter) -> list[BackupFile]:
+    async def _copy_segments(self, segments: list[Segment], event_filter: _EventFilter) -> list[BackupFile]:
         finished_size, total_size = 0, sum(segment.size for segment in segments)
 
         async def copy_segment(segment: Segment) -> None:
             nonlocal finished_size
             if segment.name not in self._copies:
-                self._copies[segment.name] = await self._copy_events(segment, event_filter)
+                self._copies[segment.name] = await self._copy_segment(segment, event_filter)
             self._report_progress(finished_size := finished_size + segment.size, total_size)
 
-        await map_concurrently(copy_segment, segments[::-1], _CONCURRENT_COPIES)  # Merges replace the newest soonest.
+        newest_first = sorted(segments, key=lambda segment: -segment.first_offset)  # Merges replace those soonest.
+        await map_concurrently(copy_segment, newest_first, _CONCURRENT_COPIES)
         return [self._copies[segment.name] for segment in segments]
 
     async def _fetch_segment(self, segment: Segment) -> Buffer:
@@ -171,7 +178,7 @@ class _LogCopier:
             return await self._archive.read_file(segment.name, segment.checksum)
         return await self._files.get(segment.get_file(self._storage_nodes))
 
-    async def _copy_events(self, source: Segment, event_filter: _EventFilter) -> BackupFile:
+    async def _copy_segment(self, source: Segment, event_filter: _EventFilter) -> BackupFile:
         previous = self._previous_segments.get(source.name)
         stored = await asyncio.to_thread(self._store.read_intact, previous or source)
         content = stored or SegmentContent.verify_blocks(source, await self._fetch_segment(source))

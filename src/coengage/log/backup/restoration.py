@@ -19,7 +19,8 @@ from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputEr
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.log.archive.bundle import get_directory
 from coengage.log.archive.state import read_archive_state
-from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_events
+from coengage.log.attribute_names import register_names
+from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_segments
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
 from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
 from coengage.log.catalog import BUNDLES_PREFIX, COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX, read_catalog
@@ -29,7 +30,7 @@ from coengage.log.legacy_directives import convert_directives
 from coengage.log.location import Location
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
-from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, replace_column
+from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, keep_last_rows, replace_column
 from coengage.log.restore_state import RESTORE_KEY, RestoreState
 from coengage.log.retractions import decode_retractions, remove_retracted
 from coengage.log.segment import MERGED_DIRECTORY, encode_merged_segment
@@ -40,6 +41,7 @@ from coengage.transport.files.client import FileClient
 _RESTORED_KEY = "/log/restored"  # The final RestoreState.
 _PART_BYTES = 4 << 20  # Smaller files share a commit up to this decoded size. A busy log has hundreds of them.
 _RETRY_INTERVAL = 0.25
+_STREAMED_TYPES = (RecordType.EVENT, RecordType.ATTRIBUTE)  # Restored part by part, and never read whole.
 _OUTAGE_TIMEOUT = 60.0
 
 
@@ -98,16 +100,16 @@ class _Part(NamedTuple):
 
 
 def _plan_parts(manifest: BackupManifest) -> list[_Part]:
-    """The events come last, so that they have higher offsets than the deletions that they have survived.
+    """The events come after the deletions, so that they have higher offsets than those that they survived.
 
     Retractions name the old offsets, so they are applied to the events instead of being restored.
     """
     parts = [_Part(record_type, []) for record_type in KEY_COLUMNS if record_type != RecordType.RETRACTION]
     part_size = _PART_BYTES
     for file in manifest.files:
-        if file.segment.record_type == RecordType.EVENT:
-            if part_size + file.segment.decoded_size >= _PART_BYTES:
-                parts.append(_Part(RecordType.EVENT, []))
+        if (record_type := file.segment.record_type) in _STREAMED_TYPES:
+            if part_size + file.segment.decoded_size >= _PART_BYTES or record_type != parts[-1].record_type:
+                parts.append(_Part(record_type, []))
                 part_size = 0
             parts[-1].files.append(file)
             part_size += file.segment.decoded_size
@@ -148,8 +150,8 @@ class _Restorer:
         self._epoch: Epoch | None = None
 
     async def read_records(self) -> None:
-        """Read all records other than events."""
-        files = [file for file in self._reader.manifest.files if file.segment.record_type != RecordType.EVENT]
+        """Read all records other than events and attributes."""
+        files = [file for file in self._reader.manifest.files if file.segment.record_type not in _STREAMED_TYPES]
         self._record_contents = self._reader.read_files(files)
         has_deletions = any(file.segment.holds_records(RecordType.DELETION) for file in files)
         hash_key = await get_hash_key(self._etcd) if has_deletions else b""
@@ -188,14 +190,26 @@ class _Restorer:
             events = set_offset(self._tombstones.remove_deleted(remove_retracted(rows, self._retractions)))
             return replace_column(events, "backfill", pa.repeat(True, len(events)))
 
+        def convert_attributes(rows: pa.Table) -> pa.Table:
+            attribute_names.update(rows["attribute"].unique().to_pylist())
+            return set_offset(keep_last_rows(RecordType.ATTRIBUTE, rows))
+
+        attribute_names: set[str] = set()
         contents = await asyncio.to_thread(self._reader.read_files, part.files)
         state = _add_losses(msgspec.structs.replace(state, finished_count=state.finished_count + 1), contents)
         # The epoch starts after the previous part's commit, so its revision is above all earlier offsets.
         epoch = self._epoch = await start_epoch(self._etcd, self._epoch)
         name, offset = epoch.get_next_name(MERGED_DIRECTORY), epoch.revision
         if part.record_type == RecordType.EVENT:
-            segment, blocks = await asyncio.to_thread(rewrite_events, contents, convert_events, name, (offset, offset))
+            segment, blocks = await asyncio.to_thread(
+                rewrite_segments, contents, convert_events, name, (offset, offset)
+            )
             state = msgspec.structs.replace(state, event_count=state.event_count + segment.row_count)
+        elif part.record_type == RecordType.ATTRIBUTE:
+            segment, blocks = await asyncio.to_thread(
+                rewrite_segments, contents, convert_attributes, name, (offset, offset)
+            )
+            await register_names(self._etcd, attribute_names)
         elif rows := self._records[part.record_type]:
             segment, blocks = encode_merged_segment(name, part.record_type, set_offset(rows))
         else:

@@ -13,7 +13,12 @@ from coengage.etcd.client import Compare, Delete, EtcdClient, Put
 from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
 from coengage.log.epoch import Epoch, end_epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
-from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT, plan_conversion, plan_merges
+from coengage.log.maintenance.compaction_plan import (
+    MAX_INPUT_COUNT,
+    plan_attribute_merges,
+    plan_conversion,
+    plan_merges,
+)
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state, read_erasure_state
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
@@ -33,6 +38,7 @@ class Compactor:
         self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
         self.output_names: set[str] = set()  # Of the running merges.
         self._purged_offset = self._retained_offset = 0
+        self._superseding_segments: list[Segment] = []  # The merged attribute segments after the sweep's run.
 
     async def compact_log(
         self,
@@ -50,8 +56,7 @@ class Compactor:
         for record_type in RecordType:
             segments = [segment for segment in catalog.segments if segment.record_type == record_type]
             settled_segments = [segment for segment in segments if segment.last_offset <= settled_offset]
-            is_legacy = record_type == RecordType.DIRECTIVE
-            runs += plan_conversion(settled_segments) if is_legacy else plan_merges(settled_segments, overdue_offset)
+            runs += self._plan_runs(record_type, settled_segments, overdue_offset)
         planned_names = {segment.name for run in runs for segment in run}
         for segment in catalog.deletion_segments:
             if 0 < segment.first_user_id_offset <= retained_offset and segment.name not in planned_names:
@@ -59,6 +64,14 @@ class Compactor:
         await self._replace_runs(catalog, addresses, runs, is_purge=False)
         if Window(self._purged_offset).select_segments(catalog.deletion_segments):
             await self._continue_erasure(await read_catalog(self._etcd) if runs else catalog, addresses)
+
+    def _plan_runs(self, record_type: RecordType, segments: list[Segment], overdue_offset: int) -> list[list[Segment]]:
+        if record_type == RecordType.DIRECTIVE:
+            return plan_conversion(segments)
+        if record_type != RecordType.ATTRIBUTE:
+            return plan_merges(segments, overdue_offset)
+        runs, self._superseding_segments = plan_attribute_merges(segments, overdue_offset)
+        return runs
 
     async def _continue_erasure(self, catalog: Catalog, addresses: Sequence[str]) -> None:
         """Rewrite the due segments that hold events of deleted users, oldest first."""
@@ -102,6 +115,9 @@ class Compactor:
         self, run: list[Segment], deletion_segments: list[Segment], is_purge: bool
     ) -> MergeRequest:
         """Return a request that lacks its output's name and record type."""
+        if run[0].record_type == RecordType.ATTRIBUTE:
+            later_segments = Window(run[-1].last_offset).select_segments(self._superseding_segments)
+            return MergeRequest("", run, [], superseding_segments=later_segments)
         hash_key = await get_hash_key(self._etcd) if deletion_segments else b""
         # An event's first merge applies the deletions that precede the event.
         applied_offset = max(run[0].first_offset, self._purged_offset) if run[0].is_merged else 0

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
+from coengage.log.epoch import get_name_revision
 from coengage.log.segment import Segment
 
 MAX_MERGED_BYTES = 192 << 20  # About 6M events. A segment of half this size is merged again only in a long log.
@@ -28,6 +29,34 @@ def plan_merges(segments: Sequence[Segment], overdue_offset: int) -> list[list[S
         lambda segment: segment.is_merged and segment.first_offset < planned_offset, segments[:-RECENT_SEGMENT_COUNT]
     )
     return [*runs, *itertools.islice(_plan_old_runs(old_segments), 1)]
+
+
+def plan_attribute_merges(
+    segments: Sequence[Segment], overdue_offset: int
+) -> tuple[list[list[Segment]], list[Segment]]:
+    """Return runs as `plan_merges` does, and the later segments whose keys the first run's merge removes.
+
+    Large segments would keep their superseded records. So once the records have doubled, a sweep rewrites all merged
+    segments, oldest first and one run per call. Those that are older than the first segment's file are still due.
+    """
+    merged = list(itertools.takewhile(lambda segment: segment.is_merged, segments))
+    revisions = {segment.name: int(get_name_revision(segment.name)) for segment in merged}
+    sweep_revision = next(iter(revisions.values()), 0)
+    due_segments = next(
+        (
+            list(group)
+            for is_due, group in itertools.groupby(merged, lambda segment: revisions[segment.name] < sweep_revision)
+            if is_due
+        ),
+        [],
+    )
+    new_size = sum(segment.decoded_size for segment in merged if segment.first_offset > sweep_revision)
+    if not due_segments and 2 * new_size > sum(segment.decoded_size for segment in merged):
+        due_segments = merged
+    if not due_segments:
+        return plan_merges(segments, overdue_offset), []
+    run = next(split_runs(due_segments, MAX_OLD_SEGMENT_BYTES))
+    return [run, *plan_merges(segments[len(merged) :], overdue_offset)], merged[merged.index(run[-1]) + 1 :]
 
 
 def plan_conversion(directive_segments: Sequence[Segment]) -> list[list[Segment]]:

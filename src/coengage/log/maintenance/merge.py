@@ -12,8 +12,9 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.log.archive.store import Archive
+from coengage.log.maintenance.compaction_plan import MAX_OLD_SEGMENT_BYTES
 from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import RecordType, remove_superseded
+from coengage.log.records import ATTRIBUTE_KEY, RecordType, remove_superseded
 from coengage.log.segment import CommittedRows, MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
 from coengage.log.tombstones import Tombstones, erase_user_ids
 from coengage.transport.files.client import FileClient
@@ -30,6 +31,11 @@ class MergeRequest(msgspec.Struct, frozen=True):
     record_type: RecordType = RecordType.EVENT
     hash_key: bytes = b""
     retained_offset: int = 0  # No retained version predates the deletions up to this offset, so their IDs are erased.
+    superseding_segments: list[Segment] = []  # Later attribute records, whose keys the output omits.
+
+    @property
+    def read_size(self) -> int:
+        return sum(segment.decoded_size for segment in self.inputs + self.superseding_segments)
 
 
 async def merge_segments(
@@ -40,8 +46,9 @@ async def merge_segments(
     event_types = unite_event_types(segment.event_types for segment in inputs if record_type == RecordType.EVENT)
     input_row_count = sum(segment.row_count for segment in inputs)
     input_size = sum(segment.decoded_size for segment in inputs)
-    block_width = choose_block_width(input_row_count)
-    step = SLOT_COUNT if input_size <= _SINGLE_STEP_BYTES else max(block_width, _SLOTS_PER_STEP)
+    block_width = choose_block_width(sum(segment.row_count for segment in inputs + request.superseding_segments))
+    min_step = _SLOTS_PER_STEP if request.read_size <= MAX_OLD_SEGMENT_BYTES else 1
+    step = SLOT_COUNT if request.read_size <= _SINGLE_STEP_BYTES else max(block_width, min_step)
     encoder = MergedSegmentEncoder(record_type, event_types, block_width)
     committed = [segment.committed_rows or CommittedRows(segment.row_count, 0) for segment in inputs]
     committed_count, checksum = map(sum, zip(*committed, strict=True))
@@ -57,6 +64,9 @@ async def merge_segments(
             window = Window(inputs[0].first_offset, pc.min(rows["timestamp"]).as_py())
             deletions = await reader.read_deletions(window.select_segments(request.deletion_segments), request.hash_key)
             rows = await asyncio.to_thread(_remove_deleted, rows, deletions, request.hash_key)
+        if request.superseding_segments:
+            later_keys = (await reader.read_rows(request.superseding_segments, record_type)).select(ATTRIBUTE_KEY)
+            rows = await asyncio.to_thread(_remove_keys, rows, later_keys)
         if record_type == RecordType.DELETION:
             rows = erase_user_ids(rows, request.retained_offset)
         await asyncio.to_thread(encoder.add_rows, rows, slots)
@@ -70,6 +80,13 @@ async def merge_segments(
             acknowledged_at=max(segment.acknowledged_at for segment in inputs),  # The totals expire with the last row.
         )
     return segment, blocks
+
+
+def _remove_keys(attributes: pa.Table, keys: pa.Table) -> pa.Table:
+    indexed_keys = attributes.select(ATTRIBUTE_KEY).append_column("index", [np.arange(len(attributes))])
+    return attributes.take(
+        keys.join(indexed_keys, ATTRIBUTE_KEY, join_type="right anti", use_threads=False)["index"].sort()
+    )
 
 
 def _sum_new_hashes(events: pa.Table, inputs: Sequence[Segment]) -> int:

@@ -11,6 +11,7 @@ import structlog
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.log.maintenance.compaction_plan import MAX_OLD_SEGMENT_BYTES
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.segment import Segment
 from coengage.transport.peer_session import create_peer_session
@@ -55,7 +56,7 @@ async def request_merge(config: Config, address: str, request: MergeRequest) -> 
     """Return the merged segment, durable but not committed, or None if no merge was needed."""
     try:
         async with (
-            asyncio.timeout(_MERGE_TIMEOUT),
+            asyncio.timeout(_MERGE_TIMEOUT * max(request.read_size / MAX_OLD_SEGMENT_BYTES, 1)),
             create_peer_session(config, _HEARTBEAT_TIMEOUT) as session,
             session.post(f"http://{address}{MERGE_PATH}", data=msgspec.msgpack.encode(request)) as response,
         ):

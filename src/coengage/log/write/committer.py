@@ -105,18 +105,18 @@ class Committer:
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), [write.content])
-        now, check = await self._clock.read_time(), write.conflict_check
+        read_at, now, check = read_clock(), await self._clock.read_time(), write.conflict_check
         # A deletion's time is compared with timestamps, so it must be neither early nor late.
         acknowledged_at = now.estimate_time() if segment.record_type == RecordType.DELETION else now.latest_ms
         segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
         operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
-        if segment.record_type != RecordType.HIDE:
+        if segment.record_type not in (RecordType.HIDE, RecordType.ATTRIBUTE):
             operations.append(Put(NEWEST_KEY, b""))
         if segment.record_type == RecordType.RETRACTION:
             operations.append(Put(NEWEST_RETRACTION_KEY, b""))
         if check:
-            operations += check.create_marker(segment.name, now.latest_ms)
+            operations += check.create_marker(segment.name, now.latest_ms, read_at)
         operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]
         offset = 0

@@ -11,10 +11,11 @@ from coengage.core.clock import read_clock
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient
+from coengage.log.attribute_names import register_names
 from coengage.log.cut import read_newest_offset
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
-from coengage.log.records import KEY_COLUMNS, RecordType, add_slots
+from coengage.log.records import RecordType, add_slots
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
 from coengage.log.retractions import EventRange, create_retraction
 from coengage.log.tombstones import create_deletions
@@ -29,6 +30,7 @@ from coengage.transport.files.client import FileClient
 # No commit starts later than this after a batch arrived, because its client has timed out.
 MAX_BATCH_AGE, MAX_BACKFILL_AGE = 10.0, 60.0
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
+_ATTRIBUTE_COMMIT_INTERVAL = 0.05  # Every server reads every such segment, so this limits their number.
 
 
 class LogWriter:
@@ -46,13 +48,19 @@ class LogWriter:
 
         self._live_queue = _LiveQueue(config, etcd, self._relay)
         self._backfill_queue = _BackfillQueue(config, create_committer())
+        self._attribute_queue = _AttributeQueue(RecordType.ATTRIBUTE, etcd, create_committer())
+        self._attribute_names: set[str] = set()  # Those that this writer has registered.
         self._hide_queue = _RecordQueue(RecordType.HIDE, etcd, create_committer())
         self._deletion_queue = _RecordQueue(RecordType.DELETION, etcd, create_committer())
         self._retraction_queue = _RecordQueue(RecordType.RETRACTION, etcd, create_committer())
 
     async def __aenter__(self) -> Self:
         queues = self._live_queue, self._backfill_queue, self._hide_queue, self._deletion_queue, self._retraction_queue
-        loops = [self._backpressure.run(), self.clock.run(), *(queue.run() for queue in queues)]
+        loops = [
+            self._backpressure.run(),
+            self.clock.run(),
+            *(queue.run() for queue in (*queues, self._attribute_queue)),
+        ]
         self._tasks = [asyncio.create_task(loop) for loop in loops]
         return self
 
@@ -70,6 +78,14 @@ class LogWriter:
             await self._backpressure.wait_for_compaction()
         self._backpressure.check_segment_count()
         return await self._append_rows(self._backfill_queue if backfill else self._live_queue, events, received_at)
+
+    async def append_attributes(self, rows: pa.Table, *, received_at: float | None = None) -> int:
+        """Save `rows` (ATTRIBUTE_SCHEMA) and return their offset."""
+        self._backpressure.check_segment_count()
+        if new_names := set(rows["attribute"].unique().to_pylist()) - self._attribute_names:
+            await register_names(self._etcd, new_names)
+            self._attribute_names |= new_names
+        return await self._append_rows(self._attribute_queue, rows, received_at)
 
     async def append_hides(
         self, item_ids: Sequence[str], *, is_hidden: bool = True, received_at: float | None = None
@@ -109,12 +125,22 @@ class _RecordQueue(CommitQueue):
         rows = pa.concat_tables(group.tables)
         if self._record_type == RecordType.DELETION:
             rows = await asyncio.to_thread(create_deletions, rows["user_id"], await get_hash_key(self._etcd))
-        write = await asyncio.to_thread(self._encode_rows, rows, arrival_ms)
+        write = await asyncio.to_thread(self._encode_rows, rows, arrival_ms, group.last_arrival_time)
         return await self._save_segment(self._committer, group, write)
 
-    def _encode_rows(self, rows: pa.Table, arrival_ms: int) -> SegmentWrite:
-        conflict_check = ConflictCheck(rows[KEY_COLUMNS[self._record_type]], arrival_ms)
+    def _encode_rows(self, rows: pa.Table, arrival_ms: int, last_arrival_time: float) -> SegmentWrite:
+        conflict_check = ConflictCheck(self._record_type, rows, arrival_ms, last_arrival_time)
         return encode_segment(add_slots(rows), self._record_type)._replace(conflict_check=conflict_check)
+
+
+class _AttributeQueue(_RecordQueue):
+    _next_commit_time = 0.0
+
+    async def _wait_until_due(self, group: Group) -> None:
+        await group.is_nonempty.wait()
+        if (delay := self._next_commit_time - read_clock()) > 0:
+            await wait_for_event(group.is_full, delay)
+        self._next_commit_time = read_clock() + _ATTRIBUTE_COMMIT_INTERVAL
 
 
 class _BackfillQueue(CommitQueue):

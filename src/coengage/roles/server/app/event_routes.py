@@ -1,10 +1,10 @@
 """The routes that append to the event log."""
 
 import asyncio
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Annotated
+from typing import Annotated, TypeVar
 
-import pyarrow as pa
 from msgspec import Meta, Struct
 from prometheus_client import Counter, Histogram
 
@@ -16,6 +16,8 @@ from coengage.events.validation import validate_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parameters import NodeId
 from coengage.roles.server.http.parser import HttpRequest
+
+Decoded = TypeVar("Decoded")
 
 _MAX_INLINE_BODY_BYTES = 1 << 18  # Up to this size, the switch to a thread would cost more than it saves.
 _DECODER_POOL = ThreadPoolExecutor(2, "event-decoder")
@@ -48,6 +50,17 @@ def load_event_decoder() -> None:
     decode_events(b'[{"user_id": 1, "item_id": 1}]', JSON_MEDIA_TYPE, None, UNKNOWN_TIMESTAMP)
 
 
+async def decode_request(request: HttpRequest, body_limit: int, decode: Callable[[bytes, str], Decoded]) -> Decoded:
+    """Call `decode` with the decompressed body and its content type."""
+
+    def decode_body() -> Decoded:
+        return decode(request.decode_body(body_limit), request.headers.get(b"content-type", b"").decode("latin-1"))
+
+    if len(request.body) <= _MAX_INLINE_BODY_BYTES and not request.is_compressed():
+        return decode_body()
+    return await asyncio.get_running_loop().run_in_executor(_DECODER_POOL, decode_body)
+
+
 async def send_events(context: ServerContext, request: HttpRequest, query: EventsQuery) -> Acknowledgement:
     """Save a batch of events, whole or not at all. The response follows an fsync on a storage majority."""
     # The cluster's clock dates deletions too, so a server with a slow clock doesn't lose a returning user's event.
@@ -55,16 +68,12 @@ async def send_events(context: ServerContext, request: HttpRequest, query: Event
     default_timestamp = UNKNOWN_TIMESTAMP if query.backfill else arrival_ms
     if query.default_timestamp is not None:
         default_timestamp = query.default_timestamp
-    content_type = request.headers.get(b"content-type", b"").decode("latin-1")
-
-    def decode_request() -> pa.Table:
-        body = request.decode_body(MAX_BODY_BYTES)
-        return decode_events(body, content_type, context.config.events.weights, default_timestamp)
-
-    if len(request.body) <= _MAX_INLINE_BODY_BYTES and not request.is_compressed():
-        events = decode_request()
-    else:
-        events = await asyncio.get_running_loop().run_in_executor(_DECODER_POOL, decode_request)
+    weights = context.config.events.weights
+    events = await decode_request(
+        request,
+        MAX_BODY_BYTES,
+        lambda body, content_type: decode_events(body, content_type, weights, default_timestamp),
+    )
     with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
         offset = await context.log_writer.append_events(
             events, backfill=query.backfill, received_at=request.received_at

@@ -2,8 +2,10 @@
 
 from coengage.core.results import RecommendationBatch, Recommendations
 from coengage.events.decoding import JSON_MEDIA_TYPE, describe_event_bodies
+from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, describe_item_bodies
 from coengage.events.schema import MAX_BODY_BYTES
 from coengage.roles.server.app import event_routes as events
+from coengage.roles.server.app import item_routes as items
 from coengage.roles.server.app import monitoring_routes as monitoring
 from coengage.roles.server.app import page_routes as page
 from coengage.roles.server.app import retrieval_routes as retrieval
@@ -44,6 +46,17 @@ ROUTES = (
         error_statuses=(413, 415),
         get_body_types=describe_event_bodies,
     ),
+    Route(
+        "POST",
+        "/v1/items",
+        WRITE,
+        items.upsert_items,
+        body_limit=MAX_ITEM_BODY_BYTES,
+        error_statuses=(413, 415),
+        get_body_types=describe_item_bodies,
+    ),
+    Route("GET", "/v1/items", WRITE, items.get_item),
+    Route("GET", "/v1/items/hidden", WRITE, items.list_hidden_items),
     Route("POST", "/v1/items/hide", WRITE, events.hide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/items/unhide", WRITE, events.unhide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/users/delete", ADMIN, events.delete_users, body_limit=_ID_LIST_BYTES),
