@@ -107,5 +107,5 @@ async def test_slow_clock_synchronization_does_not_hide_a_deletion(log, monkeypa
     await log.delete_user("user")
     monkeypatch.setattr(log.files, "read_clock", read_clock_late)
     async with LogWriter(log.config, log.etcd, log.files) as writer:
-        with pytest.raises(UnavailableError, match="a later deletion"):
+        with pytest.raises(UnavailableError, match="a later change of the same ID"):
             await writer.append_deletions(["user"], received_at=received_at)

@@ -1,4 +1,4 @@
-"""`coengage hide`, `coengage unhide` and `coengage delete-user`."""
+"""`coengage delete-user`, and what the other commands that take IDs share with it."""
 
 import re
 
@@ -7,8 +7,7 @@ import click
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_json
 from coengage.client.blocking_client import Client
-
-METHODS = {"hide": Client.hide_items, "unhide": Client.unhide_items, "delete-user": Client.delete_users}
+from coengage.core.results import Acknowledgement
 
 
 class IdListCommand(click.Command):
@@ -20,18 +19,20 @@ class IdListCommand(click.Command):
         return super().parse_args(ctx, args)
 
 
+def print_acknowledgement(result: Acknowledgement, as_json: bool) -> None:
+    if as_json:
+        print_json(result)
+    else:
+        click.echo(f"Saved at offset {result.offset}.")
+
+
 @click.command(cls=IdListCommand)
 @click.argument("ids", metavar="ID...", nargs=-1, required=True)
 @pass_client
 @json_option
 def command(ids: tuple[str, ...], client: Client, as_json: bool) -> None:
-    """Change all responses within a second, durably and without a build.
+    """Remove users from all responses within a second, and their events from later versions and from the log.
 
-    `hide` removes items, and `unhide` serves them again. `delete-user` also removes the users' events from later
-    versions and from the log, which can't be undone. Put `--` before IDs that look like options.
+    This can't be undone. Put `--` before IDs that look like options.
     """
-    result = METHODS[str(click.get_current_context().info_name)](client, ids)
-    if as_json:
-        print_json(result)
-    else:
-        click.echo(f"Saved at offset {result.offset}.")
+    print_acknowledgement(client.delete_users(ids), as_json)

@@ -1,6 +1,8 @@
 """`coengage import`."""
 
+import functools
 import time
+from collections.abc import Callable
 
 import click
 
@@ -26,15 +28,26 @@ def command(paths: tuple[str, ...], read_options: ReadOptions, client: Client, a
     A PATH is a file (which may be compressed), a directory, a glob pattern or an s3:// URL. Only the user and item
     columns are required. Importing a file again adds nothing, so an interrupted import can be run again.
     """
+    send_events = functools.partial(client.send_events, paths, backfill=True, **vars(read_options))
+    run_import(send_events, "events", print_columns, as_json)
+
+
+def run_import(
+    send_rows: Callable[..., ImportResult],
+    noun: str,
+    print_layouts: Callable[[list[dict[str, str]]], None],
+    as_json: bool,
+) -> None:
+    """Call `send_rows` with an `on_progress` that shows a progress bar, and print the result."""
     accepted_count = printed_layout_count = 0
     logged_at = time.monotonic()
 
     def show_progress(state: ImportProgress) -> None:
         nonlocal accepted_count, logged_at, printed_layout_count
-        print_columns(state.columns[printed_layout_count:])
+        print_layouts(state.columns[printed_layout_count:])
         printed_layout_count = len(state.columns)
         accepted_count = state.accepted
-        description = f"Saved {state.accepted:,} events"
+        description = f"Saved {state.accepted:,} {noun}"
         progress.update(task, description=description, completed=state.read_bytes, total=state.total_bytes)
         if progress.disable and time.monotonic() - logged_at > LOG_INTERVAL_SECONDS:
             logged_at = time.monotonic()
@@ -43,14 +56,14 @@ def command(paths: tuple[str, ...], read_options: ReadOptions, client: Client, a
     with create_progress() as progress:
         task = progress.add_task("Reading", total=None)
         try:
-            result = client.send_events(paths, backfill=True, on_progress=show_progress, **vars(read_options))
+            result = send_rows(on_progress=show_progress)
         except CoengageError as error:
             if not accepted_count:
                 raise
-            raise CoengageError(f"{error} (earlier events are saved; importing them again adds nothing)") from error
+            raise CoengageError(f"{error} (earlier {noun} are saved; importing them again adds nothing)") from error
     print_skipped_rows(result.skipped_causes)
     if as_json:
         print_json(result)
     else:
         skipped_note = f", and skipped {result.skipped:,} invalid rows" if result.skipped else ""
-        click.echo(f"Saved {result.accepted:,} events, up to offset {result.offset}{skipped_note}.")
+        click.echo(f"Saved {result.accepted:,} {noun}, up to offset {result.offset}{skipped_note}.")

@@ -124,9 +124,7 @@ class ItemImporter(_Uploader):
     async def send_items(self, items: EventInput, options: ItemReadOptions) -> ImportResult:
         sources = await asyncio.to_thread(list_sources, items, options)
         self._files = [source for source in sources if isinstance(source, InputFile)]
-        batches = self._encode_batches(
-            table for source in sources for table in read_items(source, options, self._report)
-        )
+        batches = self._encode_batches(read_items(sources, options, self._report))
         while batch := await asyncio.to_thread(next, batches, None):
             await self._send_batch(batch)
         return self._report.create_result(self._total.accepted, self._total.offset)

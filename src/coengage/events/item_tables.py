@@ -4,7 +4,7 @@ import contextlib
 import csv
 import re
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -130,6 +130,7 @@ class ItemConverter(ChunkConverter):
         return lists
 
 
-def read_items(source: Source, options: ItemReadOptions, report: ReadReport) -> Iterator[pa.Table]:
+def read_items(sources: Iterable[Source], options: ItemReadOptions, report: ReadReport) -> Iterator[pa.Table]:
     """Yield item tables, in input order."""
-    return read_tables(source, "items", ItemSelector, ItemConverter(options), report)
+    for source in sources:
+        yield from read_tables(source, "items", ItemSelector, ItemConverter(options), report)

@@ -1,4 +1,4 @@
-"""Replay and tailing of the live events of a range of slots, and of all hides and deletions."""
+"""Replay and tailing of the live events of a range of slots, and of all other records."""
 
 import asyncio
 import contextlib
@@ -17,12 +17,14 @@ from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
+from coengage.events.attributes import ATTRIBUTE_SCHEMA
 from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType, remove_superseded
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 from coengage.log.retractions import Retraction, read_retractions, remove_retracted
+from coengage.log.tail.attributes import AttributeTail
 from coengage.log.tail.commit_times import PollHistory
 from coengage.log.tail.poller import Poll, SharedPolls
 from coengage.log.tail.tombstone_cache import TombstoneCache
@@ -44,6 +46,7 @@ class LogChunk(NamedTuple):
     events: pa.Table = LOGGED_EVENT_SCHEMA.empty_table()  # Without backfill, and without deleted or retracted events.
     read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
+    attributes: pa.Table = ATTRIBUTE_SCHEMA.empty_table()  # Of all items. Only each key's rows are in offset order.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -112,7 +115,7 @@ class Subscription:
         self._wait_for_segments, self._history = wait_for_segments, history
         self._window = Window(log_offset)
         self._event_reader, self._record_reader = event_reader, record_reader
-        self._tombstones = tombstones
+        self._tombstones, self._attributes = tombstones, AttributeTail(record_reader)
         # The records up to these offsets are applied. The version's build has applied the earlier deletions.
         self._event_offset, self._hide_offset, self._deletion_offset = 0, 0, log_offset
         self._retractions: list[Retraction] = []
@@ -131,6 +134,7 @@ class Subscription:
                 if not self._event_offset:
                     self._window = await self._history.create_window(self._window.after_offset)
                 poll = await self._wait_for_segments(self._event_offset)
+                await self._apply_attributes(poll.catalog, apply)
                 await self._apply_hides(poll.catalog, apply)
                 await self._apply_deletions(poll.catalog, apply)
                 await self._load_retractions(poll.catalog)
@@ -143,6 +147,13 @@ class Subscription:
                 if replay_count == self._replay_count:
                     self.caught_up.set()
                     self._has_priority |= read_clock() - poll.started_at < _PRIORITY_LAG
+
+    async def _apply_attributes(self, catalog: Catalog, apply: _Apply) -> None:
+        async def apply_rows(rows: pa.Table) -> None:
+            for chunk in _split_table(rows):
+                await apply(LogChunk(attributes=chunk))
+
+        await self._attributes.apply_records(catalog, apply_rows, is_bulk=not self._has_priority)
 
     async def _apply_hides(self, catalog: Catalog, apply: _Apply) -> None:
         unapplied = Window(self._hide_offset)
