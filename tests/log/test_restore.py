@@ -12,7 +12,7 @@ from coengage.log.cut import read_newest_offset
 from coengage.log.hash_key import get_hash_key
 from coengage.log.reader import SegmentReader
 from coengage.log.records import RecordType, remove_superseded
-from tests.support.backups import back_up, check_backup, flip_bit, restore
+from tests.support.backups import back_up, check_backup, empty_log, flip_bit, restore
 from tests.support.cluster import run_cli
 from tests.support.event_log import ALL_SLOTS, FUTURE_MS, open_log
 
@@ -30,12 +30,6 @@ async def read_records(log, record_type, *columns):
     rows = await SegmentReader(log.files, log.addresses, ALL_SLOTS).read_rows(segments, record_type)
     rows = rows if record_type == RecordType.EVENT else remove_superseded(record_type, rows)
     return set(zip(*rows.select(columns).to_pydict().values(), strict=True))
-
-
-async def empty_log(log):
-    for item in (await log.etcd.range("/log/", prefix=True, keys_only=True)).items:
-        if item.key not in ("/log/id", log.fence.key):
-            await log.etcd.delete(item.key)
 
 
 def stop_after(part_count):

@@ -37,3 +37,9 @@ def flip_bit(path):
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
     path.write_bytes(content)
+
+
+async def empty_log(log):
+    for item in (await log.etcd.range("/log/", prefix=True, keys_only=True)).items:
+        if item.key not in ("/log/id", log.fence.key):
+            await log.etcd.delete(item.key)

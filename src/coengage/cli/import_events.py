@@ -11,7 +11,7 @@ from coengage.cli.output import create_progress, print_json
 from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
 from coengage.client.blocking_client import Client
 from coengage.core.errors import CoengageError
-from coengage.core.results import ImportProgress
+from coengage.core.results import ImportProgress, ImportResult
 from coengage.events.read_options import ReadOptions
 
 LOG_INTERVAL_SECONDS = 10

@@ -15,7 +15,7 @@ from coengage.events.invalid_rows import reject_rows
 from coengage.events.item_validation import ABSENT, check_names, normalize_items
 from coengage.events.read_options import IGNORED_COLUMN, ItemReadOptions
 from coengage.events.readers.base import NESTED_ADVICE, TIME_INDEX_NAME, Chunk, ColumnSelector
-from coengage.events.readers.cell_ids import CellIdConverter, matches_all, parse_list
+from coengage.events.readers.cell_ids import LITERAL, CellIdConverter, matches_all, parse_list
 from coengage.events.readers.conversion import ChunkConverter, simplify_column
 from coengage.events.schema import EVENT_FIELDS
 from coengage.events.tables import ReadReport, Source, read_tables
@@ -24,7 +24,7 @@ from coengage.events.tables import ReadReport, Source, read_tables
 _IGNORED_NAME = re.compile(rf"|{IGNORED_COLUMN}|{re.escape(TIME_INDEX_NAME)}|__index_level_\d+__|Unnamed: \d+")
 # A list of JSON, Python or NumPy, or an array of PostgreSQL or DuckDB. Other cells are single values.
 _LIST_CELL = r"(?s)^(\[.*\]|\{.*\})$"
-_NUMPY_SEPARATOR = re.compile(r"""(?<=['"\d])\s+(?=['"\d-])""")
+_LITERALS = re.compile(rf"({LITERAL}([\s,]+|$))*")
 
 
 class ItemSelector(ColumnSelector):
@@ -60,16 +60,16 @@ class ItemSelector(ColumnSelector):
 def _parse_list_cell(text: str) -> list[str] | None:
     """Return the values of a cell that matches _LIST_CELL, or None if it is malformed."""
     content = text[1:-1].strip()
-    if text[0] == "[":
-        for candidate in (content, _NUMPY_SEPARATOR.sub(",", content), re.sub(r"\s*\n\s*", "", content)):
-            with contextlib.suppress(InvalidEventError):
-                values = parse_list(f"[{candidate}]".encode(), 0)
-                return [str(value).encode(errors="replace").decode() for value in values]
-    if re.search(r"""[\[\]{}'"\r\n]""" if text[0] == "[" else r"""[{}\r\n]|^'|"\s*:""", content):
+    if _LITERALS.fullmatch(content):
+        with contextlib.suppress(InvalidEventError):
+            return list(
+                map(str, parse_list(f"[{','.join(match[0] for match in re.finditer(LITERAL, content))}]".encode(), 0))
+            )
+    if re.search(r"""^[\[{']|[\r\n]|"\s*:""", content):  # Nested lists, or objects.
         return None
     with contextlib.suppress(csv.Error):
         values = next(csv.reader([content], escapechar="\\", skipinitialspace=True, strict=True))
-        return [value.strip() for value in values if value != "NULL"]
+        return [value.strip() for value in values if value not in ("NULL", "null")]
     return None
 
 
@@ -116,11 +116,13 @@ class ItemConverter(ChunkConverter):
         if not has_separator and not pc.any(pc.match_substring_regex(cells, _LIST_CELL)).as_py():
             return None
 
-        def parse_cell(cell: bytes) -> list[str] | None:
+        def parse_cell(cell: bytes) -> list[bytes] | None:
             with contextlib.suppress(UnicodeError):
                 if re.match(_LIST_CELL, text := cell.decode()):
-                    return _parse_list_cell(text)
-                return [value.strip() for value in text.split(separator)] if separator else [text]
+                    values = _parse_list_cell(text)
+                else:
+                    values = [value.strip() for value in text.split(separator)] if separator else [text]
+                return None if values is None else [value.encode() for value in values]
             return None
 
         distinct_cells = pc.unique(cells := cells.fill_null(b""))

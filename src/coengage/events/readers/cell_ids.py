@@ -20,8 +20,8 @@ _GROUPED_INTEGER = r"^[1-9]\d?\d?([,.'\pZ]\d{3})*$"
 _ROUNDED = r"^-?(\d(([.,]\d+)?[eE]\+|\.\d+[eE])\d\d?|\d{16,}\.0)$"  # Hexadecimal IDs such as 1e5 don't match.
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\})$"
 _BRACKETED_NAME = r"""^[\[{](\d*|[^,'"]*[^,'"\d ][^,'"]*).$"""  # Such as a title or a GUID.
-_ELEMENT = r"""('([^'\\]|\\.)*'|"([^"\\]|\\.)*"|-?(0|[1-9]\d*))"""
-_LIST = rf"^\[({_ELEMENT}(, ?{_ELEMENT})*)?\]$"
+LITERAL = r"""('([^'\\]|\\.)*'|"([^"\\]|\\.)*"|-?(0|[1-9]\d*))"""
+_LIST = rf"^\[({LITERAL}(, ?{LITERAL})*)?\]$"
 _OPTION = describe_option("id_format")
 
 

@@ -134,9 +134,9 @@ class Subscription:
                 if not self._event_offset:
                     self._window = await self._history.create_window(self._window.after_offset)
                 poll = await self._wait_for_segments(self._event_offset)
-                await self._apply_attributes(poll.catalog, apply)
                 await self._apply_hides(poll.catalog, apply)
                 await self._apply_deletions(poll.catalog, apply)
+                await self._apply_attributes(poll.catalog, apply)
                 await self._load_retractions(poll.catalog)
                 await self._apply_events(poll.catalog, apply)
                 await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset))
