@@ -61,7 +61,7 @@ def normalize_items(columns: Mapping[str, Any], *, keep_nulls: bool = False) -> 
 
 
 def create_attribute_rows(items: pa.Table) -> pa.Table:
-    """Convert an item table to ATTRIBUTE_SCHEMA. The rows of one item and attribute keep their order."""
+    """Convert an item table to ATTRIBUTE_SCHEMA. An item's rows are adjacent, so servers apply them together."""
     ids, columns = items["item_id"], {name: items[name] for name in items.column_names[1:]}
     has_attribute = np.zeros(len(items), bool)
     for column in columns.values():
@@ -69,10 +69,11 @@ def create_attribute_rows(items: pa.Table) -> pa.Table:
     if not has_attribute.all():
         columns[NO_ATTRIBUTE] = pc.if_else(has_attribute, None, pa.scalar([], _VALUES_TYPE))
     tables = [
-        pa.table([ids, pa.repeat(name, len(ids)), values], schema=ATTRIBUTE_SCHEMA).drop_null()
-        for name, values in columns.items()
+        pa.table([ids, pa.repeat(name, len(ids)), values], schema=ATTRIBUTE_SCHEMA) for name, values in columns.items()
     ]
-    return pa.concat_tables(tables or [ATTRIBUTE_SCHEMA.empty_table()])
+    rows = pa.concat_tables(tables or [ATTRIBUTE_SCHEMA.empty_table()])
+    indexes = np.arange(len(rows)).reshape(len(columns), len(ids)).T.ravel()
+    return rows.take(indexes[rows["values"].is_valid().to_numpy()[indexes]])
 
 
 def _to_chunked(array: pa.Array | pa.ChunkedArray) -> pa.ChunkedArray:
