@@ -37,13 +37,13 @@ def hash_events(events: pa.Table) -> np.ndarray:
 
 
 async def send_batches(
-    endpoints: list[str], bodies: list[bytes], media_type: str, send_times: np.ndarray
+    endpoints: list[str], bodies: list[bytes], media_type: str, send_times: np.ndarray, path: str = "/v1/events"
 ) -> np.ndarray:
     """Return each batch's latency, which is infinite if it was not acknowledged."""
     latencies = np.full(len(send_times), np.inf)
 
     async def send_batch(index: int) -> None:
-        url = f"{endpoints[index % len(endpoints)]}/v1/events"
+        url = f"{endpoints[index % len(endpoints)]}{path}"
         async with session.post(url, data=bodies[index % len(bodies)]) as response:
             await response.read()
             if response.ok:

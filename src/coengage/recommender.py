@@ -18,16 +18,21 @@ from coengage.build.local_build import build_locally
 from coengage.config import load_config, parse_config
 from coengage.config.usage import describe_unused_settings
 from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.core.files import compute_file_checksum, write_atomically
+from coengage.core.files import FileReference, compute_file_checksum, write_atomically
 from coengage.core.fit_progress import FitProgress, print_progress, track_progress
 from coengage.core.manifest import Manifest
 from coengage.core.result_tables import CHUNK_ROW_COUNT, concatenate_tables, create_table
-from coengage.core.results import Acknowledgement, ImportResult, Recommendations, SimilarItems, SimilarUsers
+from coengage.core.results import Acknowledgement, ImportResult, Item, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.id_text import Id, format_id, format_ids
-from coengage.events.read_options import EventInput, ReadOptions
+from coengage.events.item_tables import read_items
+from coengage.events.item_validation import create_attribute_rows
+from coengage.events.read_options import EventInput, ItemReadOptions, ReadOptions
 from coengage.events.request_options import RecommendationKeywords, format_options
-from coengage.events.schema import DELETION_SCHEMA, add_log_columns
-from coengage.events.tables import ReadReport, read_event_table
+from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, add_log_columns
+from coengage.events.tables import ReadReport, list_sources, read_event_table
+from coengage.events.validation import validate_id
+from coengage.log.item_records import ItemRecords, read_record_file
+from coengage.log.records import RecordType
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options
@@ -36,6 +41,7 @@ from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
 _MAX_TIME = 1 << 32
+_MAX_APPLIED_ROWS = 250_000  # Bounds the temporary memory, and the time for which requests wait.
 _DECODER = msgspec.json.Decoder(Recommendations)
 
 
@@ -56,11 +62,19 @@ def _create_request(
     return Request(user, count, seed_items=seeds, exclude_items=_encode_ids(exclude_items), **fields)
 
 
+def _read_item_tables(items: EventInput, options: ItemReadOptions, report: ReadReport) -> list[pa.Table]:
+    return list(read_items(list_sources(items, options), options, report))
+
+
 def _read_time_ms(clock: Callable[[], float]) -> int:
     seconds = clock()
     if not 0 <= seconds < _MAX_TIME:
         raise InvalidInputError(f"clock must return Unix seconds from 0 to {_MAX_TIME - 1}, got {seconds}")
     return round(seconds * 1_000_000) // 1000
+
+
+def _list_saved_files(manifest: Manifest) -> list[FileReference]:
+    return [*manifest.get_serving_files(0), *manifest.record_files.values()]
 
 
 def _read_manifest(directory: Path) -> Manifest:
@@ -69,7 +83,7 @@ def _read_manifest(directory: Path) -> Manifest:
         manifest = Manifest.model_validate_json(path.read_bytes())
     except ValidationError as error:
         raise CorruptFileError(f"{path} is not a manifest that this release reads") from error
-    for file in manifest.get_serving_files(0):
+    for file in _list_saved_files(manifest):
         if not (directory / file.name).resolve().is_relative_to(directory.resolve()):
             raise CorruptFileError(f"{path} names the file {file.name}, which is outside its directory")
     return manifest
@@ -91,6 +105,7 @@ class Recommender:
         self._offset = manifest.log_offset
         self._tombstones: Tombstones | None = None
         self._last_deletion_ms = 0
+        self._item_records = ItemRecords()
         self._write_lock = threading.Lock()
         self._request_lock = threading.Lock()
 
@@ -104,6 +119,7 @@ class Recommender:
         events: EventInput,
         config: Mapping[str, Any] | str | os.PathLike[str] | None = None,
         *,
+        items: EventInput | None = None,
         clock: Callable[[], float] = time.time,
         on_progress: Callable[[FitProgress], None] | None = print_progress,
         **read_options: Any,
@@ -112,7 +128,7 @@ class Recommender:
 
         `config` is a configuration file or its values. `clock` returns the current time in Unix seconds, for the fit
         and all later calls. `on_progress` is called from any thread, one call at a time, as stages start and tasks
-        finish. `read_options` are the keywords of ReadOptions.
+        finish. `items` is the input of `upsert_items`. `read_options` are the keywords of ReadOptions, for `events`.
         """
         settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
         for warning in describe_unused_settings(settings, "Recommender"):
@@ -122,6 +138,7 @@ class Recommender:
             table = read_event_table(events, ReadOptions(**read_options), event_types=settings.events.weights)
             if not table:
                 raise InvalidInputError("events must hold at least one event")
+            item_tables = [] if items is None else _read_item_tables(items, ItemReadOptions(), ReadReport())
             directory = tempfile.TemporaryDirectory(prefix="coengage-")
             with compile_in_background():
                 manifest = build_locally(
@@ -129,6 +146,7 @@ class Recommender:
                 )
                 report_stage("load", 0, 1)
                 recommender = cls(manifest, Path(directory.name), clock)
+                recommender._apply_records(RecordType.ATTRIBUTE, map(create_attribute_rows, item_tables))
         recommender._temporary_directory = directory
         return recommender
 
@@ -137,25 +155,30 @@ class Recommender:
         """Verify and map the directory that `save` wrote."""
         directory = Path(path).absolute()
         manifest = _read_manifest(directory)
-        for file in manifest.get_serving_files(0):
+        for file in _list_saved_files(manifest):
             if compute_file_checksum(directory / file.name) != file.checksum:
                 raise CorruptFileError(f"{directory} has no file {file.name} with checksum {file.checksum}")
-        return cls(manifest, directory, clock)
+        recommender = cls(manifest, directory, clock)
+        for record_type, file in manifest.record_files.items():
+            recommender._apply_records(RecordType(record_type), [read_record_file(directory / file.name)])
+        return recommender
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Write the fitted graph, without live events, to a directory. An earlier graph there is replaced."""
+        """Write the fitted graph, attributes and hides, but no live events, to a directory, replacing earlier ones."""
         if self._tombstones:
             raise InvalidInputError("the fitted graph still holds deleted users: fit it again without their events")
         directory, files = Path(path), self.manifest.get_serving_files(0)
         try:
-            previous_files = _read_manifest(directory).get_serving_files(0)
+            previous_files = _list_saved_files(_read_manifest(directory))
         except FileNotFoundError:
             previous_files = []
         for file in files:
             write_atomically(directory / file.name, [(self._directory / file.name).read_bytes()])
-        manifest = self.manifest.model_copy(update={"export_files": [], "models": None})
+        with self._write_lock:
+            record_files = self._item_records.write_files(directory)
+        manifest = self.manifest.model_copy(update={"export_files": [], "models": None, "record_files": record_files})
         write_atomically(directory / _MANIFEST_NAME, [manifest.model_dump_json().encode()])
-        for file in set(previous_files) - set(files):
+        for file in set(previous_files) - set(_list_saved_files(manifest)):
             (directory / file.name).unlink(missing_ok=True)
 
     def recommend(
@@ -239,6 +262,24 @@ class Recommender:
             self._engine.apply_events(self._tombstones.remove_deleted(rows) if self._tombstones else rows, now_ms)
             return report.create_result(len(table), self._offset)
 
+    def upsert_items(self, items: EventInput, **read_options: Any) -> ImportResult:
+        """Set attributes, as `Client.upsert_items` does."""
+        tables = _read_item_tables(items, ItemReadOptions(**read_options), report := ReadReport())
+        offset = self._apply_records(RecordType.ATTRIBUTE, map(create_attribute_rows, tables))
+        return report.create_result(sum(map(len, tables)), offset)
+
+    def get_item(self, item_id: Id) -> Item:
+        return self._item_records.get_item(validate_id(format_id(item_id), "item_id"))
+
+    def hide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
+        return self._set_hidden(item_ids, is_hidden=True)
+
+    def unhide_items(self, item_ids: Id | Iterable[Id]) -> Acknowledgement:
+        return self._set_hidden(item_ids, is_hidden=False)
+
+    def list_hidden_items(self) -> list[str]:
+        return self._item_records.list_hidden_items()
+
     def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove the users from all results. Only their events with a later timestamp, or with none, count again."""
         ids = format_ids(user_ids)
@@ -256,6 +297,22 @@ class Recommender:
 
     def _parse_options(self, options: Mapping[str, Any]) -> dict[str, Any]:
         return parse_options(format_options(options))
+
+    def _set_hidden(self, item_ids: Id | Iterable[Id], is_hidden: bool) -> Acknowledgement:
+        ids = [validate_id(item_id, "item_ids", row) for row, item_id in enumerate(format_ids(item_ids))]
+        hides = pa.table([ids, pa.repeat(is_hidden, len(ids)), pa.repeat(0, len(ids))], schema=HIDE_SCHEMA)
+        return Acknowledgement(len(ids), self._apply_records(RecordType.HIDE, [hides]))
+
+    def _apply_records(self, record_type: RecordType, tables: Iterable[pa.Table]) -> int:
+        """Return the offset."""
+        apply_rows = self._engine.apply_hides if record_type == RecordType.HIDE else self._engine.apply_attributes
+        with self._write_lock:
+            for rows in filter(len, tables):
+                self._item_records.add_rows(record_type, rows)
+                self._offset += 1
+                for start in range(0, len(rows), _MAX_APPLIED_ROWS):
+                    apply_rows(rows.slice(start, _MAX_APPLIED_ROWS))
+            return self._offset
 
     def _split_users(self, user_ids: Iterable[Id] | None, chunk_size: int) -> Iterator[list[str]]:
         users = range(self.manifest.user_count) if user_ids is None else format_ids(user_ids)

@@ -64,6 +64,7 @@ class Manifest(BaseModel, frozen=True):
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.
     models: ModelFiles | None = None  # Absent in a graph of release 0.4.0.
+    record_files: dict[Literal["attribute", "hide"], FileReference] = {}  # Only `Recommender.save` writes these.
 
     @property
     def trained_files(self) -> list[FileReference]:

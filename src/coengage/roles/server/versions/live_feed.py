@@ -120,6 +120,8 @@ class LiveFeed:
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(await self._run_until_applied(lambda: self._writer.prepare_hides(chunk.hides), False))
+        if attributes := chunk.attributes:
+            await self._write(await self._run_until_applied(lambda: self._writer.prepare_attributes(attributes), False))
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(lambda: self._writer.apply_deletions(chunk.deletions))

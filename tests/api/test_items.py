@@ -1,0 +1,89 @@
+"""Attributes and hidden items through the commands, the client, HTTP and `Recommender`."""
+
+
+import httpx
+import pytest
+
+from coengage import Client, InvalidInputError, Recommender
+from coengage.core.errors import CorruptFileError
+from coengage.core.results import Item
+from coengage.roles.server.app.item_routes import PAGE_ID_COUNT
+from tests.support.cluster import LocalCluster, run_cli
+from tests.support.sample_events import generate_group_events
+
+CONFIG = {"ranking": {"tune": False}}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Its item IDs are sharded."""
+    config = CONFIG | {"serving": {"replicated_memory": 0, "processes": 1}}
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), config, storage_nodes=1, workers=1, replicas=1) as cluster:
+        with Client(cluster.url) as client:
+            client.send_events(generate_group_events(), backfill=True)
+            client.build()
+        yield cluster
+
+
+@pytest.fixture(params=["client", "recommender"])
+def service(request):
+    if request.param == "recommender":
+        return Recommender.fit(generate_group_events(), CONFIG)
+    return Client(request.getfixturevalue("cluster").endpoints)
+
+
+def test_upserts_replace_single_attributes(service):
+    assert service.get_item("tent") == Item("tent", {}, registered=False, hidden=False)
+    service.upsert_items({"item_id": "tent", "category": "camping", "country": ["DE", "FR"], "seller": 12})
+    updates = [{"item_id": "tent", "country": [index], "seller": None} for index in range(140_000)]
+    assert service.upsert_items(updates).accepted == len(updates)
+    assert service.get_item("tent").attributes == {"category": ["camping"], "country": ["139999"]}
+    assert service.upsert_items([]).accepted == 0
+    with pytest.raises(InvalidInputError, match="at most 32 attribute names"):
+        service.upsert_items({"item_id": "tent"} | {f"name-{index}": "x" for index in range(30)})
+
+
+def test_hidden_items_are_listed(service):
+    item_ids = [f"é &{index}" for index in range(PAGE_ID_COUNT + 2)]
+    service.hide_items(item_ids)
+    service.unhide_items(item_ids[0])
+    assert service.list_hidden_items() == sorted(item_ids[1:]) and service.get_item(item_ids[1]).hidden
+    service.unhide_items(item_ids)
+    assert service.list_hidden_items() == []
+
+
+def test_commands_read_files(cluster, tmp_path):
+    (path := tmp_path / "items.csv").write_text('sku;title;country\n007;Stove;DE|NA\n"a,""b";Lamp;\n')
+    options = "--item-column", "sku", "--attributes", "country", "--list-separator", "|"
+    assert cluster.run_command("import-items", path, *options)["accepted"] == 2
+    assert cluster.run_command("get-item", "007")["attributes"] == {"country": ["DE", "NA"]}
+    cluster.run_command("hide", "null", "--file", path, "--item-column", "sku")
+    (path := tmp_path / "hidden.txt").write_text(run_cli("list-hidden", "--url", cluster.url).stdout)
+    assert path.read_text() == '007\na,"b\nnull\n'
+    cluster.run_command("unhide", "--file", path)
+    assert cluster.run_command("list-hidden") == {"item_ids": []}
+
+
+def test_invalid_row_refuses_the_whole_request(cluster):
+    url = f"{cluster.url}/v1/items"
+    problem = httpx.post(url, json=[{"item_id": "unsaved", "country": "DE"}, {"item_id": 1, "country": {}}]).json()
+    assert (problem["status"], problem["row"], problem["field"]) == (400, 1, "country")
+    assert not httpx.get(url, params={"item_id": "unsaved"}).json()["registered"]
+    assert httpx.post(url, json=[]).json()["accepted"] == 0
+
+
+def test_saved_recommender_keeps_attributes_and_hides(tmp_path):
+    items = [{"item_id": item_id, "kind": "rare"} for item_id in ("sku-1-1", "sku-2-1", "sku-3-1")]
+    recommender = Recommender.fit(generate_group_events(), CONFIG, items=items)
+    recommender.save(tmp_path)
+    recommender = Recommender.load(tmp_path)
+    recommender.upsert_items({"item_id": "sku-1-1", "kind": None})
+    recommender.hide_items("sku-2-1")
+    recommender.save(tmp_path)
+    loaded = Recommender.load(tmp_path)
+    assert loaded.get_item("sku-1-1").attributes == {}
+    assert loaded.get_item("sku-2-1") == Item("sku-2-1", {"kind": ["rare"]}, registered=True, hidden=True)
+    (path,) = tmp_path.glob("attributes-*")
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(CorruptFileError, match="attributes-"):
+        Recommender.load(tmp_path)
