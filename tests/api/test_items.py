@@ -1,6 +1,5 @@
 """Attributes and hidden items through the commands, the client, HTTP and `Recommender`."""
 
-
 import httpx
 import pytest
 

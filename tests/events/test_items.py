@@ -134,6 +134,7 @@ def test_invalid_row_is_named_or_skipped(record, field):
     ("columns", "expected"),
     [
         ([("a:b", ["x"])], "without ':'"),
+        ([("in_stock", ["x"]), ("In Stock", ["y"])], "differ only in case"),
         ([("n" * 65, ["x"])], "1 to 64 bytes"),
         ([(f"n{index}", ["x"]) for index in range(33)], "at most 32 attribute names"),
         ([("a", ["x"]), ("a", ["y"])], "distinct names|two columns"),

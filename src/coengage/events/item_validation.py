@@ -3,6 +3,7 @@
 An item table has `item_id`, and a list of texts per attribute. Null keeps the saved values, and [] removes them.
 """
 
+import re
 from collections.abc import Collection, Mapping
 from typing import Any
 
@@ -35,6 +36,7 @@ def check_names(names: Collection[Any]) -> None:
     if len(names) > MAX_ATTRIBUTE_COUNT:
         cause = f"at most {MAX_ATTRIBUTE_COUNT} attribute names can be saved, and these make {len(names)}"
         raise InvalidInputError(f"{cause}: {sorted(map(str, names))!s:.1000}; {SELECTION_ADVICE}")
+    spellings: dict[str, str] = {}
     for name in names:
         if (
             not (isinstance(name, str) and name.isprintable() and 0 < len(name.encode()) <= MAX_NAME_BYTES)
@@ -42,6 +44,10 @@ def check_names(names: Collection[Any]) -> None:
         ):
             cause = f"an attribute's name must be 1 to {MAX_NAME_BYTES} bytes of printable text without ':'"
             raise InvalidInputError(f"{cause}, got {name!r:.100}")
+        # Otherwise a file with the header Country would silently leave the attribute country unchanged.
+        if (other_name := spellings.setdefault(re.sub("[ _-]", "", name.casefold()), name)) != name:
+            cause = f"the attribute names {other_name!r} and {name!r} differ only in case or separators"
+            raise InvalidInputError(f"{cause}; use the spelling that was saved first")
 
 
 def flatten_column(column: pa.ChunkedArray) -> tuple[pa.ChunkedArray, NDArray[np.int64]]:
