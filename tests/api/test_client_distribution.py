@@ -36,7 +36,9 @@ with Client(sys.argv[1], timeout=60) as client:
     client.build()
     assert client.recommend("ben").items[0] == client.recommend_batch(["ben"])[0].items[0] == "7"
     assert client.get_similar_items("tent").items == ["7"]
-    assert client.hide_items("tent").accepted == 1
+    assert client.hide_items("tent").accepted == 1 and client.list_hidden_items() == ["tent"]
+    assert client.upsert_items({"item_id": 7, "country": ("DE", "FR"), "seller": 12}).accepted == 1
+    assert client.get_item(7).attributes == {"country": ["DE", "FR"], "seller": ["12"]}
     try:
         client.send_events(events * 400 + [{"user_id": "ana", "item_id": ""}], backfill=True)
     except InvalidEventError as error:

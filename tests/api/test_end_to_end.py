@@ -176,8 +176,9 @@ def test_alert_rules_use_existing_metrics_and_cover_each_promise(cluster):
     wait_until(lambda: names <= {key[0] for key in read_metrics(cluster.url)}, json.dumps(sorted(names)))
 
 
-def test_documented_examples_run(cluster, tmp_path):
-    page = (ROOT_DIRECTORY / "docs" / "api.md").read_text()
+@pytest.mark.parametrize("page_name", ["api.md", "items.md"])
+def test_documented_examples_run(cluster, tmp_path, page_name):
+    page = (ROOT_DIRECTORY / "docs" / page_name).read_text()
     page = re.sub(r"http://127.0.0.1:840(\d)", lambda match: cluster.endpoints[int(match[1])], page)
     environment = {"COENGAGE_URL": cluster.url, "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     for language, interpreter in {"python": [sys.executable, "-c"], "sh": ["sh", "-ec"]}.items():

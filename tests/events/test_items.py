@@ -68,7 +68,7 @@ def test_absent_key_keeps_and_null_removes():
     records = [{"item_id": 1, "a": "x", "b": ""}, {"item_id": 2}, {"item_id": 1, "a": None}]
     assert read_rows(records) == decode_json(records).to_pylist()
     rows = [tuple(row.values()) for row in create_attribute_rows(decode_json(records)).to_pylist()]
-    assert rows == [("1", "a", ["x"]), ("1", "a", []), ("1", "b", []), ("2", "", [])]
+    assert rows == [("1", "a", ["x"]), ("1", "b", []), ("2", "", []), ("1", "a", [])]
 
 
 @pytest.mark.parametrize(
@@ -78,6 +78,7 @@ def test_absent_key_keeps_and_null_removes():
         ("""['men', "men's"]""", ["men", "men's"]),
         ('[\n  "1 2",\n  "3"\n]', ["1 2", "3"]),
         ("['1 2' '3']", ["1 2", "3"]),
+        (r'["K\u00fcche", "5\"", 3]', ["Küche", '5"', "3"]),
         ("[ 1 22]", ["1", "22"]),
         ("[DE, FR]", ["DE", "FR"]),
         ('{DE,"F,R",NULL}', ["DE", "F,R"]),

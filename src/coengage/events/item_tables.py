@@ -24,7 +24,7 @@ from coengage.events.tables import ReadReport, Source, read_tables
 _IGNORED_NAME = re.compile(rf"|{IGNORED_COLUMN}|{re.escape(TIME_INDEX_NAME)}|__index_level_\d+__|Unnamed: \d+")
 # A list of JSON, Python or NumPy, or an array of PostgreSQL or DuckDB. Other cells are single values.
 _LIST_CELL = r"(?s)^(\[.*\]|\{.*\})$"
-_LITERALS = re.compile(rf"({LITERAL}([\s,]+|$))*")
+_LITERAL, _LITERALS = re.compile(LITERAL), re.compile(rf"({LITERAL}([\s,]+|$))*")
 
 
 class ItemSelector(ColumnSelector):
@@ -61,10 +61,11 @@ def _parse_list_cell(text: str) -> list[str] | None:
     """Return the values of a cell that matches _LIST_CELL, or None if it is malformed."""
     content = text[1:-1].strip()
     if _LITERALS.fullmatch(content):
+        literals = [groups[0] for groups in _LITERAL.findall(content)]
+        if "\\" not in content:  # Only escapes need a parser, which is much slower.
+            return [literal if literal[-1].isdigit() else literal[1:-1] for literal in literals]
         with contextlib.suppress(InvalidEventError):
-            return list(
-                map(str, parse_list(f"[{','.join(match[0] for match in re.finditer(LITERAL, content))}]".encode(), 0))
-            )
+            return list(map(str, parse_list(f"[{','.join(literals)}]".encode(), 0)))
     if re.search(r"""^[\[{']|[\r\n]|"\s*:""", content):  # Nested lists, or objects.
         return None
     with contextlib.suppress(csv.Error):

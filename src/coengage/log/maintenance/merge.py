@@ -12,7 +12,7 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.log.archive.store import Archive
-from coengage.log.maintenance.compaction_plan import MAX_OLD_SEGMENT_BYTES
+from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, MAX_OLD_SEGMENT_BYTES
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import ATTRIBUTE_KEY, RecordType, remove_superseded
 from coengage.log.segment import CommittedRows, MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
@@ -38,6 +38,13 @@ class MergeRequest(msgspec.Struct, frozen=True):
         return sum(segment.decoded_size for segment in self.inputs + self.superseding_segments)
 
 
+def _choose_step(request: MergeRequest) -> int:
+    """Return the number of slots to decode at a time. Every step decodes the whole of a small Parquet segment."""
+    if request.read_size <= (MAX_MERGED_BYTES if request.record_type == RecordType.ATTRIBUTE else _SINGLE_STEP_BYTES):
+        return SLOT_COUNT
+    return _SLOTS_PER_STEP if request.read_size <= MAX_OLD_SEGMENT_BYTES else 1
+
+
 async def merge_segments(
     files: FileClient, storage_nodes: Sequence[str], request: MergeRequest, archive: Archive | None = None
 ) -> tuple[Segment, list[Buffer]]:
@@ -47,8 +54,7 @@ async def merge_segments(
     input_row_count = sum(segment.row_count for segment in inputs)
     input_size = sum(segment.decoded_size for segment in inputs)
     block_width = choose_block_width(sum(segment.row_count for segment in inputs + request.superseding_segments))
-    min_step = _SLOTS_PER_STEP if request.read_size <= MAX_OLD_SEGMENT_BYTES else 1
-    step = SLOT_COUNT if request.read_size <= _SINGLE_STEP_BYTES else max(block_width, min_step)
+    step = max(block_width, _choose_step(request))
     encoder = MergedSegmentEncoder(record_type, event_types, block_width)
     committed = [segment.committed_rows or CommittedRows(segment.row_count, 0) for segment in inputs]
     committed_count, checksum = map(sum, zip(*committed, strict=True))

@@ -35,9 +35,13 @@ class SegmentWrite(NamedTuple):
     conflict_check: ConflictCheck | None = None
 
 
-def _choose_written_width(row_count: int) -> int:
-    """Each task of a build reads one slot, so the build reads every block as often as the block is wide."""
-    return choose_block_width(row_count) if row_count < 12_288 else 4 if row_count < 49_152 else 1
+def _choose_written_width(record_type: RecordType, row_count: int) -> int:
+    if record_type == RecordType.ATTRIBUTE and row_count < 16_384:  # Every server decodes all blocks, at 0.4 ms each.
+        return SLOT_COUNT
+    if record_type != RecordType.EVENT or row_count < 12_288:
+        return choose_block_width(row_count)
+    # Each task of a build reads one slot, so the build reads every block as often as the block is wide.
+    return 4 if row_count < 49_152 else 1
 
 
 def encode_segment(
@@ -53,7 +57,7 @@ def encode_segment(
     used_types = rows["event_type"].chunk(0).dictionary.to_pylist() if holds_events else ()
     # Readers need not remap the type indexes of segments that list the same types.
     event_types = unite_event_types([configured_types, used_types])
-    width = block_width or (_choose_written_width if holds_events else choose_block_width)(len(rows))
+    width = block_width or _choose_written_width(record_type, len(rows))
     blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_packed=holds_events)
     segment = Segment(
         *describe_blocks("", blocks),
