@@ -9,7 +9,9 @@ from hypothesis import strategies as st
 from coengage.build.memory_source import MemoryEventSource
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import add_log_columns
 from coengage.graph import aggregation, event_sets
+from coengage.graph.values import decode_values
 from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, create_events
 
 EVENT_WEIGHTS = {"click": 1.5, "purchase": 4.0}
@@ -84,3 +86,22 @@ def test_a_retry_does_not_make_a_future_event_newer():
         table for time in (2000, 1000) for table in MemoryEventSource(events, time).read_events(range(SLOT_COUNT))
     ]
     assert aggregation.aggregate_events(pa.concat_tables(tables), EVENT_WEIGHTS).histories.timestamps.tolist() == [1000]
+
+
+@given(
+    st.lists(st.tuples(st.sampled_from("ab"), st.sampled_from([10, 20]), st.sampled_from([None, 0, 0.5, 3, 2.0**90]))),
+    st.integers(0, 8),
+)
+def test_the_highest_value_of_the_latest_epoch_stays(copies, middle):
+    def create_set(rows):
+        items, times, values = ([row[column] for row in rows] for column in range(3))
+        events = create_events(items, items).append_column("value", pa.array(values, pa.float64()))
+        return event_sets.create_event_set(add_log_columns(events, 0, pa.chunked_array([times], pa.int64())), 10)
+
+    ordered = sorted((time, -1 if value is None else value, item) for item, time, value in copies)
+    for events in (
+        create_set(copies),
+        event_sets.merge_sets([create_set(copies[:middle])], create_set(copies[middle:])),
+    ):
+        values = np.nan_to_num(decode_values(events.entries.values), nan=-1)
+        assert dict(zip(events.users.decode_ids(), values, strict=True)) == {item: value for _, value, item in ordered}

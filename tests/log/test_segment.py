@@ -5,7 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.events.validation import normalize_events
-from coengage.log.segment import Segment, decode_blocks, describe_blocks
+from coengage.log.records import RecordType
+from coengage.log.segment import Segment, decode_blocks, describe_blocks, encode_merged_segment
 from coengage.log.write.committer import encode_segment
 from coengage.log.write.writer import combine_batches
 
@@ -15,12 +16,16 @@ EVENTS = st.fixed_dictionaries(
 )
 
 
-def read_rows(files, slots):
+def decode_files(files, slots):
     blocks = [(block, content) for segment, content in files for block in segment.find_blocks(slots)]
     contents = [content[block.start : block.end] for block, content in blocks]
     rows = decode_blocks([block for block, _ in blocks], contents, slots)
     rows.validate(full=True)
-    return rows.drop_columns(["offset", "acknowledged_at", "backfill", "is_legacy"]).to_pylist()
+    return rows
+
+
+def read_rows(files, slots):
+    return decode_files(files, slots).drop_columns(["offset", "acknowledged_at", "backfill", "is_legacy"]).to_pylist()
 
 
 @pytest.mark.parametrize("block_width", [1, 4, 16, 256])
@@ -40,3 +45,30 @@ def test_version_1_is_read_together_with_the_current_version():
     rows = combine_batches([normalize_events(pa.Table.from_pylist([row]), None, 0)])
     files = [(msgspec.msgpack.decode(descriptor, type=Segment), content), encode_segment(rows)[:2]]
     assert read_rows(files, range(256)) == [row, *rows.to_pylist()]
+
+
+@pytest.mark.parametrize("block_width", [16, 256])
+@given(batches=st.lists(st.lists(st.none() | st.floats(0, 1e30), min_size=1), min_size=1, max_size=3))
+def test_packed_and_merged_blocks_keep_values(block_width, batches):
+    packed_files, expected = [], {}
+    for number, values in enumerate(batches):
+        user_ids = [f"{number}-{row}" for row in range(len(values))]
+        events = normalize_events(pa.table({"user_id": user_ids, "item_id": user_ids, "value": values}), None, 0)
+        packed_files.append(encode_segment(combine_batches([events]), block_width=block_width)[:2])
+        expected |= dict(zip(user_ids, values, strict=True))
+    merged = [
+        encode_merged_segment("merged/a", RecordType.EVENT, decode_files([file], range(256))) for file in packed_files
+    ]
+    for files in (packed_files, [(segment, b"".join(blocks)) for segment, blocks in merged]):
+        assert {row["item_id"]: row.get("value") for row in read_rows(files, range(256))} == expected
+
+
+def test_blocks_without_values_have_no_extra_bytes():
+    rows = combine_batches([normalize_events(pa.table({"user_id": ["u"], "item_id": ["i"]}), None, 0)])
+    logged_rows, nulls = decode_files([encode_segment(rows)[:2]], range(256)), pa.nulls(1, pa.float64())
+    assert encode_segment(rows.append_column("value", nulls)).content == encode_segment(rows).content
+    first, second = (
+        encode_merged_segment("merged/a", RecordType.EVENT, table)[1]
+        for table in (logged_rows, logged_rows.append_column("value", nulls))
+    )
+    assert first == second

@@ -8,7 +8,7 @@ import pyarrow as pa
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import EVENT_SCHEMA, add_log_columns
+from coengage.events.schema import EVENT_SCHEMA, add_log_columns, select_event_columns
 
 _BATCH_SIZE = 1 << 21  # Keeps each string array below its limit of 2 GiB.
 
@@ -20,7 +20,7 @@ class MemoryEventSource:
         self._acknowledged_at = acknowledged_at
         self._batches = []
         for start in range(0, events.num_rows, _BATCH_SIZE):
-            batch = events.select(EVENT_SCHEMA.names).slice(start, _BATCH_SIZE).combine_chunks()
+            batch = select_event_columns(events, EVENT_SCHEMA.names).slice(start, _BATCH_SIZE).combine_chunks()
             slots = get_slots(hash_ids(batch["user_id"]))
             offsets = compute_offsets(np.bincount(slots, minlength=SLOT_COUNT))
             self._batches.append((batch.take(np.argsort(slots, kind="stable")), offsets))

@@ -108,6 +108,7 @@ def print_columns(column_sets: Iterable[Mapping[str, str]]) -> None:
         parts = [
             f"{field.name} from {columns[field.name]!r}" if field.name in columns else f"no {field.name}"
             for field in EVENT_FIELDS
+            if field.name in columns or not field.is_sparse
         ]
         click.echo(f"Columns: {', '.join(parts)}", err=True)
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from coengage.core.files import FileReference
 
-FORMAT_VERSION = 1  # Of this description and of the files. Aggregates of another version are recomputed.
+FORMAT_VERSION = 2  # Of this description and of the files. Aggregates of another version are recomputed.
 MAX_LEVEL = 511  # An event's level grows with the logarithm of its cost: see graph/retention.py.
 
 

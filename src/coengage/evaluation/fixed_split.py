@@ -11,6 +11,7 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.ranking_metrics import ItemLists, compute_head_share
 from coengage.core.rows import compute_offsets
 from coengage.evaluation.metrics import Metrics, measure_method
+from coengage.events.schema import concatenate_events
 
 
 class Ranker(Protocol):
@@ -32,7 +33,7 @@ class Report(NamedTuple):
 
 def evaluate_rankers(split: Split, rankers: Sequence[Ranker], max_query_count: int) -> Report:
     """Evaluate rankers that were fitted on `split.train`, on a random sample if there are more queries."""
-    events = pa.concat_tables(split)
+    events = concatenate_events(split)
     users, items = (events[name].combine_chunks().dictionary_encode() for name in ("user_id", "item_id"))
     pairs = users.indices.to_numpy().astype(np.int64) << 32 | items.indices.to_numpy()
     seen_pairs = np.unique(pairs[: len(split.train)])

@@ -16,11 +16,13 @@ from coengage.events.columns import ColumnMatcher
 from coengage.events.ipc import MAX_DECODED_BYTES, check_limit, read_stream, write_stream
 from coengage.events.python_values import convert_values
 from coengage.events.schema import (
-    CLIENT_EVENT_SCHEMA,
     EVENT_FIELDS,
+    EVENT_SCHEMA,
     ID_FIELDS,
     MAX_BATCH_ROWS,
     MAX_BODY_BYTES,
+    SPARSE_FIELDS,
+    convert_to_client_schema,
 )
 from coengage.events.timestamp_parser import TimestampParser
 from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events, validate_id
@@ -37,16 +39,22 @@ def _define_event(types: dict[str, Any], required_fields: Collection[str] = ID_F
         if field.name in required_fields
         else (field.name, types[field.name] | None, None)
         for field in EVENT_FIELDS
+        if field.name in types
     ]
     return msgspec.defstruct("Event", fields, gc=False, **struct_options)
 
 
 _JSON_TYPES = {field.name: field.json_type for field in EVENT_FIELDS}
 _JsonEvent = _define_event(_JSON_TYPES, required_fields=())
-_ExactJsonEvent = _define_event(_JSON_TYPES, forbid_unknown_fields=True)
+_EXACT_JSON_EVENTS = [  # Without and with the sparse fields.
+    _define_event({name: _JSON_TYPES[name] for name in names}, forbid_unknown_fields=True)
+    for names in (EVENT_SCHEMA.names, _JSON_TYPES)
+]
 _get_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = functools.cache(msgspec.json.Decoder)
 _JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _ERROR_PATTERN = re.compile(r"(?P<cause>.*?)(?: - at `\$(?:\[(?P<row>\d+)\])?(?:\.(?P<field>\w+))?`)?", re.DOTALL)
+# A sparse field's name in another case.
+_SPARSE_ALIAS_PATTERN = re.compile('"(?!{0})(?i:{0})"'.format("|".join(SPARSE_FIELDS)).encode())
 _MISSING_FIELD_PATTERN = re.compile(r"missing required field `(\w+)`")
 
 
@@ -79,7 +87,7 @@ def decode_events(
 
 def encode_events(events: pa.Table) -> bytes:
     """Return `events` (EVENT_SCHEMA) as a request body of ARROW_MEDIA_TYPE."""
-    return write_stream(pa.Table.from_arrays(events.columns, schema=CLIENT_EVENT_SCHEMA))
+    return write_stream(convert_to_client_schema(events))
 
 
 def describe_event_bodies(event_types: tuple[str, ...]) -> dict[str, Any]:
@@ -135,14 +143,18 @@ def _convert_json_error(error: Exception, line_index: int | None) -> InvalidInpu
 
 
 def _decode_json(body: bytes, decode_rows: Callable[[bytes, Any], list[Any]], matcher: ColumnMatcher) -> pa.Table:
-    try:
-        events, has_other_keys = decode_rows(body, _ExactJsonEvent), False
-    except InvalidInputError:
+    for row_type in _EXACT_JSON_EVENTS:
+        with contextlib.suppress(InvalidInputError):
+            events = decode_rows(body, row_type)
+            break
+    else:
         check_limit(body.count(b"{"), 4 * MAX_BATCH_ROWS, "opening braces")  # Bounds the memory for rows without keys.
-        events, has_other_keys = decode_rows(body, _JsonEvent), True
+        events = decode_rows(body, row_type := _JsonEvent)
     check_limit(len(events), MAX_BATCH_ROWS, "events")
-    columns = {name: list(map(attrgetter(name), events)) for name in _JSON_TYPES}
-    if has_other_keys and any(None in values for values in columns.values()):
+    columns = {name: list(map(attrgetter(name), events)) for name in row_type.__struct_fields__}
+    if row_type is _JsonEvent and (
+        any(None in columns[name] for name in EVENT_SCHEMA.names) or _SPARSE_ALIAS_PATTERN.search(body)
+    ):
         _read_aliases(decode_rows(body, msgspec.Raw), columns, matcher)
     return pa.Table.from_arrays([_build_column(values, name) for name, values in columns.items()], list(columns))
 

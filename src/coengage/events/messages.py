@@ -20,7 +20,13 @@ from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import Chunk, ColumnSelector
 from coengage.events.readers.conversion import EventConverter, expand_item_lists
 from coengage.events.readers.records import RecordConverter, flatten_record
-from coengage.events.schema import CLIENT_EVENT_SCHEMA, EVENT_SCHEMA, MAX_TIMESTAMP, MIN_TIMESTAMP
+from coengage.events.schema import (
+    EVENT_SCHEMA,
+    MAX_TIMESTAMP,
+    MIN_TIMESTAMP,
+    concatenate_events,
+    convert_to_client_schema,
+)
 
 _MISSING_TIMESTAMP = MIN_TIMESTAMP - 1
 # Each group is a timestamp spelling that needs no inference: a Unix time, one with a fraction, and RFC 3339.
@@ -71,7 +77,7 @@ def decode_messages(
             except InvalidEventError as error:  # The timestamp that the group's rows share is ambiguous.
                 causes |= dict.fromkeys(group.rows.tolist(), error.format_message(None))
                 break
-    events, indexes = pa.concat_tables(tables), np.concatenate(table_indexes)
+    events, indexes = concatenate_events(tables), np.concatenate(table_indexes)
     timestamps, defaults = events["timestamp"].to_numpy(), np.array(message_timestamps, np.int64)[indexes]
     is_missing = timestamps == _MISSING_TIMESTAMP
     untimed_indexes = indexes[is_missing & ((defaults < 0) | (defaults > MAX_TIMESTAMP))]
@@ -79,7 +85,7 @@ def decode_messages(
     column_index = EVENT_SCHEMA.get_field_index("timestamp")
     events = events.set_column(column_index, "timestamp", pa.array(np.where(is_missing, defaults, timestamps)))
     order = indexes.argsort(kind="stable")
-    return events.take(order[~np.isin(indexes[order], list(causes))]).cast(CLIENT_EVENT_SCHEMA), causes
+    return convert_to_client_schema(events.take(order[~np.isin(indexes[order], list(causes))])), causes
 
 
 def _create_chunk(values: Sequence[bytes], selector: ColumnSelector) -> Chunk:

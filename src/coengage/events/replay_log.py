@@ -7,7 +7,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.core.ids import hash_ids
-from coengage.events.schema import EVENT_SCHEMA
+from coengage.events.schema import EVENT_SCHEMA, select_event_columns
 
 NO_ITEM = -1
 Indexes = NDArray[np.int64]
@@ -55,7 +55,7 @@ def create_replay_log(events: pa.Table) -> ReplayLog:
     hashes += hash_ids(events["user_id"], 1) * (hash_ids(events["item_id"], 2) | 1)
     order = np.lexsort([hashes, times])
     order = order[(np.diff(times[order], prepend=-1) != 0) | (np.diff(hashes[order].view(np.int64), prepend=0) != 0)]
-    events = events.select(EVENT_SCHEMA.names).take(order).combine_chunks()
+    events = select_event_columns(events, EVENT_SCHEMA.names).take(order).combine_chunks()
     encoded = [events[name].combine_chunks().dictionary_encode() for name in ("user_id", "item_id")]
     users, items = (column.indices.to_numpy().astype(np.int64) for column in encoded)
     times, is_first = events["timestamp"].to_numpy(), np.zeros(len(events), np.bool_)

@@ -1,6 +1,6 @@
 """Schemas of validated events, hides and deletions."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from typing import Annotated, Any, NamedTuple, Protocol
 
@@ -15,6 +15,7 @@ UNKNOWN_TIMESTAMP = 0
 MIN_TIMESTAMP = -62_135_596_800_000  # The start of year 1. All stored times are Unix milliseconds.
 MAX_TIMESTAMP = 253_402_300_799_999  # The end of year 9999.
 MAX_UNIX_NUMBER = 1e19  # The year 2286, in nanoseconds.
+MAX_VALUE = 1e30
 
 
 class EventField(NamedTuple):
@@ -26,6 +27,7 @@ class EventField(NamedTuple):
     column_option: str  # The option of `import` and `send_events` that names the field's column.
     is_required: bool = False
     alias_pattern: str = "(?!)"  # Matches the other usual column names, in lower case and without punctuation.
+    is_sparse: bool = False  # A table has this nullable column, after all others, only if one of its events needs it.
 
 
 _JSON_ID = str | int | float
@@ -63,9 +65,20 @@ EVENT_FIELDS = (
             "(utc|gmt|unix|epoch|iso|[mun]?s|sec|seconds|millis|micros|created|(of)?event)?|created(utc)?|when"
         ),
     ),
+    EventField(
+        "value",
+        pa.float64(),
+        float | str,
+        Annotated[float, Meta(ge=0, le=MAX_VALUE)],
+        "A number, such as watch time or price, by which the engagement's strength grows.",
+        "value_column",
+        is_sparse=True,
+    ),
 )
 ID_FIELDS = ("user_id", "item_id")
-EVENT_SCHEMA = pa.schema({field.name: field.arrow_type for field in EVENT_FIELDS})
+SPARSE_FIELDS = tuple(field.name for field in EVENT_FIELDS if field.is_sparse)
+# A table in one of these event schemas may have columns of SPARSE_FIELDS too.
+EVENT_SCHEMA = pa.schema({field.name: field.arrow_type for field in EVENT_FIELDS if not field.is_sparse})
 # The client library sends typed timestamps, because a server infers the unit of a plain number from its size.
 CLIENT_EVENT_SCHEMA = EVENT_SCHEMA.set(EVENT_SCHEMA.names.index("timestamp"), pa.field("timestamp", pa.timestamp("ms")))
 LOGGED_EVENT_SCHEMA = pa.schema(
@@ -86,10 +99,37 @@ class EventSource(Protocol):
         """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA, without those of deleted users."""
 
 
+def list_sparse_columns(events: pa.Table) -> list[str]:
+    return [name for name in SPARSE_FIELDS if events.schema.get_field_index(name) >= 0]
+
+
+def select_event_columns(events: pa.Table, names: Iterable[str]) -> pa.Table:
+    """Return the columns `names`, and the sparse columns."""
+    return events.select([*names, *list_sparse_columns(events)])
+
+
+def copy_sparse_columns(source: pa.Table, target: pa.Table) -> pa.Table:
+    for name in list_sparse_columns(source):
+        target = target.append_column(name, source[name])
+    return target
+
+
+def concatenate_events(tables: Iterable[pa.Table]) -> pa.Table:
+    """A sparse column is null in the rows of the tables that lack it."""
+    return pa.concat_tables(tables, promote_options="default")
+
+
+def convert_to_client_schema(events: pa.Table) -> pa.Table:
+    """Return `events` (EVENT_SCHEMA) in CLIENT_EVENT_SCHEMA."""
+    columns = events.columns[: len(EVENT_SCHEMA)]
+    return copy_sparse_columns(events, pa.Table.from_arrays(columns, schema=CLIENT_EVENT_SCHEMA))
+
+
 def add_log_columns(
     events: pa.Table, offset: int, acknowledged_at: int | pa.ChunkedArray, *, backfill: bool = False
 ) -> pa.Table:
     """Return `events` (EVENT_SCHEMA) in LOGGED_EVENT_SCHEMA, as if the log had saved them in one commit."""
     times = acknowledged_at if isinstance(acknowledged_at, pa.ChunkedArray) else pa.repeat(acknowledged_at, len(events))
-    columns = [*events.columns, pa.repeat(offset, len(events)), times, pa.repeat(backfill, len(events))]
-    return pa.table(columns, schema=LOGGED_EVENT_SCHEMA)
+    log_columns = [pa.repeat(offset, len(events)), times, pa.repeat(backfill, len(events))]
+    columns = events.columns[: len(EVENT_SCHEMA)] + log_columns
+    return copy_sparse_columns(events, pa.table(columns, schema=LOGGED_EVENT_SCHEMA))

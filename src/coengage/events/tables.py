@@ -25,7 +25,7 @@ from coengage.events.readers.formats import Reader, choose_reader, list_format_o
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.paths import list_files
 from coengage.events.readers.records import read_records
-from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP
+from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP, concatenate_events
 
 Source = InputFile | tuple[Reader, Any]  # A file, or a reader with its in-memory input.
 
@@ -155,4 +155,4 @@ def read_event_table(
         tables += read_source(source, options, event_types, default_timestamp, used_report)
     if not report and (counts := used_report.skipped_counts):
         warnings.warn(f"skipped {counts.total()} invalid rows: {dict(counts)}", stacklevel=2)
-    return pa.concat_tables(tables).combine_chunks()
+    return concatenate_events(tables).combine_chunks()

@@ -16,7 +16,9 @@ from coengage.events.schema import (
     EVENT_SCHEMA,
     MAX_ID_BYTES,
     MAX_TIMESTAMP,
+    MAX_VALUE,
     MIN_TIMESTAMP,
+    list_sparse_columns,
 )
 from coengage.events.timestamps import convert_timestamps
 
@@ -26,6 +28,7 @@ _EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
 _SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
 _INVALID_LENGTH = f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes"
+_NUMBER_PATTERN = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$"
 MISSING_VALUE = "a value is required"
 
 
@@ -38,6 +41,12 @@ def normalize_events(
     """
     if table.num_rows == 0:
         return EVENT_SCHEMA.empty_table()
+    if sparse_names := list_sparse_columns(table):
+        events = normalize_events(table.drop_columns(sparse_names), event_types, default_timestamp, event_type_map)
+        for name in sparse_names:
+            if (column := _SPARSE_NORMALIZERS[name](table[name], name)).null_count < len(column):
+                events = events.append_column(name, column)
+        return events
     if event_types and not event_type_map and (events := _accept_client_batch(table, event_types)):
         return events
     columns = {
@@ -200,3 +209,25 @@ def _normalize_event_types(
 
 def _has_only_types(dictionary: pa.Array, event_types: Collection[str]) -> bool:
     return len(dictionary) <= len(event_types) and all(name in event_types for name in dictionary.to_pylist())
+
+
+def _normalize_numbers(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
+    """Return float64 numbers from 0 to MAX_VALUE. NaN and empty text are missing values."""
+    summary = f"expected a number from 0 to {MAX_VALUE:g}"
+    advice = f"to import without it, set {describe_option(f'{field}_column')} to -"
+    column = decode_column(column, field)
+    if column.type == pa.string():
+        texts = pc.utf8_trim_whitespace(column)
+        column = pc.if_else(pc.is_in(pc.utf8_lower(texts), pa.array(["", "nan"])), None, texts)
+        reject_rows(pc.invert(pc.match_substring_regex(column, _NUMBER_PATTERN)), field, summary, column, advice)
+    elif pa.types.is_duration(column.type):  # In seconds, because tools save the same durations in different units.
+        column = pa.chunked_array([column.to_numpy() / np.timedelta64(1, "s")])
+    is_number = pa.types.is_integer(column.type) or pa.types.is_floating(column.type) or _is_plain_decimal(column.type)
+    if not is_number and column.type not in (pa.string(), pa.null()):
+        raise InvalidEventError(None, field, f"{summary}, got a column of type {column.type}; {advice}")
+    column = column.cast(pa.float64(), safe=False)
+    reject_rows(pc.or_(pc.less(column, 0), pc.greater(column, MAX_VALUE)), field, summary, column, advice)
+    return pc.if_else(pc.is_nan(column), None, pc.abs(column))  # `abs` turns -0.0 into 0.0.
+
+
+_SPARSE_NORMALIZERS = {"value": _normalize_numbers}

@@ -95,7 +95,7 @@ def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregat
     ignored_counts = zip(events.types.decode_ids(), np.bincount(events.entries.types[~is_listed]), strict=False)
     ignored_event_counts = {name: int(count) for name, count in ignored_counts if count}
     events = remove_unused_ids(events.select_entries(is_listed))
-    users, items, types, times, skews, _ = events.entries
+    users, items, types, times, skews = events.entries[:5]
 
     pair_hashes = events.hash_pairs()
     checksum = int(hash_columns(0, pair_hashes, events.types.hashes[types], times + skews).sum())

@@ -12,6 +12,7 @@ from coengage.core.ids import hash_ids
 from coengage.core.rows import Rows, compute_offsets
 from coengage.events.checksum import hash_columns
 from coengage.graph.sorting import mark_run_starts, sort_lexically
+from coengage.graph.values import encode_values
 from coengage.jit.compile import compile_kernel
 
 
@@ -34,6 +35,7 @@ class Entries(NamedTuple):
     times: NDArray[np.int64]  # The timestamp, clipped to [0, acknowledged_at].
     skews: NDArray[np.int64]  # The timestamp minus `times`.
     epochs: NDArray[np.int64]  # The acknowledgement epoch of the latest copy, or 0 without a history window.
+    values: NDArray[np.uint16]  # The highest code (graph/values.py) among the copies of that epoch.
 
 
 class EventSet(NamedTuple):
@@ -83,7 +85,9 @@ def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
     timestamps, acknowledged_at = rows["timestamp"].to_numpy(), rows["acknowledged_at"].to_numpy()
     times = np.clip(timestamps, 0, acknowledged_at)
     skews, epochs = timestamps - times, acknowledged_at // epoch_ms if epoch_ms else np.zeros_like(times)
-    events = EventSet(users, items, types, Entries(user_indexes, item_indexes, type_indexes, times, skews, epochs))
+    values = encode_values(rows)
+    entries = Entries(user_indexes, item_indexes, type_indexes, times, skews, epochs, values)
+    events = EventSet(users, items, types, entries)
     order = sort_lexically(
         user_indexes,
         times.max(initial=0) - times,
@@ -91,6 +95,7 @@ def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
         type_indexes,
         skews.view(np.uint64),
         epochs.max(initial=0) - epochs,
+        values.max(initial=0) - values,
     )
     return _remove_copies(events.select_entries(order))
 
@@ -112,10 +117,11 @@ def concatenate_sets(sets: Sequence[EventSet]) -> EventSet:
 @compile_kernel()
 def _merge_runs(entries: Entries, tie_keys: NDArray[np.uint64], middle: int) -> NDArray[np.int64]:
     """Return the order of `entries`, which are sorted before and from `middle`. An event's latest copy is first."""
-    users, _, types, times, skews, epochs = entries
+    users, _, types, times, skews, epochs, values = entries
 
     def get_key(row: int) -> tuple[int, int, int, int, np.uint64, int]:
-        return users[row], -times[row], tie_keys[row], types[row], np.uint64(skews[row]), -epochs[row]
+        copy_key = -(epochs[row] << 16 | np.int64(values[row]))
+        return users[row], -times[row], tie_keys[row], types[row], np.uint64(skews[row]), copy_key
 
     order, left, right = np.empty(len(users), np.int64), 0, middle
     for index in range(len(order)):
@@ -147,7 +153,7 @@ def remove_unused_ids(events: EventSet) -> EventSet:
 
 def remove_future_copies(events: EventSet) -> EventSet:
     """Keep the earliest copy of each event with a future timestamp. Its copies differ in their clipped times."""
-    users, items, types, times, skews, _ = events.entries
+    users, items, types, times, skews = events.entries[:5]
     if not (is_future := skews > 0).any():
         return events
     is_candidate = np.isin(users, users[is_future]) & np.isin(items, items[is_future]) & (skews >= 0)

@@ -33,7 +33,7 @@ class EventLimit(NamedTuple):
 def _compute_levels(
     entries: Entries, epochs: NDArray[np.int64], epoch_count: int, cut_time_ms: int, lifetimes: NDArray[np.float64]
 ) -> NDArray[np.uint16]:
-    users, _, types, times, _, _ = entries
+    users, types, times = entries.users, entries.types, entries.times
     levels = np.zeros(len(users), np.uint16)
     ranks = np.zeros((len(lifetimes), epoch_count), np.int64)  # By type: the entries of this epoch or a later one.
     rank_users = np.full(len(lifetimes), -1)  # By type: whose entries `ranks` counts.

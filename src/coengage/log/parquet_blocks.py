@@ -4,12 +4,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from coengage.core.rows import Buffer
+from coengage.events.schema import SPARSE_FIELDS, list_sparse_columns
 
 _ENCODINGS = {pa.string(): "DELTA_LENGTH_BYTE_ARRAY", pa.int64(): "DELTA_BINARY_PACKED"}
 
 
 def encode_parquet(batch: pa.RecordBatch) -> Buffer:
-    schema = pa.schema(field.with_nullable(False) for field in batch.schema)
+    batch = batch.drop_columns([name for name in list_sparse_columns(batch) if batch[name].null_count == len(batch)])
+    schema = pa.schema(field.with_nullable(field.name in SPARSE_FIELDS) for field in batch.schema)
     sink = pa.BufferOutputStream()
     pq.write_table(
         pa.Table.from_arrays(batch.columns, schema=schema),

@@ -13,6 +13,7 @@ import pyarrow as pa
 from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.core.tasks import cancel_tasks, map_concurrently
+from coengage.events.schema import concatenate_events
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
 from coengage.log.legacy_directives import convert_directives
@@ -114,7 +115,7 @@ class SegmentReader:
             if stored_type == RecordType.DIRECTIVE:
                 parts = [await asyncio.to_thread(convert_directives, rows, record_type, hash_key) for rows in parts]
             tables += parts
-        return pa.concat_tables(tables) if tables else ROW_SCHEMAS[record_type].empty_table()
+        return concatenate_events(tables) if tables else ROW_SCHEMAS[record_type].empty_table()
 
     async def read_hides(self, segments: Iterable[Segment]) -> pa.Table:
         return await self.read_rows(segments, RecordType.HIDE)

@@ -3,8 +3,8 @@
 A writer's blocks of events are packed (packed_blocks.py), and all other blocks are Parquet files. The
 descriptor holds each block's end and checksum, so a verified range read takes one request.
 
-Three additions need no new format version: a record type in records.py, a descriptor field at the end with a default,
-and a column with an entry in _COLUMN_DEFAULTS, which gives its value in the blocks that lack it.
+These additions need no new format version: a record type in records.py, a descriptor field at the end with a default,
+a sparse event field, and a column with an entry in _COLUMN_DEFAULTS, which gives its value in the blocks that lack it.
 """
 
 import functools
@@ -24,6 +24,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.schema import SPARSE_FIELDS, select_event_columns
 from coengage.log.legacy_directives import ACTION_NAMES
 from coengage.log.packed_blocks import PACKED_SCHEMA, convert_record_batch, pack_blocks, unpack_blocks
 from coengage.log.parquet_blocks import decode_parquet, encode_parquet
@@ -158,7 +159,7 @@ def encode_blocks(
     """Return one block for each `block_width` of `slots`. Rows keep their order within a block."""
     if rows.num_rows == 0:
         return [b""] * (len(slots) // block_width)
-    (batch,) = (rows.select(PACKED_SCHEMA.names) if is_packed else rows).combine_chunks().to_batches()
+    (batch,) = (select_event_columns(rows, PACKED_SCHEMA.names) if is_packed else rows).combine_chunks().to_batches()
     if (type_index := batch.schema.get_field_index("event_type")) >= 0:
         types = batch[type_index]
         indexes = _remap_types(types.indices, tuple(types.dictionary.to_pylist()), event_types)
@@ -234,6 +235,9 @@ def decode_blocks(blocks: Sequence[Block], contents: Sequence[Buffer], slots: ra
             )
         columns["event_type"] = pa.DictionaryArray.from_arrays(indexes, _create_dictionary(event_types), safe=False)
     rows = pa.table(columns, schema=ROW_SCHEMAS[segments[0].record_type])
+    for name in SPARSE_FIELDS:
+        if name in columns and segments[0].record_type == RecordType.EVENT:
+            rows = rows.append_column(name, columns[name])
     row_slots = columns["slot"].to_numpy()
     if row_slots.min() >= slots.start and row_slots.max() < slots.stop:
         return rows
@@ -269,7 +273,10 @@ def _decode_parquet(segments: Sequence[Segment], contents: Sequence[Buffer]) -> 
         for segment, columns in zip(segments, map(decode_parquet, contents), strict=True)
     ]
     row_counts = np.array([len(part["slot"]) for part in parts])
-    return {name: pa.concat_arrays([part[name] for part in parts]) for name in parts[0]}, row_counts
+    types = {name: column.type for part in parts for name, column in part.items()}
+    for part in parts:
+        part.update({name: pa.nulls(len(part["slot"]), types[name]) for name in types.keys() - part.keys()})
+    return {name: pa.concat_arrays([part[name] for part in parts]) for name in types}, row_counts
 
 
 def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[_Columns, NDArray[np.int64]]:
@@ -279,4 +286,4 @@ def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> t
             for segment, data in zip(segments, contents, strict=True)
         ]
     )
-    return _fill_defaults(dict(zip(PACKED_SCHEMA.names, columns, strict=True)), segments, row_counts), row_counts
+    return _fill_defaults(columns, segments, row_counts), row_counts

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from coengage.config import Config
 from coengage.core.slots import compute_slot
 from coengage.etcd.client import EtcdClient
-from coengage.events.schema import LOGGED_EVENT_SCHEMA
+from coengage.events.schema import LOGGED_EVENT_SCHEMA, select_event_columns
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
 from coengage.log.catalog import read_catalog
@@ -43,4 +43,4 @@ async def read_user_events(
         async with contextlib.aclosing(reader.read_groups(window.select_segments(segments), is_bulk=True)) as groups:
             async for group, rows in groups:  # One slot is in one block, so no segment comes in parts.
                 events = await asyncio.to_thread(select_events, rows)
-                yield events.select(LOGGED_EVENT_SCHEMA.names), group[-1].last_offset
+                yield select_event_columns(events, LOGGED_EVENT_SCHEMA.names), group[-1].last_offset

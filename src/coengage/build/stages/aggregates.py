@@ -20,7 +20,13 @@ from coengage.core.row_gather import copy_rows
 from coengage.core.rows import Rows, compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import hash_events
-from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA, MAX_TIMESTAMP
+from coengage.events.schema import (
+    EVENT_SCHEMA,
+    LOGGED_EVENT_SCHEMA,
+    MAX_TIMESTAMP,
+    concatenate_events,
+    select_event_columns,
+)
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
@@ -33,6 +39,7 @@ from coengage.graph.event_sets import (
 )
 from coengage.graph.retention import EventLimit, compute_levels, mark_listed_types, select_retained
 from coengage.graph.sorting import sort_lexically
+from coengage.graph.values import append_values
 
 RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
 
@@ -92,11 +99,12 @@ class GraphEvents(NamedTuple):
             events = self.read_partition(store, partition, count)
             is_sampled = (events.users.hashes >> 32 < user_share * 2**32)[events.entries.users]
             is_sampled &= mark_listed_types(events, self.event_types)
-            users, items, types, times, skews, _ = remove_future_copies(events.select_entries(is_sampled)).entries
+            events = remove_future_copies(events.select_entries(is_sampled))
+            users, items, types, times, skews, _, values = events.entries
             user_ids, item_ids, type_names = (vocabulary.ids.to_arrow().cast(pa.string()) for vocabulary in events[:3])
             event_types = pa.DictionaryArray.from_arrays(types.astype(np.int32), type_names)
             columns = [user_ids.take(users), item_ids.take(items), event_types, times + skews, times]
-            tables.append(pa.table(columns, names=_COLUMNS))
+            tables.append(append_values(pa.table(columns, names=_COLUMNS), values))
         return _concatenate_tables(tables)
 
 
@@ -114,11 +122,11 @@ def _read_log(rows: LogRows, slots: range, row_filter: RowFilter, totals: NDArra
             totals[0] += np.bincount(segments, minlength=len(last_offsets)).astype(np.uint64)
             np.add.at(totals[1], segments, hash_events(table))
         is_new = offsets > rows.after_offset
-        yield row_filter(table if is_new.all() else table.filter(is_new)).select(_COLUMNS)
+        yield select_event_columns(row_filter(table if is_new.all() else table.filter(is_new)), _COLUMNS)
 
 
 def _concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:
-    return pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table().select(_COLUMNS), *tables])
+    return concatenate_events([LOGGED_EVENT_SCHEMA.empty_table().select(_COLUMNS), *tables])
 
 
 class SplitInputs(NamedTuple):

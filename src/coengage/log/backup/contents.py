@@ -11,6 +11,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.files import compute_checksum
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
+from coengage.events.schema import concatenate_events
 from coengage.log.records import ROW_SCHEMAS, RecordType, remove_superseded
 from coengage.log.segment import (
     Block,
@@ -68,7 +69,7 @@ def rewrite_segments(
     event_types = unite_event_types(segment.event_types for segment in segments)
     encoder = MergedSegmentEncoder(segments[0].record_type, event_types, block_width)
     for slots in list_steps(block_width):
-        encoder.add_rows(transform(pa.concat_tables(source.decode_rows(slots) for source in inputs)), slots)
+        encoder.add_rows(transform(concatenate_events(source.decode_rows(slots) for source in inputs)), slots)
     decoded_size = sum(segment.decoded_size for segment in segments) * encoder.row_count // max(row_count, 1)
     return encoder.finish_segment(name, decoded_size, *offsets)
 

@@ -18,7 +18,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
-from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA, select_event_columns
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType, remove_superseded
@@ -193,7 +193,7 @@ class Subscription:
                 rows = await self._tombstones.remove_deleted(remove_retracted(rows, self._retractions))
                 if not self.caught_up.is_set():
                     rows = self._history.correct_times(rows)
-                for chunk in (chunks := _split_table(rows.select(LOGGED_EVENT_SCHEMA.names))):
+                for chunk in (chunks := _split_table(select_event_columns(rows, LOGGED_EVENT_SCHEMA.names))):
                     offset = group[-1].last_offset if group and chunk is chunks[-1] else 0
                     await apply(LogChunk(events=chunk, offset=offset))
                 if group:

@@ -11,6 +11,7 @@ from coengage.core.clock import read_clock
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient
+from coengage.events.schema import concatenate_events
 from coengage.log.attribute_names import register_names
 from coengage.log.cut import read_newest_offset
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
@@ -110,7 +111,7 @@ class LogWriter:
 
 def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
     """Return one chunk with a `slot` column."""
-    return add_slots(pa.concat_tables(tables).combine_chunks())
+    return add_slots(concatenate_events(tables).combine_chunks())
 
 
 class _RecordQueue(CommitQueue):

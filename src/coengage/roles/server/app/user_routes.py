@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-from typing import Annotated
+from typing import Annotated, Any
 
-from msgspec import Meta, Struct, convert
+from msgspec import Meta, Struct, convert, defstruct
 
 from coengage.core.clock import read_clock
-from coengage.events.schema import UNKNOWN_TIMESTAMP
+from coengage.events.schema import EVENT_FIELDS, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.log.user_events import read_user_events
 from coengage.roles.server.context import ServerContext
@@ -22,7 +22,7 @@ class UserEventsQuery(Struct, forbid_unknown_fields=True):
     after_offset: Annotated[int, Meta(ge=0, le=1 << 62, description="The previous page's next_offset.")] = 0
 
 
-class SavedEvent(Struct):
+class _DenseFields(Struct):
     user_id: str
     item_id: str
     event_type: str
@@ -34,6 +34,14 @@ class SavedEvent(Struct):
     def __post_init__(self) -> None:
         if self.timestamp == UNKNOWN_TIMESTAMP:
             self.timestamp = None
+
+
+SavedEvent: Any = defstruct(
+    "SavedEvent",
+    [(field.name, field.openapi_type | None, None) for field in EVENT_FIELDS if field.is_sparse],
+    bases=(_DenseFields,),
+    omit_defaults=True,
+)
 
 
 class UserEventsPage(Struct):
