@@ -9,6 +9,7 @@
 //   --retry       Repeat a request that got 503 on another endpoint, up to MAX_ATTEMPTS and the retry budget.
 //   --route       Prefer the endpoints whose /readyz lists the user's slot.
 // Other options:
+//   --categories N  Each item of a response to filter=category:K must be a number that is K modulo N.
 //   --least-busy  Choose the endpoint with the fewest outstanding requests, as a load balancer does, not a random one.
 //   --start-time T  Start the schedule at the Unix time T.
 //   --preconnect  Open a third of the connections during the ramp, as a long-running load balancer would have.
@@ -80,7 +81,7 @@ typedef struct {
 
 static Endpoint endpoints[MAX_ENDPOINTS];
 static int endpoint_count, connections_per_endpoint, epoll_descriptor, pipeline_depth = 1, is_retrying, is_routing;
-static int poll_microseconds = 50, is_preconnecting, is_least_busy;
+static int poll_microseconds = 50, is_preconnecting, is_least_busy, category_count;
 static char **targets;
 static const char *api_key;
 static long target_count, highest_version, unfinished_count;
@@ -117,12 +118,22 @@ static int count_elements(const char *body, const char *key) {
     return count;
 }
 
+static bool obeys_filter(const char *target, const char *body) {
+    const char *filter = category_count ? strstr(target, "filter=category:") : NULL;
+    if (!filter) return true;
+    int category = atoi(strchr(filter, ':') + 1);
+    for (char *separator = strchr(strstr(body, "\"items\":["), '['); *separator != ']'; separator++)
+        if (strtol(separator + 2, &separator, 10) % category_count != category || *separator != '"') return false;
+    return true;
+}
+
 static int validate_response(Attempt attempt, int status, const char *body) {
     if (status == 503) return REFUSED;
     const char *version_field = strstr(body, "\"version\":");
     if (status != 200 || !version_field || count_elements(body, "\"items\":[") != ITEM_COUNT ||
         count_elements(body, "\"scores\":[") != ITEM_COUNT || count_elements(body, "\"sources\":[") != ITEM_COUNT)
         return INVALID;
+    if (!obeys_filter(targets[attempt.request->target_index], body)) return INVALID;
     long version = atol(strchr(version_field, ':') + 1);
     if (version < attempt.min_version) return VERSION_DECREASED;
     if (version > highest_version) highest_version = version;
@@ -417,13 +428,14 @@ int main(int argument_count, char **arguments) {
     const struct option options[] = {
         {"retry", no_argument, &is_retrying, 1}, {"route", no_argument, &is_routing, 1},
         {"preconnect", no_argument, &is_preconnecting, 1}, {"least-busy", no_argument, &is_least_busy, 1},
-        {"start-time", required_argument, NULL, 's'},
+        {"start-time", required_argument, NULL, 's'}, {"categories", required_argument, NULL, 'c'},
         {"pipeline", required_argument, NULL, 'p'}, {"poll-us", required_argument, NULL, 'u'}, {0},
     };
     double unix_start_time = 0;
     for (int option; (option = getopt_long(argument_count, arguments, "", options, NULL)) != -1;)
         if (option == 'p') pipeline_depth = atoi(optarg);
         else if (option == 'u') poll_microseconds = atoi(optarg);
+        else if (option == 'c') category_count = atoi(optarg);
         else if (option == 's') unix_start_time = atof(optarg);
         else if (option) return 2;
     arguments += optind - 1, argument_count -= optind - 1;

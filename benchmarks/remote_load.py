@@ -11,21 +11,29 @@ import os
 import signal
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import uvloop
 
 from benchmarks.pool_workload import SessionPopulation, estimate_pool, sample_event_users
-from benchmarks.request_load import LoadResult, RequestLoad, summarize_windows
+from benchmarks.request_load import CATEGORY_COUNT, LoadResult, RequestLoad, summarize_windows
 from coengage import AsyncClient
 from coengage.core.errors import UnavailableError
+from coengage.evaluation.synthetic import LOG_DURATION_MS, Population
 from coengage.events.timestamps import get_time_ms
 from tests.faults.dataset import compute_table_checksum
 
 EVENTS_PER_BATCH = 2000
+BRAND_COUNT = 10_007
+BOT_COUNT = 5  # The last users of a generated log. Only their events have copies in other chunks.
 STATUS_INTERVAL = 2.0
+STATUS_FIELDS = "version", "event_count", "event_checksum", "retained_share", "replicated_list_share"
 RAMP_SECONDS = 2
 WARMUP_SECONDS = 3  # Clients open their connections and learn the shards. These seconds are not recorded.
 # The options of load_generator.c, and the milliseconds of silence after which an endpoint's requests go to the others.
@@ -34,6 +42,12 @@ CLIENT_STYLES = {
     "least-busy": (("--least-busy", "--preconnect"), 2000),
     "random": (("--preconnect",), 2000),
 }
+PART_OPTION = click.option("--part", nargs=2, default=(1, 1), metavar="I N", help="This is client I of N.")
+
+
+def sum_events(events):
+    distinct_events = events.group_by(events.column_names, use_threads=False).aggregate([])
+    return {"distinct_count": len(distinct_events), "checksum": compute_table_checksum(distinct_events)}
 
 
 async def send_batches(client, population, rate, seconds, part):
@@ -43,10 +57,8 @@ async def send_batches(client, population, rate, seconds, part):
     batches, time_ms, send_time, start_time = [], 0, 0.0, time.monotonic()
 
     async def send_batch(events, send_time):
-        distinct_events = events.group_by(events.column_names, use_threads=False).aggregate([])
-        batches.append(batch := {"second": round(send_time, 3), "distinct_count": len(distinct_events)})
+        batches.append(batch := {"second": round(send_time, 3), **sum_events(events)})
         batch["sampled_users"] = sample_event_users(events)
-        batch["checksum"] = compute_table_checksum(distinct_events)
         with contextlib.suppress(UnavailableError):
             batch["offset"] = (await client.send_events(events)).offset
             batch["latency"] = round(time.monotonic() - start_time - send_time, 3)
@@ -63,8 +75,9 @@ async def send_batches(client, population, rate, seconds, part):
     return batches
 
 
-def write_record(path, start_time, batches=(), windows=()):
-    record = {"start_time": start_time, "batches": batches, "windows": windows}
+def write_record(path, start_time, batches=(), windows=(), other_writes=()):
+    """`other_writes` are results of `sum_events` for acknowledged events that are not part of the measured load."""
+    record = {"start_time": start_time, "batches": batches, "windows": windows, "other_writes": other_writes}
     path.write_bytes(gzip.compress(json.dumps(record).encode()))
 
 
@@ -72,14 +85,22 @@ def read_records(paths):
     return [json.loads(gzip.decompress(path.read_bytes())) for path in paths]
 
 
-def add_load_options(command):
+def add_population_options(command):
     for option in (
-        click.argument("endpoints", nargs=-1, required=True),
-        click.option("--output", type=click.Path(path_type=Path), required=True, help="The record, as gzipped JSON."),
+        click.option("--output", type=click.Path(path_type=Path), required=True),
         click.option("--nodes", default=50_000_000),
         click.option("--user-share", default=0.65),
+    ):
+        command = option(command)
+    return command
+
+
+def add_load_options(command):
+    for option in (
+        add_population_options,
+        click.argument("endpoints", nargs=-1, required=True),
         click.option("--seconds", default=60),
-        click.option("--part", nargs=2, default=(1, 1), metavar="I N", help="This is client I of N."),
+        PART_OPTION,
         click.option("--start-time", type=float, default=time.time, help="The Unix time at which all clients start."),
     ):
         command = option(command)
@@ -89,6 +110,33 @@ def add_load_options(command):
 @click.group(help=__doc__, context_settings={"show_default": True})
 def main():
     pass
+
+
+@main.command()
+@add_population_options
+@PART_OPTION
+def generate_items(output, nodes, user_share, part):
+    """Write the attributes of the generated log's items as Parquet, for `coengage import-items`."""
+    items = np.arange(part[0] - 1, Population(nodes, user_share=user_share).item_count, part[1])
+    columns = {"item_id": items, "category": items % CATEGORY_COUNT, "brand": items % BRAND_COUNT}
+    pq.write_table(pa.table({name: pa.array(values).cast("string") for name, values in columns.items()}), output)
+
+
+@main.command()
+@add_population_options
+def sum_log(output, nodes, user_share):
+    """Write a record of the events that `coengage generate` writes today."""
+    population = Population(nodes, user_share=user_share)
+    end_time_ms = get_time_ms() // LOG_DURATION_MS * LOG_DURATION_MS
+    is_bot = pc.field("user_id") >= population.user_count - BOT_COUNT
+
+    def sum_chunk(chunk):
+        events = population.generate_chunk(chunk, end_time_ms)
+        return sum_events(events.filter(~is_bot)), events.filter(is_bot)
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        sums, bot_events = zip(*pool.map(sum_chunk, range(population.chunk_count)), strict=True)
+    write_record(output, time.time(), other_writes=[*sums, sum_events(pa.concat_tables(bot_events))])
 
 
 @main.command()
@@ -110,7 +158,8 @@ def send_events(endpoints, output, nodes, user_share, seconds, part, start_time,
 @add_load_options
 @click.option("--rate", default=250_000, help="Requests/s of all clients together.")
 @click.option("--style", type=click.Choice(list(CLIENT_STYLES)), default="routing")
-def send_requests(endpoints, output, nodes, user_share, seconds, part, start_time, rate, style):
+@click.option("--filtered-share", default=0.0, help="Of the requests. Each filter keeps one category.")
+def send_requests(endpoints, output, nodes, user_share, seconds, part, start_time, rate, style, filtered_share):
     """Send this client's share of the requests, and write its record. Preparing takes 1 s per million requests."""
     population, rate = SessionPopulation(nodes, user_share=user_share), round(rate / part[1])
     generator, duration = np.random.default_rng([int(start_time), part[0]]), WARMUP_SECONDS + seconds
@@ -120,7 +169,9 @@ def send_requests(endpoints, output, nodes, user_share, seconds, part, start_tim
         users[second] = population.draw_requesting_users(generator, np.full(rate, time_ms))
     options, failover_ms = CLIENT_STYLES[style]
     options = (*options, "--poll-us=1000", f"--start-time={start_time}")
-    load = RequestLoad(endpoints, users.ravel(), rate, duration, failover_ms, part[0], RAMP_SECONDS, options)
+    load = RequestLoad(
+        endpoints, users.ravel(), rate, duration, failover_ms, part[0], RAMP_SECONDS, options, filtered_share
+    )
     start_time = max(start_time, time.time())
     windows = [window | {"second": window["second"] - WARMUP_SECONDS} for window in load.wait_for_result().windows]
     write_record(output, start_time + WARMUP_SECONDS, windows=[window for window in windows if window["second"] >= 0])
@@ -137,7 +188,7 @@ def watch_status(endpoints):
             while True:
                 with contextlib.suppress(UnavailableError):
                     status = await client.get_status()
-                    summary = {name: status[name] for name in ("version", "event_count", "user_count", "item_count")}
+                    summary = {name: status[name] for name in STATUS_FIELDS}
                     summary |= {name: status["build"][name] for name in ("state", "stage")}
                     summary["nodes"] = {row["name"]: row["state"] for row in status["nodes"] if row["state"] != "up"}
                     if summary != previous:
@@ -165,6 +216,10 @@ def print_report(paths, window_seconds):
         latencies = [batch["latency"] for batch in batches if "latency" in batch]
         print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
         print("p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies or [0], [0.5, 0.99, 1])))
+    writes = [row for record in records for row in record["other_writes"]] + [row for row in batches if "offset" in row]
+    if writes:
+        event_count, checksum = (sum(write[name] for write in writes) for name in ("distinct_count", "checksum"))
+        print(f"acknowledged: {event_count=} event_checksum={checksum % 2**64:016x}")
 
 
 if __name__ == "__main__":

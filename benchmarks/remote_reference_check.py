@@ -29,6 +29,7 @@ import pyarrow as pa
 
 from benchmarks.pool_workload import COHORT_COUNT, IDLE_COHORT
 from benchmarks.reference_check import send_logged_events
+from benchmarks.remote_load import write_record
 from coengage import Client
 from coengage.config import load_config
 from coengage.core.manifest import Manifest
@@ -38,6 +39,7 @@ from coengage.events.timestamps import get_time_ms
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import U2I2I, Request
 from coengage.transport.files.client import FileClient
+from tests.faults.dataset import compute_checksum
 from tests.support.retrieval_reference import ReferenceEngine
 
 USERS_PER_ROUND, EVENTS_PER_ROUND = 8, 120
@@ -76,10 +78,18 @@ def generate_round(population, generator, run_index):
     return users.tolist(), pa.concat_tables([events, pa.table(columns, schema=events.schema)])
 
 
-def collect_samples(client, population, run_index, max_lag, batches, samples):
+def sum_batch(events):
+    """Like remote_load.sum_events, for IDs of any length."""
+    columns = {name: events[name] for name in ("user_id", "item_id", "event_type")}
+    events = pa.table(columns | {"timestamp": events["timestamp"].cast("int64")})
+    rows = events.group_by(events.column_names).aggregate([]).to_pylist()
+    return {"distinct_count": len(rows), "checksum": compute_checksum(rows)}
+
+
+def collect_samples(client, population, run_index, max_lag, seconds, output, batches, samples):
     """Append each acknowledged batch to `batches`, and put each response that is not degraded into `samples`."""
-    generator, manifests = np.random.default_rng(run_index), {}
-    while True:
+    generator, manifests, start_time = np.random.default_rng(run_index), {}, time.time()
+    while time.time() < start_time + seconds:
         users, events = generate_round(population, generator, run_index)
         batches.append(send_logged_events(client, events))
         time.sleep(max_lag)
@@ -91,6 +101,8 @@ def collect_samples(client, population, run_index, max_lag, batches, samples):
             request = Request(str(user).encode(), **({} if is_default else {"sources": U2I2I}))
             if not response["pool_degraded"]:
                 samples.put(Sample(manifests[version], len(batches), request, body, get_time_ms()))
+    write_record(output, start_time, other_writes=list(map(sum_batch, batches)))
+    samples.put(None)
 
 
 def load_reference(manifest, config, directory):
@@ -127,11 +139,13 @@ def check_sample(reference, sample, now_ms):
 @click.option("--nodes", default=50_000_000)
 @click.option("--user-share", default=0.65)
 @click.option("--run-index", type=click.IntRange(0, MAX_RUN_COUNT - 1), default=0, help="New for each run on a log.")
-def main(endpoints, config_path, directory, nodes, user_share, run_index):
+@click.option("--seconds", default=60)
+@click.option("--output", type=Path, required=True, help="The record of the sent events, for `remote_load report`.")
+def main(endpoints, config_path, directory, nodes, user_share, run_index, seconds, output):
     config, batches, samples, outcomes = load_config(config_path), [], queue.SimpleQueue(), Counter()
     client = Client(endpoints, api_key=os.getenv("COENGAGE_API_KEY"), timeout=60)
     arguments = client, Population(nodes, user_share=user_share), run_index, config.serving.pool_max_lag
-    threading.Thread(target=collect_samples, args=(*arguments, batches, samples), daemon=True).start()
+    threading.Thread(target=collect_samples, args=(*arguments, seconds, output, batches, samples), daemon=True).start()
     reference, applied_count = None, 0
     while sample := samples.get(timeout=120):
         if reference is None or reference.manifest != sample.manifest:
@@ -153,6 +167,7 @@ def main(endpoints, config_path, directory, nodes, user_share, run_index):
         outcomes[f"version {json.loads(sample.body)['version']} {outcome}"] += 1
         if outcomes.total() % 100 == 0:
             print(json.dumps({"time": round(time.time()), "pending": samples.qsize()} | outcomes), flush=True)
+    print(json.dumps(outcomes))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import json
 import math
+import random
 import subprocess
 import tempfile
 from collections import Counter
@@ -16,6 +17,7 @@ MAX_RATE_PER_PROCESS = 40_000
 OUTSTANDING_SECONDS = 0.35  # Until latency reaches this, no request waits for a free connection.
 ZIPF_EXPONENT = 0.8
 LATENCY_LIMIT_MS = 50
+CATEGORY_COUNT = 11  # An item's category is its number modulo this prime, which is independent of its topic.
 
 
 def compile_program(name):
@@ -84,10 +86,28 @@ class LoadResult:
         return summarize_windows(windows) | {"window_p99_ms": window_p99s, "checked_samples": len(self.samples)}
 
 
+def format_targets(user_ids, filtered_share, seed):
+    generator = random.Random(seed)
+    for user_id in user_ids:
+        query = f"filter=category:{generator.randrange(CATEGORY_COUNT)}&" if generator.random() < filtered_share else ""
+        yield f"/v1/recommendations?{query}user_id={user_id}\n"
+
+
 class RequestLoad:
     """Requests recommendations for `user_ids`, in order and repeatedly, at `rate` requests/s."""
 
-    def __init__(self, endpoints, user_ids, rate, seconds, failover_ms=2000, seed=0, ramp_seconds=0, client_options=()):
+    def __init__(
+        self,
+        endpoints,
+        user_ids,
+        rate,
+        seconds,
+        failover_ms=2000,
+        seed=0,
+        ramp_seconds=0,
+        client_options=(),
+        filtered_share=0,
+    ):
         """`client_options` are the command-line options in load_generator.c."""
         executable_path = compile_program("load_generator")
         self._directory = tempfile.TemporaryDirectory()
@@ -97,8 +117,8 @@ class RequestLoad:
         paths = [Path(self._directory.name) / f"{index}.targets" for index in range(process_count)]
         for index, path in enumerate(paths):
             with path.open("w") as file:
-                file.writelines(f"/v1/recommendations?user_id={user}\n" for user in user_ids[index::process_count])
-        self._processes = []
+                file.writelines(format_targets(user_ids[index::process_count], filtered_share, seed))
+        self._processes, client_options = [], (*client_options, f"--categories={CATEGORY_COUNT}")
         for index, path in enumerate(paths):
             options = rate / process_count, seconds, connection_count, failover_ms, seed * process_count + index
             with path.with_suffix(".jsonl").open("w") as output:
