@@ -21,8 +21,10 @@ def test_every_score_and_source_mask_is_written_exactly(tmp_path):
         )
         columns = np.full(500, 1000), np.zeros(scores.size), (scores << SOURCE_BIT_COUNT | sources).ravel()
         next(exchange)
-        with pytest.raises(StopIteration) as stop:
+        with pytest.raises(StopIteration):
             exchange.send({1: np.concatenate(columns).astype(np.uint32).tobytes() + bytes(ROW_PADDING)})
-        responses = [json.loads(ctypes.string_at(*vector)) for vector in stop.value.value.vectors.tolist()]
+        responses = [
+            json.loads(ctypes.string_at(*vector)) for vector in engine.vectors.values.reshape(-1, 2)[:500].tolist()
+        ]
         assert [response["scores"] for response in responses] == (scores / 1e6).tolist()
         assert [response["sources"] for response in responses] == sources.tolist()

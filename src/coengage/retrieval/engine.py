@@ -58,7 +58,7 @@ class RequestGroup(NamedTuple):
     """Requests whose users belong to one shard."""
 
     shard: int
-    rows: range | NDArray[np.int64]
+    rows: Sequence[int]
     message: bytes
 
 
@@ -69,13 +69,6 @@ class Candidates(NamedTuple):
     items: NDArray[np.uint32]
     scores: NDArray[np.float32]
     sources: NDArray[np.uint8]
-
-
-class PackedResponses(NamedTuple):
-    """`vectors` has each response's address and size. Both are valid until the next use of the engine."""
-
-    vectors: NDArray[np.int64]
-    degraded_count: int
 
 
 def _create_shared_list(capacity: int) -> SharedList:
@@ -110,7 +103,7 @@ class Engine:
             shards=allocate_array(UInt8, MAX_BATCH_SIZE),
             encoded_user_id=allocate_array(UInt8, MAX_ENCODED_SIZE + COPY_SIZE),
         )
-        self._request_shards = self._router.shards.values
+        self._request_shards = self._router.shards.values.data
         self._context = Context(
             graph=shard.graph,
             live=shard.live,
@@ -170,18 +163,18 @@ class Engine:
         while start < len(records):
             count = route_requests(self._router, record_bytes, records.itemsize, start)
             messages = self._messages.copy_messages()
-            for shard, message in messages.items():
-                rows = (
-                    range(start, start + count)
-                    if len(messages) == 1
-                    else start + (self._request_shards[:count] == shard).nonzero()[0]
-                )
-                groups.append(RequestGroup(shard, rows, message))
+            rows: dict[int, list[int]] = {shard: [] for shard in messages}
+            for row, shard in enumerate(self._request_shards[:count], start):
+                rows[shard].append(row)
+            groups += [RequestGroup(shard, rows[shard], message) for shard, message in messages.items()]
             start += count
         return groups
 
-    def respond(self, group: RequestGroup, get_envelope: Callable[[], Envelope]) -> Exchange[PackedResponses]:
-        """Return the responses of `group`, which its shard ranks. `get_envelope` is called after the last round."""
+    def respond(self, group: RequestGroup, get_envelope: Callable[[], Envelope]) -> Exchange[int]:
+        """Fill `vectors` with the responses of `group`, which its shard ranks, and return how many are degraded.
+
+        `get_envelope` is called after the last round. The responses are valid until the next use of the engine.
+        """
         if group.shard != self.shard.number:
             replies = yield from exchange_with_peers({group.shard: group.message})
             return (yield from self._respond_from_reply(group, replies[group.shard], get_envelope))
@@ -221,12 +214,11 @@ class Engine:
         replies = yield from exchange_with_peers(messages)
         for group in groups:
             if messages.get(group.shard) is group.message:
-                responses = yield from self._respond_from_reply(group, replies[group.shard], get_envelope)
+                degraded_count += yield from self._respond_from_reply(group, replies[group.shard], get_envelope)
             else:
-                responses = yield from self.respond(group, get_envelope)
-            for row, (address, size) in zip(group.rows, responses.vectors.tolist(), strict=True):
+                degraded_count += yield from self.respond(group, get_envelope)
+            for row, (address, size) in zip(group.rows, self._vectors[: len(group.rows)].tolist(), strict=True):
                 bodies[row] = self.shard.output[address - output_address : address - output_address + size]
-            degraded_count += responses.degraded_count
         return Responses(bodies, degraded_count)
 
     def rank(self, group: RequestGroup) -> Exchange[Candidates]:
@@ -252,19 +244,17 @@ class Engine:
 
     def _respond_from_reply(
         self, group: RequestGroup, reply: Buffer, get_envelope: Callable[[], Envelope]
-    ) -> Exchange[PackedResponses]:
+    ) -> Exchange[int]:
         batch = self._take_batch()
         read_results(batch, len(group.rows), Array(UInt8, reply))
         return (yield from self._write_responses(batch, len(group.rows), get_envelope))
 
-    def _write_responses(
-        self, batch: Batch, count: int, get_envelope: Callable[[], Envelope]
-    ) -> Exchange[PackedResponses]:
+    def _write_responses(self, batch: Batch, count: int, get_envelope: Callable[[], Envelope]) -> Exchange[int]:
         has_remote_ids = not self._has_all_item_ids and plan_id_reads(self._context, batch)
         inputs = (yield from self._run_round(batch)) if has_remote_ids else None
         degraded_count = self._finish_batch(batch, count, get_envelope())
         del inputs
-        return PackedResponses(self._vectors[:count], degraded_count)
+        return degraded_count
 
     def _finish_batch(self, batch: Batch, count: int, envelope: Envelope) -> int:
         """Write the responses, release `batch`, and return the number of degraded responses."""

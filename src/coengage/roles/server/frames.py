@@ -11,7 +11,7 @@ from coengage.core.rows import Buffer
 MAX_PAYLOAD_BYTES = 1 << 30
 _HEADER = struct.Struct("<IQqHH")  # Payload size, call ID, version, shard and kind.
 _MIN_BUFFER_BYTES = 32 << 10
-_MIN_READ_BYTES = 4 << 10
+_MAX_EXPECTED_BYTES = 256 << 10
 
 
 class FrameProtocol(asyncio.BufferedProtocol):
@@ -23,6 +23,7 @@ class FrameProtocol(asyncio.BufferedProtocol):
         self._buffer = memoryview(bytearray())
         self._start = self._end = 0  # The bounds of the received bytes of the next frame.
         self._frame_size = 0  # Of the next frame, or 0 until its header is complete.
+        self._expected_size = _HEADER.size  # With this much free space, the next frame probably takes one read.
 
     def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
         raise NotImplementedError
@@ -35,9 +36,9 @@ class FrameProtocol(asyncio.BufferedProtocol):
         self.transport = cast(asyncio.Transport, transport)
 
     def get_buffer(self, size_hint: int) -> memoryview:
-        if max(self._start + self._frame_size, self._end + _HEADER.size) > len(self._buffer):
+        if self._start + (self._frame_size or self._expected_size) > len(self._buffer):
             received = self._buffer[self._start : self._end]
-            self._buffer = np.empty(max(self._frame_size + _MIN_READ_BYTES, _MIN_BUFFER_BYTES), np.uint8).data
+            self._buffer = np.empty(max(self._frame_size, 2 * self._expected_size, _MIN_BUFFER_BYTES), np.uint8).data
             self._start, self._end = 0, len(received)
             self._buffer[: self._end] = received
         return self._buffer[self._end :]
@@ -53,5 +54,6 @@ class FrameProtocol(asyncio.BufferedProtocol):
             frame_end = self._start + self._frame_size
             if frame_end > self._end:
                 return
+            self._expected_size = min(2 * self._frame_size, _MAX_EXPECTED_BYTES)
             self._start, self._frame_size = frame_end, 0
             self.receive_frame(call_id, version, shard, kind, self._buffer[frame_end - payload_size : frame_end])

@@ -6,7 +6,6 @@ from typing import Any, Literal, TypeVar
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.retrieval.engine import PackedResponses, RequestGroup
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import PROBE_MESSAGE, Exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
@@ -95,9 +94,8 @@ class ServingSnapshot:
             self.loaded.engine.recommend(requests, lambda: self._create_envelope(http_head))
         )
 
-    async def respond(self, group: RequestGroup) -> PackedResponses:
-        """Return the HTTP responses of `group`, which are valid until the caller awaits."""
-        return await self._run_exchange(self.loaded.engine.respond(group, self.create_http_envelope))
+    def start_exchange(self, exchange: Exchange[None]) -> None:
+        self._retriever.shards.start_exchange(self.state.version, exchange, self._set_lagging)
 
     async def explain(self, request: Request) -> dict[str, Any]:
         return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope))
@@ -117,6 +115,9 @@ class ServingSnapshot:
 
     def create_http_envelope(self) -> Envelope:
         return self._create_envelope(get_json_response_head())
+
+    def _set_lagging(self) -> None:
+        self._is_lagging = True
 
     def _create_envelope(self, http_head: bytes = b"") -> Envelope:
         return Envelope(

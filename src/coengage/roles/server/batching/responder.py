@@ -1,14 +1,13 @@
-"""Answers the requests that direct.py leaves, in tasks, because they may wait for other servers or for etcd."""
+"""Answers the requests that direct.py leaves, because they may wait for other servers or for etcd."""
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable
-
-import numpy as np
+from collections.abc import Callable
 
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import start_task
 from coengage.retrieval.engine import RequestGroup
+from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_BATCH_SIZE
 from coengage.roles.server.batching.sender import OVERLOAD_ERROR, ResponseSender
 from coengage.roles.server.failover import ReadForwarder
@@ -32,14 +31,15 @@ class Responder:
         self._retriever, self._forwarder = retriever, forwarder
         self._sender, self._metrics = ResponseSender(clients), clients.metrics
         self.interval_limit = LOCAL_INTERVAL  # For batches like the latest.
-        self.running_count = 0  # Of the tasks for which further batches should wait.
+        self.running_count = 0  # Of the batches for which further batches should wait.
         self._finished_count = 0
         self._shed_batches: deque[tuple[int, Callable[[], None]]] = deque()  # With the `_finished_count` to wait for.
         self._waiting_counts: dict[int, int] = defaultdict(int)  # By shard.
 
     def answer_batch(self, batch: Batch) -> None:
         if self._retriever.is_lagging():
-            self._start_running(self._forward_batch(batch))
+            self.running_count += 1
+            start_task(self._forward_batch(batch))
         else:
             self._answer_by_version(batch)
 
@@ -52,23 +52,17 @@ class Responder:
         while self._shed_batches and self._shed_batches[0][0] <= self._finished_count:
             self._shed_batches.popleft()[1]()
 
-    def _start_running(self, work: Awaitable[None]) -> None:
-        async def run_work() -> None:
-            try:
-                await work
-            finally:
-                self.running_count -= 1
-                self._finished_count += 1
-                self.finish_shedding()
-
-        self.running_count += 1
-        start_task(run_work())
+    def _finish_running(self) -> None:
+        self.running_count -= 1
+        self._finished_count += 1
+        self.finish_shedding()
 
     async def _forward_batch(self, batch: Batch) -> None:
-        groups = {
-            value: batch.select_rows(batch.records["min_version"] == value) for value in batch.list_min_versions()
-        }
-        await asyncio.gather(*map(self._forward_requests, groups.values(), groups))
+        groups = {value: batch.select_min_versions([value]) for value in batch.list_min_versions()}
+        try:
+            await asyncio.gather(*map(self._forward_requests, groups.values(), groups))
+        finally:
+            self._finish_running()
 
     async def _forward_requests(self, batch: Batch, min_version: int) -> None:
         try:
@@ -90,10 +84,10 @@ class Responder:
                 waiting_values.append(value)
         for value in waiting_values:
             # They wait in the background, so that an outage of etcd doesn't delay the requests that don't need it.
-            start_task(self._answer_after_confirmation(batch.select_rows(batch.records["min_version"] == value), value))
+            start_task(self._answer_after_confirmation(batch.select_min_versions([value]), value))
         if newest_snapshot:
             if waiting_values:
-                batch = batch.select_rows(~np.isin(batch.records["min_version"], waiting_values))
+                batch = batch.select_min_versions(set(batch.list_min_versions()) - set(waiting_values))
             self._answer_from_snapshot(batch, newest_snapshot)
 
     async def _answer_after_confirmation(self, batch: Batch, min_version: int) -> None:
@@ -105,40 +99,35 @@ class Responder:
             self._answer_from_snapshot(batch, snapshot)
 
     def _answer_from_snapshot(self, batch: Batch, snapshot: ServingSnapshot) -> None:
-        engine = snapshot.loaded.engine
-        self.interval_limit = _REMOTE_INTERVAL if engine.needs_rounds else LOCAL_INTERVAL
+        """Each shard's group is answered when its reply arrives, so that no request waits for another one's peer."""
+        engine, own_shard = snapshot.loaded.engine, snapshot.loaded.shard
         self._metrics.increment(Counter.BATCHES)
-        self._answer_by_shard(batch, snapshot)
-
-    def _answer_by_shard(self, batch: Batch, snapshot: ServingSnapshot) -> None:
-        """Other shards' users are answered in the background, so that no request waits for another one's peer."""
-        groups, own_shard = snapshot.loaded.engine.group_requests(batch.records), snapshot.loaded.shard
-        if 4 * sum(len(group.rows) for group in groups if group.shard != own_shard) > batch.size:
-            self.interval_limit = _REMOTE_INTERVAL
+        groups = engine.group_requests(batch.records)
+        remote_count = sum([len(group.rows) for group in groups if group.shard != own_shard])
+        is_remote = engine.needs_rounds or 4 * remote_count > batch.size
+        self.interval_limit = _REMOTE_INTERVAL if is_remote else LOCAL_INTERVAL
         for group in sorted(groups, key=lambda group: group.shard == own_shard):  # The messages are sent first.
             requests = batch if len(groups) == 1 else batch.select_rows(group.rows)
-            if group.shard == own_shard:
-                self._start_running(self._answer_group(requests, group, snapshot))
-            elif self._waiting_counts[group.shard] < _MAX_WAITING_REQUESTS:
-                start_task(self._answer_group(requests, group, snapshot))
+            if group.shard == own_shard or self._waiting_counts[group.shard] < _MAX_WAITING_REQUESTS:
+                snapshot.start_exchange(self._answer_group(requests, group, snapshot))
             else:
                 self._sender.refuse_requests(requests, OVERLOAD_ERROR)
 
-    async def _answer_group(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot) -> None:
-        self._waiting_counts[group.shard] += len(group.rows)
+    def _answer_group(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot) -> Exchange[None]:
+        engine, is_own_shard = snapshot.loaded.engine, group.shard == snapshot.loaded.shard
+        self._waiting_counts[group.shard] += batch.size
+        self.running_count += is_own_shard
         try:
-            responses = await snapshot.respond(group)
+            degraded_count = yield from engine.respond(group, snapshot.create_http_envelope)
         except Exception as error:
             self._sender.refuse_requests(batch, convert_error(error))
         else:
-            self._send_responses(batch, responses.degraded_count, snapshot)
+            self._sender.send_responses(batch, engine.vectors, 200)
+            self._count_flags(degraded_count, batch.size * snapshot.is_stale())
         finally:
-            self._waiting_counts[group.shard] -= len(group.rows)
-
-    def _send_responses(self, batch: Batch, degraded_count: int, snapshot: ServingSnapshot) -> None:
-        """Send the engine's latest responses."""
-        self._sender.send_responses(batch, snapshot.loaded.engine.vectors, 200)
-        self._count_flags(degraded_count, batch.size * snapshot.is_stale())
+            self._waiting_counts[group.shard] -= batch.size
+            if is_own_shard:
+                self._finish_running()
 
     def _count_flags(self, degraded_count: int, stale_count: int) -> None:
         if degraded_count or stale_count:

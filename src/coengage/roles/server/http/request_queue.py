@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from coengage.jit.arrays import define_view
 from coengage.jit.intrinsics import compile_entry
@@ -67,19 +67,23 @@ class ReplyAddress(NamedTuple):
 class Batch:
     """The usual path passes only `data` to kernels, because a NumPy call is slow when the CPU's caches are cold."""
 
-    __slots__ = ("buffers", "data", "size")
+    __slots__ = ("_bytes", "buffers", "data", "size")
 
-    def __init__(self, data: bytearray | NDArray[np.uint8], buffers: list[Bytes]) -> None:
+    def __init__(self, data: bytearray, buffers: list[Bytes]) -> None:
         self.data: Bytes = Array(UInt8, data)
-        self.size = len(data) // RECORD_SIZE
+        self._bytes, self.size = data, len(data) // RECORD_SIZE
         self.buffers = buffers  # The memory that the records point to.
 
     @property
     def records(self) -> NDArray[np.void]:
         return self.data.values.view(QUEUED_REQUEST)
 
-    def select_rows(self, rows: ArrayLike) -> "Batch":
-        return Batch(self.data.values.reshape(-1, RECORD_SIZE)[np.asarray(rows)].ravel(), self.buffers)
+    def select_rows(self, rows: Iterable[int]) -> "Batch":
+        records = [self._bytes[RECORD_SIZE * row : RECORD_SIZE * (row + 1)] for row in rows]
+        return Batch(bytearray().join(records), self.buffers)
+
+    def select_min_versions(self, values: Iterable[int]) -> "Batch":
+        return self.select_rows(np.isin(self.records["min_version"], list(values)).nonzero()[0].tolist())
 
     def list_min_versions(self) -> Collection[int]:
         """Return the distinct values of the field."""
@@ -121,7 +125,7 @@ def create_batch(requests: Iterable[Request], min_version: int | None = None) ->
     """Return the records of `requests`, without a connection."""
     buffers: list[Bytes] = []
     records = [create_record(ReplyAddress(0, 0, 0), request, min_version, buffers) for request in requests]
-    return Batch(np.array(records, QUEUED_REQUEST).view(np.uint8), buffers)
+    return Batch(bytearray(np.array(records, QUEUED_REQUEST).tobytes()), buffers)
 
 
 class RequestQueue:

@@ -1,12 +1,14 @@
 """Reads from other shards: one message per shard and round, hedged to another replica."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+import functools
+from collections.abc import Callable, Mapping, Sequence
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
+from coengage.retrieval.messages import Exchange
 from coengage.roles.server.metrics import Counter, SharedMetrics
 from coengage.roles.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
 from coengage.roles.server.shards.peer import (
@@ -38,12 +40,14 @@ class _Round:
         version: int,
         messages: Mapping[int, Buffer],
         replicas: Sequence[Sequence[ShardPeer]],
+        on_finished: Callable[["_Round"], None],
     ) -> None:
         self._version, self._messages, self._replicas = version, messages, replicas
         self._tried_peers: set[ShardPeer] = set()
         self._outstanding_counts = dict.fromkeys(messages, 0)
         self._loop = asyncio.get_running_loop()
-        self._completion: asyncio.Future[None] = self._loop.create_future()
+        self._on_finished, self._is_finished = on_finished, False
+        self.error: UnavailableError | None = None
         self.replies = dict[int, Buffer]()
         self._lagging_replies: dict[int, Buffer] = {}  # Used unless a fresh one arrives promptly.
         self.is_lagging, self.byte_count = False, 0
@@ -52,16 +56,12 @@ class _Round:
     def message_count(self) -> int:
         return len(self._tried_peers)
 
-    async def run(self, hedge_delay: float) -> None:
+    def start(self, hedge_delay: float) -> None:
         # The timeout is counted in timer expirations, so that a pause of this process doesn't exhaust it.
         self._timer: asyncio.Handle = self._loop.call_later(hedge_delay, self._hedge_reads, hedge_delay)
-        try:
-            for shard in self._messages:
-                if not self._send_read(shard, UNRESPONSIVE):
-                    self._fail(shard)
-            await self._completion
-        finally:
-            self._timer.cancel()
+        for shard in self._messages:
+            if not (self._replicas and self._send_read(shard, UNRESPONSIVE)):
+                self._fail(shard)
 
     def _send_read(self, shard: int, worst_health: int) -> bool:
         """Read from the healthiest untried replica. Return False if none has `worst_health` or better."""
@@ -81,7 +81,7 @@ class _Round:
     def _receive_reply(self, shard: int, kind: int, reply: Buffer) -> None:
         self.byte_count += len(reply)
         self._outstanding_counts[shard] -= 1
-        if shard in self.replies or self._completion.done():
+        if shard in self.replies or self._is_finished:
             return
         if kind in (FRESH, DEGRADED):
             self._accept_reply(shard, reply, is_lagging=kind == DEGRADED)
@@ -99,8 +99,8 @@ class _Round:
     def _accept_reply(self, shard: int, reply: Buffer, is_lagging: bool) -> None:
         self.replies[shard] = reply
         self.is_lagging |= is_lagging
-        if len(self.replies) == len(self._messages) and not self._completion.done():
-            self._completion.set_result(None)
+        if len(self.replies) == len(self._messages):
+            self._finish(None)
 
     def _hedge_reads(self, elapsed: float) -> None:
         delay = min(elapsed, MAX_HEDGE_DELAY)
@@ -116,9 +116,13 @@ class _Round:
                 self._fail(shard)
 
     def _fail(self, shard: int) -> None:
-        if not self._completion.done():
-            error = UnavailableError(f"no replica of shard {shard} answered for version {self._version}")
-            self._completion.set_exception(error)
+        self._finish(UnavailableError(f"no replica of shard {shard} answered for version {self._version}"))
+
+    def _finish(self, error: UnavailableError | None) -> None:
+        if not self._is_finished:
+            self._is_finished, self.error = True, error
+            self._timer.cancel()
+            self._on_finished(self)
 
 
 class ShardClient:
@@ -154,17 +158,46 @@ class ShardClient:
 
     async def read_shards(self, version: int, messages: Mapping[int, Buffer]) -> tuple[Mapping[int, Buffer], bool]:
         """Return every shard's reply, and whether any came from a replica whose live state lags."""
-        if version not in self._replicas:
-            raise UnavailableError(f"version {version} is no longer loaded")
+        finished_rounds: asyncio.Queue[_Round] = asyncio.Queue()
+        self._start_round(version, messages, finished_rounds.put_nowait)
+        if (read_round := await finished_rounds.get()).error:
+            raise read_round.error
+        return read_round.replies, read_round.is_lagging
+
+    def start_exchange(self, version: int, exchange: Exchange[None], on_lag: Callable[[], None] = lambda: None) -> None:
+        """Run `exchange` up to its first round, and resume it from the callback of each round's last reply.
+
+        A failed round raises UnavailableError in `exchange`. `on_lag` precedes replies from a lagging live state.
+        """
+        self._resume_exchange(version, exchange, on_lag, None)
+
+    def _resume_exchange(
+        self, version: int, exchange: Exchange[None], on_lag: Callable[[], None], read_round: _Round | None
+    ) -> None:
+        try:
+            if read_round is None:
+                messages = next(exchange)
+            elif read_round.error:
+                messages = exchange.throw(read_round.error)
+            else:
+                if read_round.is_lagging:
+                    on_lag()
+                messages = exchange.send(read_round.replies)
+        except StopIteration:
+            return
+        self._start_round(version, messages, functools.partial(self._resume_exchange, version, exchange, on_lag))
+
+    def _start_round(self, version: int, messages: Mapping[int, Buffer], on_finished: Callable[[_Round], None]) -> None:
+        def finish_round(read_round: _Round) -> None:
+            self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
+            self._metrics.increment(Counter.HEDGED_SHARD_READS, max(read_round.message_count - len(messages), 0))
+            self._metrics.increment(Counter.SHARD_READ_BYTES, read_round.byte_count)
+            on_finished(read_round)
+
         if (now := read_clock()) - self._reordered_at > _REORDER_INTERVAL:
             self._reordered_at = now
             self._reorder_replicas()
-        read_round = _Round(version, messages, self._replicas[version])
-        await read_round.run(self._hedge_delay.seconds)
-        self._metrics.increment(Counter.SHARD_READS, read_round.message_count)
-        self._metrics.increment(Counter.HEDGED_SHARD_READS, read_round.message_count - len(messages))
-        self._metrics.increment(Counter.SHARD_READ_BYTES, read_round.byte_count)
-        return read_round.replies, read_round.is_lagging
+        _Round(version, messages, self._replicas.get(version, ()), finish_round).start(self._hedge_delay.seconds)
 
     def _reorder_replicas(self) -> None:
         for peer in self._peers.values():

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 import structlog
 
 from coengage.core.errors import UnavailableError
-from coengage.core.tasks import start_task
 from coengage.retrieval.messages import RANK_REQUESTS, Exchange, get_message_kind, reads_live_state
 from coengage.roles.server.frames import FrameProtocol
 from coengage.roles.server.shards.client import ShardClient
@@ -29,22 +28,14 @@ class ShardService(FrameProtocol):
             return
         is_degraded = get_message_kind(payload) == RANK_REQUESTS and loaded.is_pool_degraded()
         reply_kind = LAGGING if is_live and loaded.is_lagging() else DEGRADED if is_degraded else FRESH
-        exchange = loaded.engine.answer(payload)
+        call = call_id, version, shard
+        self._shards.start_exchange(version, self._send_reply(call, reply_kind, loaded.engine.answer(payload)))
+
+    def _send_reply(self, call: tuple[int, int, int], kind: int, exchange: Exchange[bytes]) -> Exchange[None]:
         try:
-            start_task(self._finish_answer((call_id, version, shard), reply_kind, exchange, next(exchange)))
-        except StopIteration as stop:
-            self.send_frame(call_id, version, shard, reply_kind, stop.value)
+            self.send_frame(*call, kind, (yield from exchange))
+        except UnavailableError:
+            self.send_frame(*call, REFUSED, b"")
         except ValueError as error:
             logger.warning("a peer sent a malformed message", cause=str(error))
             self.transport.abort()
-
-    async def _finish_answer(
-        self, call: tuple[int, int, int], kind: int, exchange: Exchange[bytes], messages: dict[int, bytes]
-    ) -> None:
-        try:
-            while True:
-                messages = exchange.send((await self._shards.read_shards(call[1], messages))[0])
-        except StopIteration as stop:
-            self.send_frame(*call, kind, stop.value)
-        except UnavailableError:
-            self.send_frame(*call, REFUSED, b"")
