@@ -10,6 +10,8 @@ from typing import NamedTuple
 import psutil
 
 _ROOT = Path("/")
+_USABLE_SHARE = 0.95
+_PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
 # For cgroup v2 and v1: the files of the limit and of the usage, and the prefix of the keys in memory.stat.
 _MEMORY_FILES = [("memory.max", "memory.current", ""), ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_")]
 
@@ -41,6 +43,11 @@ def read_memory(root: Path = _ROOT) -> Memory:
                 cached = sum(int(statistics.get(prefix + key, 0)) for key in ("active_file", "inactive_file"))
                 total_bytes, available_bytes = min(total_bytes, limit), min(available_bytes, limit - usage + cached)
     return Memory(total_bytes, max(available_bytes, 0))
+
+
+def compute_version_memory(total_bytes: float) -> int:
+    """Return the bytes that a server with `total_bytes` has for each of two versions, live state included."""
+    return max(int(_USABLE_SHARE * total_bytes) - _PROCESS_BYTES, 0) // 2
 
 
 def _list_cgroups(root: Path, controller: str) -> Iterator[Path]:

@@ -27,6 +27,7 @@ _MIN_BUDGET = 128 << 20  # Less would save nothing that matters.
 _LIVE_BYTES_PER_CLUSTER = 4096
 _LIVE_BYTES_PER_ITEM, _MAX_LIVE_ITEM_BYTES = 64, 512 << 20
 _LIVE_BYTES_PER_USER_BYTE = 2
+_MAX_EVENT_SHARE = 0.1  # Of a version's memory. A server whose live events need more requests an earlier build.
 
 
 class Replication(NamedTuple):
@@ -66,7 +67,7 @@ def derive_budget(sizes: GraphSizes, version_memory: int) -> int:
     live_size = (
         _LIVE_BYTES_PER_CLUSTER * sizes.cluster_count
         + min(_LIVE_BYTES_PER_ITEM * sizes.item_count, _MAX_LIVE_ITEM_BYTES)
-        + _LIVE_BYTES_PER_USER_BYTE * user_size
+        + min(_LIVE_BYTES_PER_USER_BYTE * user_size, int(_MAX_EVENT_SHARE * version_memory))
     )
     budget = version_memory - user_size - live_size
     return max(budget if item_size <= budget else budget - item_size // sizes.shard_count, _MIN_BUDGET)

@@ -3,10 +3,8 @@
 from collections import Counter
 from collections.abc import Sequence
 
+from coengage.core.resources import compute_version_memory
 from coengage.etcd.membership import NodeInfo
-
-_USABLE_SHARE = 0.95
-_PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
 
 
 def estimate_version_memory(nodes: Sequence[NodeInfo]) -> int | None:
@@ -15,4 +13,4 @@ def estimate_version_memory(nodes: Sequence[NodeInfo]) -> int | None:
     shares = [
         node.memory_bytes / node_counts[node.address.rpartition(":")[0]] for node in nodes if node.role == "server"
     ]
-    return max(int(_USABLE_SHARE * min(shares)) - _PROCESS_BYTES, 0) // 2 if shares else None
+    return compute_version_memory(min(shares)) if shares else None

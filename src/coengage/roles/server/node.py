@@ -40,6 +40,7 @@ from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, CON
 from coengage.roles.server.versions.agent import VersionAgent
 from coengage.roles.server.versions.graph_host import GraphHost
 from coengage.roles.server.versions.live_feed import FeedResources
+from coengage.roles.server.versions.live_memory import limit_live_memory
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
@@ -110,6 +111,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 
         tasks.create_task(pool.run(create_handlers))
         tasks.create_task(reload_on_signal(config_path, config.security, pool))
+        tasks.create_task(limit_live_memory(host, etcd, config.serving.live_memory))
         registration = Registration(etcd, config, "server", pool.get_fault)
         tasks.create_task(registration.run())
         tasks.create_task(registration.run_when_registered(agent.run))

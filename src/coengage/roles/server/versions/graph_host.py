@@ -93,6 +93,11 @@ class GraphHost:
                     cleanup.push_async_callback(lambda: self._feeds[image_path].close())
                     await cancel_tasks(self._feed_tasks.pop(image_path))
 
+    def get_live_size(self, version: int) -> int:
+        """Return the allocated bytes of the live state of `version`, or 0 while it is being unloaded."""
+        image_path = self._image_paths.get(version)
+        return self._live_files[image_path].state.get_allocated_size() if image_path else 0
+
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
         self._pool.set_routes(routes)
