@@ -20,7 +20,7 @@ from coengage.cli.options import pass_client
 from coengage.core.array_file import decode_arrays
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
-from coengage.evaluation.synthetic import LOG_DURATION_MS, Population
+from coengage.evaluation.synthetic import EVENTS_PER_NODE, LOG_DURATION_MS, LiveTraffic, Population
 from coengage.events.timestamps import get_time_ms
 
 
@@ -42,6 +42,22 @@ def generate_outliers(nodes, part, output_directory):
         pq.write_table(events, output_directory / f"{chunk}.parquet")
 
 
+@main.command(help="Send one part of the events of HOUR_COUNT hours from FIRST_HOUR on, 16 per node and day.")
+@click.option("--nodes", type=int, required=True)
+@click.option("--part", nargs=2, default=(1, 1))
+@click.option("--start-time", type=int, required=True, help="The Unix time of hour 0.")
+@click.option("--backfill/--live", default=True)
+@click.argument("first_hour", type=int)
+@click.argument("hour_count", type=int)
+@pass_client
+def send_history(client, nodes, part, start_time, backfill, first_hour, hour_count):
+    population, hour_ms, event_count = Population(nodes), LOG_DURATION_MS // 24, EVENTS_PER_NODE * nodes // 24
+    for hour in range(first_hour, first_hour + hour_count):
+        start_time_ms, seed = 1000 * start_time + hour * hour_ms, hour * part[1] + part[0]
+        events = population.generate_live_events(event_count // part[1], start_time_ms, hour_ms, seed, LiveTraffic())
+        client.send_events(events, backfill=backfill)
+
+
 @main.command(help="Print the resource counters of a node and its machine, until the node exits.")
 @click.argument("pid", type=int)
 def record_usage(pid):
@@ -57,6 +73,7 @@ def record_usage(pid):
                 "private_memory": memory.rss - memory.shared,
                 "resident_memory": memory.rss,
                 "root_disk": psutil.disk_usage("/").used - initial_disk_bytes,
+                "written_bytes": node.io_counters().write_bytes,
             }
             print(json.dumps(sample | {name: counters.bytes_sent for name, counters in network.items()}), flush=True)
         time.sleep(0.5)
@@ -124,7 +141,11 @@ def summarize_build(build, usages, interface):
     summary["seconds"] = round(end_time - start_time, 1)
     last_stage_time = max(stage["started_at"] + stage["seconds"] for stage in build["stages"])
     summary["publication_seconds"] = round(end_time - last_stage_time, 1)
-    for name, counter, scale in ("cpu_microseconds", "cpu_seconds", 1e6), ("network_bytes", interface, 1):
+    for name, counter, scale in (
+        ("cpu_microseconds", "cpu_seconds", 1e6),
+        ("network_bytes", interface, 1),
+        ("written_bytes", "written_bytes", 1),
+    ):
         totals = {role: sum_increases(nodes, counter, *interval) * scale for role, nodes in usages.items()}
         summary[f"{name}_per_node"] = {role: round(total / build["node_count"], 1) for role, total in totals.items()}
     for name in "private_memory", "resident_memory", "root_disk":

@@ -1,6 +1,6 @@
 """Trace the peak memory of single tasks up to `item-edges`, with mapped and with fetched segments.
 
-Run from the repository root: python -m journal.experiments.join_memory NODE_COUNT
+Run from the repository root: python -m journal.experiments.join_memory NODES
 """
 
 import shutil

@@ -1,6 +1,6 @@
 """Print the workers' peak private memory in each stage up to `item-edges`, on a local cluster with new processes.
 
-Run from the repository root: python -m journal.experiments.worker_memory DIRECTORY NODE_COUNT WORKER_COUNT
+Run from the repository root: python -m journal.experiments.worker_memory DIRECTORY NODES WORKER_COUNT
 """
 
 import os
