@@ -65,4 +65,4 @@ class Executor(Protocol):
         """
 
     def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
-        """Copy row files to every worker, if they fit and that moves fewer bytes than the coming reads would."""
+        """Copy the row files that fit to every worker, if that moves fewer bytes than the coming reads would."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import pickle
-import random
 import statistics
 import time
 import zlib
@@ -216,7 +215,7 @@ def should_broadcast(worker_count: int, reads_per_row: float) -> bool:
 
 def _cache_files(store: Store, files: Sequence[FileReference], index: int) -> None:
     assert isinstance(store, RemoteStore)
-    store.cache_files(random.Random(index).sample(files, len(files)))  # Different orders spread the senders' load.
+    store.cache_files(files)
 
 
 def _summarize_stage(progress: StageProgress, outcomes: Collection[TaskOutcome], seconds: float) -> StageProgress:

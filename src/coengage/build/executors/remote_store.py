@@ -1,10 +1,11 @@
 """A build's files on the workers' file services, with two copies of each."""
 
 import asyncio
+from bisect import bisect
 from collections.abc import Coroutine, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field, replace
-from itertools import compress
+from itertools import accumulate, compress
 from typing import Any
 
 import xxhash
@@ -62,11 +63,16 @@ class RemoteStore:
         return self.exchange.disk.open_arrays(file.name, file.checksum)
 
     def cache_files(self, files: Sequence[FileReference]) -> None:
-        remote_files = [file for file in files if self.exchange.address not in file.addresses]
+        """Download as many of `files` as fit. Those with the same holders are adjacent, since reads group them."""
+        address = self.exchange.address
+        # Each worker has another order, which spreads the senders' load.
+        remote_files = sorted(
+            (file for file in files if address not in file.addresses), key=lambda file: hash((address, file.addresses))
+        )
         max_bytes = min(self.exchange.cache_limit, self.exchange.disk.get_free_bytes() * _MAX_CACHE_DISK_SHARE)
-        if remote_files and sum(file.size for file in files) <= max_bytes:
-            self.network_bytes += sum(file.size for file in remote_files if not self._is_local(file))
-            self._run(self.exchange.cache_files(remote_files))
+        if cached_files := remote_files[: bisect([*accumulate(file.size for file in remote_files)], max_bytes)]:
+            self.network_bytes += sum(file.size for file in cached_files if not self._is_local(file))
+            self._run(self.exchange.cache_files(cached_files))
 
     def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
         if (groups := self.exchange.file_groups.get(table)) is None:
