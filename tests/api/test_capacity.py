@@ -6,8 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.capacity_fit import fit_coefficients
+from coengage.build.plan import EVENTS_PER_USER
 from coengage.cli.capacity.model import Machine, Workload, load_coefficients
-from coengage.cli.capacity.planner import EVENTS_PER_USER, WORKER_COUNTS, plan_capacity
+from coengage.cli.capacity.planner import WORKER_COUNTS, plan_capacity
 from coengage.cli.plan import command
 from coengage.core.errors import InvalidInputError
 
@@ -48,6 +49,7 @@ def test_coefficients_are_the_fit_of_the_recorded_runs():
         ),
         ("--build-time 1s", r"At best, \d+ workers and \d+ shards take \d+ s; the bottleneck is the"),
         ("--events-per-user 1e9 --history 99999d", "the bottleneck is the event budget"),
+        ("--worker-writes-tb 0", "the bottleneck is the workers' disks"),
         ("--servers 3 --shards 4", "server_count=3"),
         ("--refresh-interval 0s", "must be positive"),
         ("--max-batch-delay 0s", "must be positive"),
@@ -77,6 +79,14 @@ def test_event_budget_bounds_everything_but_the_log():
     month, year = (run_plan(f"--event-budget 4e9 --archive --history {history}") for history in ("30d", "300d"))
     assert month["retained_share"] == pytest.approx(4 / 30) == pytest.approx(10 * year["retained_share"])
     assert month | {name: year[name] for name in ("retained_share", "history_event_count")} == year
+
+
+def test_write_limit_adds_workers_or_lengthens_the_refresh_interval():
+    workload = "--users 900e6 --items 2e9 --events-per-day 40e9 --shards 20"
+    hourly, chosen = run_plan(f"{workload} --refresh-interval 1h"), run_plan(workload)
+    assert (run_plan("")["refresh_seconds"], chosen["refresh_seconds"]) == (3600, 7200)
+    assert chosen["roles"]["worker"]["machine_count"] < hourly["roles"]["worker"]["machine_count"]
+    assert all(5e12 < plan["roles"]["worker"]["daily_write_bytes"] <= 10e12 for plan in (hourly, chosen))
 
 
 def test_only_a_graph_that_fits_is_replicated():

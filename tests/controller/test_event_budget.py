@@ -1,3 +1,4 @@
+from coengage.build.plan import derive_user_budget
 from coengage.etcd.membership import Members, NodeInfo
 from coengage.roles.controller.event_budget import choose_default_budget
 
@@ -16,6 +17,12 @@ def test_the_scarcest_resource_sets_the_budget():
     members = Members([create_node("server", "s:1", memory_bytes=20 << 30), *WORKERS], [])
     assert choose_default_budget(members, 2, 0) == 2 * (9 << 30) // 14
     assert choose_default_budget(Members([], []), 1, 0) == 100_000_000
+
+
+def test_users_limit_the_budget_but_an_import_of_new_users_fits():
+    assert derive_user_budget(10_000_000, 0) == 1_600_000_000
+    assert derive_user_budget(10, 0) == 100_000_000
+    assert derive_user_budget(10, 5_000_000_000) > 5_000_000_000
 
 
 def test_a_failed_node_keeps_the_budget_and_a_restarting_one_lowers_it_slowly():

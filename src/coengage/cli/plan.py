@@ -4,14 +4,16 @@ from typing import Any
 
 import click
 
+from coengage.build.plan import EVENTS_PER_USER
 from coengage.cli.capacity.model import SECONDS_PER_DAY, Layout, Machine, Workload
-from coengage.cli.capacity.planner import EVENTS_PER_USER, plan_capacity
+from coengage.cli.capacity.planner import plan_capacity
 from coengage.cli.options import json_option
 from coengage.cli.output import print_json, print_table
 from coengage.config.base import parse_duration
 from coengage.core.slots import SLOT_COUNT
 
 _GIB = 1 << 30
+_REFRESH_INTERVALS = Workload.refresh_seconds, 2 * Workload.refresh_seconds  # Both leave time to repeat a failed build.
 _COUNT = click.FloatRange(0, 1e15)
 _LAYOUT_COUNT = click.IntRange(1, 100_000)
 
@@ -31,7 +33,12 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.option("--cores", default=32, type=click.IntRange(1), help="Per machine.")
 @click.option("--memory-gib", default=256, type=click.IntRange(1), help="Per machine.")
 @click.option("--network-gbit", default=25.0, type=click.FloatRange(0.01), help="Per machine, sent plus received.")
-@click.option("--refresh-interval", default=f"{Workload.refresh_seconds:g}s", type=parse_duration, metavar="DURATION")
+@click.option(
+    "--worker-writes-tb", default=10.0, type=_COUNT, help="The most that a worker's disks may write each day."
+)
+@click.option(
+    "--refresh-interval", type=parse_duration, metavar="DURATION", show_default="1h, or 2h if that saves machines"
+)
 @click.option(
     "--max-batch-delay", "batch_seconds", default=f"{Layout.batch_seconds:g}s", type=parse_duration, metavar="DURATION"
 )
@@ -56,19 +63,23 @@ def command(
     cores: int,
     memory_gib: int,
     network_gbit: float,
-    refresh_interval: float,
+    worker_writes_tb: float,
+    refresh_interval: float | None,
     routing: bool,
     as_json: bool,
     **layout: Any,
 ) -> None:
     """Estimate the machines and disk that a workload needs. This extrapolates from graphs of up to 10M nodes."""
     event_rate = events_per_day / SECONDS_PER_DAY
+    intervals = _REFRESH_INTERVALS if refresh_interval is None else (refresh_interval,)
     workload = Workload(
-        users, items, event_rate * history, event_rate, requests_per_second, refresh_interval, routing, archive
+        users, items, event_rate * history, event_rate, requests_per_second, intervals[0], routing, archive
     )
     machine = Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8)
     fixed = {name: value for name, value in layout.items() if value is not None}
-    plan = plan_capacity(workload, machine, replicas, build_time, events_per_user, **fixed)
+    plan = plan_capacity(
+        workload, machine, replicas, build_time, events_per_user, worker_writes_tb * 1e12, intervals[1:], **fixed
+    )
     if as_json:
         print_json(plan)
         return
@@ -79,6 +90,7 @@ def command(
     print_table(["role", "machines", "disk GiB each", "GiB written each day"], rows)
     click.echo(
         f"serving.shards = {plan.shard_count}, serving.processes = {plan.process_count}, "
+        f'build.refresh_interval = "{plan.refresh_seconds:g}s",\n'
         f'build.task_memory = "{plan.task_memory >> 20}MiB", serving.live_memory = "{plan.live_memory >> 20}MiB"\n'
         f"History: {history / SECONDS_PER_DAY:g} days, {plan.history_event_count:,} events. "
         "The log keeps growing unless build.history_window and log.retention are set.\n"

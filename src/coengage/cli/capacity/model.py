@@ -15,7 +15,7 @@ from coengage.build.aggregate_merger import STORED_EVENTS_PER_BUDGET
 from coengage.build.executors.dask_executor import should_broadcast
 from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
-from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, get_partition_count
+from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive_user_budget, get_partition_count
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.build.stages.replication import GraphSizes, Replication, derive_budget, plan_replication
 from coengage.config import Config
@@ -58,6 +58,7 @@ class Workload:
     refresh_seconds: float = _DEFAULTS.build.refresh_interval
     routes_by_user: bool = True  # Whether clients send each request to its user's shard.
     has_archive: bool = False
+    min_event_count: float = 0  # That the graph must hold.
 
 
 @dataclass(frozen=True)
@@ -109,7 +110,10 @@ class Scenario:
     def event_budget(self) -> float:
         thread_count = self.layout.worker_count * self.machine.core_count
         memory_bytes = self.layout.shard_count * self.version_memory
-        return self.layout.event_budget or derive_event_budget(thread_count, math.inf, memory_bytes)
+        user_budget = max(
+            derive_user_budget(self.workload.user_count, self.read_event_count), self.workload.min_event_count
+        )
+        return self.layout.event_budget or min(derive_event_budget(thread_count, math.inf, memory_bytes), user_budget)
 
     def count_retained_events(self, event_budget: float) -> float:
         """The last day's events stay even beyond the budget."""
@@ -215,6 +219,16 @@ class Scenario:
     def build_seconds(self) -> float:
         """From the log cut until the version is served."""
         return sum(self.phase_seconds.values())
+
+    @property
+    def builds_per_day(self) -> float:
+        return SECONDS_PER_DAY / max(self.workload.refresh_seconds, self.build_seconds)
+
+    @property
+    def worker_daily_write_bytes(self) -> float:
+        """An upper bound, because a file that is deleted before its writeback never reaches the disk."""
+        build_bytes = COPY_COUNT * (self.estimate("written_bytes") + self.estimate("aggregate_bytes"))
+        return self.builds_per_day * build_bytes / self.layout.worker_count
 
     @property
     def live_event_bytes(self) -> float:

@@ -1,18 +1,18 @@
 """Chooses the machines and disks for a workload, from the estimates of the capacity model."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 from coengage.build.executors.remote_store import COPY_COUNT
-from coengage.build.plan import DISK_BYTES_PER_EVENT
+from coengage.build.plan import DISK_BYTES_PER_EVENT, EVENTS_PER_USER
 from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, SECONDS_PER_DAY, Layout, Machine, Scenario, Workload
 from coengage.config.events import LogConfig
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.slots import SLOT_COUNT
 
-EVENTS_PER_USER = 160
 WORKER_COUNTS = *range(2, 41), *range(44, 81, 4), 96, 128, 192, 256, 384, 512, 1024
 _SERVING_FILES = "user_list", "user_id", "item_list", "item_id", "common"
 _SHARD_COUNTS = sorted({math.ceil(SLOT_COUNT / slot_count) for slot_count in range(1, SLOT_COUNT + 1)})
@@ -43,6 +43,7 @@ class CapacityPlan:
     process_count: int  # Request processes per server.
     task_memory: int
     live_memory: int
+    refresh_seconds: float
     history_event_count: int
     event_budget: int
     retained_share: float  # Of the history's events.
@@ -97,15 +98,13 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
     worker_bytes = _WORKER_SPACE_FACTOR * (6 * serving_bytes + 4 * graph.estimate("export_bytes") + 2 * aggregate_bytes)
     if not layout.event_budget:  # Smaller disks would lower the default budget.
         worker_bytes = max(worker_bytes, DISK_BYTES_PER_EVENT * scenario.event_count)
-    builds_per_day = SECONDS_PER_DAY / max(workload.refresh_seconds, scenario.build_seconds)
-    written_bytes = builds_per_day * (COPY_COUNT * graph.estimate("written_bytes") + aggregate_bytes)
     worker_count = layout.worker_count
     roles = {
         "storage": _plan_storage(scenario),
         "controller": RolePlan(2, 0, 0),
-        "worker": RolePlan(worker_count, round(worker_bytes / worker_count), round(written_bytes / worker_count)),
+        "worker": RolePlan(worker_count, round(worker_bytes / worker_count), round(graph.worker_daily_write_bytes)),
         "server": RolePlan(
-            layout.server_count, round(3 * graph.shard_bytes), round(builds_per_day * graph.shard_bytes)
+            layout.server_count, round(3 * graph.shard_bytes), round(scenario.builds_per_day * graph.shard_bytes)
         ),
     }
     return CapacityPlan(
@@ -114,6 +113,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         layout.process_count,
         layout.task_memory,
         max(round(scenario.live_event_bytes / _MAX_MEMORY_UTILIZATION), int(ServingConfig().live_memory)),
+        workload.refresh_seconds,
         round(workload.history_event_count),
         round(scenario.event_budget),
         scenario.event_count / workload.history_event_count,
@@ -133,12 +133,12 @@ def _get_required_memory(scenario: Scenario) -> float:
 
 
 def _select_smallest(
-    layouts: list[Scenario], memory_limit: float, min_event_count: float, max_seconds: float
+    layouts: list[Scenario], memory_limit: float, min_event_count: float, max_seconds: float, max_write_bytes: float
 ) -> Scenario:
     """Return the layout with the fewest machines that meets the limits, or name the limit that none meets."""
     for scenario in sorted(layouts, key=lambda scenario: scenario.layout.server_count + scenario.layout.worker_count):
         fits = scenario.event_count >= min_event_count and _get_required_memory(scenario) <= memory_limit
-        if fits and scenario.build_seconds <= max_seconds:
+        if fits and scenario.build_seconds <= max_seconds and scenario.worker_daily_write_bytes <= max_write_bytes:
             return scenario
     if not (budgeted := [scenario for scenario in layouts if scenario.event_count >= min_event_count]):
         best = max(layouts, key=lambda scenario: scenario.event_count)
@@ -152,6 +152,12 @@ def _select_smallest(
         raise InvalidInputError(
             f"the graph does not fit: the bottleneck is the servers' memory. At best, with {best.layout.shard_count} "
             f"shards, each needs {_get_required_memory(best) / 2**30:,.1f} GiB"
+        )
+    if timely := [scenario for scenario in fitting if scenario.build_seconds <= max_seconds]:
+        best = min(timely, key=lambda scenario: scenario.worker_daily_write_bytes)
+        raise InvalidInputError(
+            f"the bottleneck is the workers' disks. At best, each of {best.layout.worker_count} workers writes "
+            f"{best.worker_daily_write_bytes / 1e12:.3g} TB a day. Raise --worker-writes-tb"
         )
     best = min(fitting, key=lambda scenario: scenario.build_seconds)
     phase, seconds = max(best.phase_seconds.items(), key=lambda item: item[1])
@@ -168,11 +174,20 @@ def plan_capacity(
     min_replicas: int,
     max_build_seconds: float,
     events_per_user: float = EVENTS_PER_USER,
+    max_write_bytes: float = math.inf,
+    refresh_intervals: Sequence[float] = (),
     **fixed: Any,
 ) -> CapacityPlan:
-    """Return the fewest machines that carry the workload. `fixed` sets fields of Layout, even if they are too small."""
+    """Return the fewest machines that carry the workload. `fixed` sets fields of Layout, even if they are too small.
+
+    `max_write_bytes` is per worker and day. One of `refresh_intervals` replaces the workload's if that saves machines.
+    """
     event_count = max(workload.history_event_count, workload.user_count, workload.item_count)  # A node has an event.
-    workload = replace(workload, history_event_count=event_count)
+    workload = replace(
+        workload,
+        history_event_count=event_count,
+        min_event_count=min(events_per_user * workload.user_count, event_count),
+    )
     task_memory = int(_MAX_MEMORY_UTILIZATION * machine.memory_bytes / machine.core_count)
     scenario = Scenario(workload, machine, Layout(task_memory=task_memory, **fixed))
     if min(workload.refresh_seconds, scenario.layout.batch_seconds) <= 0:
@@ -181,13 +196,21 @@ def plan_capacity(
     max_shard_count = fixed.get("server_count", SLOT_COUNT)
     if max_shard_count < shard_counts[0]:
         raise InvalidInputError(f"server_count={max_shard_count} must be at least shard_count={shard_counts[0]}")
-    sized = (_size_servers(scenario, count, min_replicas, fixed) for count in shard_counts if count <= max_shard_count)
+    sized = (
+        _size_servers(
+            replace(scenario, workload=replace(workload, refresh_seconds=seconds)), count, min_replicas, fixed
+        )
+        for seconds in (workload.refresh_seconds, *refresh_intervals)
+        for count in shard_counts
+        if count <= max_shard_count
+    )
     worker_counts = [fixed["worker_count"]] if "worker_count" in fixed else WORKER_COUNTS
     is_budget_free = fixed.keys().isdisjoint(["event_budget", "shard_count", "worker_count"])
     scenario = _select_smallest(
         [_set_workers(candidate, count, fixed) for candidate in sized for count in worker_counts],
         math.inf if "shard_count" in fixed else machine.memory_bytes,
-        min(events_per_user * workload.user_count, event_count) if is_budget_free else 0,
+        workload.min_event_count if is_budget_free else 0,
         math.inf if "worker_count" in fixed else max_build_seconds,
+        math.inf if "worker_count" in fixed else max_write_bytes,
     )
     return _describe_scenario(scenario)
