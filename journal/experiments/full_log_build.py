@@ -16,7 +16,7 @@ from coengage.api.tables import read_event_table
 from coengage.core.config import parse_config
 from coengage.core.events import add_log_columns
 
-from benchmarks.build_stages import END_TIME_MS, profile_build
+from benchmarks.build_stages import END_TIME_MS, LocalExecutor, LocalStore, MemoryEventSource, build_graph
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import compute_offsets
 
@@ -53,12 +53,14 @@ class CompactSource:
 
 with tempfile.TemporaryDirectory() as directory:
     source = CompactSource()
-    executor, manifest = profile_build(source, parse_config({"ranking": {"tune": False}}), Path(directory), 4)
+    small_source = MemoryEventSource(read_event_table(Population(2000).generate_chunk(0, END_TIME_MS)), END_TIME_MS)
+    for build_id, events in ("warm-up", small_source), ("build", source):
+        executor, start_time = LocalExecutor(LocalStore(Path(directory), build_id), 4), time.process_time()
+        options = {"build_id": build_id, "log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 4}
+        manifest = build_graph(executor, events, parse_config({"ranking": {"tune": False}}), **options)
 result = {
     "event_count": manifest.event_count,
-    "cpu_seconds": sum(stage.cpu_seconds for stage in executor.stages) - sum(source.conversion_seconds),
+    "cpu_seconds": time.process_time() - start_time - sum(source.conversion_seconds),
     "conversion_seconds": sum(source.conversion_seconds),
-    "peak_memory_mib": max(stage.peak_memory_mib for stage in executor.stages),
-    "stage_cpu_seconds": {stage.name: round(stage.cpu_seconds, 1) for stage in executor.stages},
 }
 print(json.dumps(result))

@@ -47,6 +47,7 @@ def test_lifecycle(tmp_path, first_port):
         assert cluster.endpoints == [f"http://127.0.0.1:{cluster.port}"]
         assert all(os.getpgid(node["pid"]) == node["pid"] for node in cluster.get_nodes())
         first_offset = send_event(cluster, "first")
+        first_version = cluster.run_command("build")["version"]
         assert_one_line_error(run_cli(*arguments), "in use by another coengage process")
 
         old_pid = cluster.get_node("storage-0")["pid"]
@@ -61,6 +62,8 @@ def test_lifecycle(tmp_path, first_port):
 
         cluster.port = first_port  # The data is independent of the ports.
         cluster.start()
+        assert run_cli("export", "--url", cluster.url, "--output-directory", tmp_path / "export").returncode == 0
+        assert cluster.run_command("status")["version"] == first_version
         assert send_event(cluster, "second") > first_offset
         assert cluster.run_command("build")["event_count"] == 2
         processes = list_processes(cluster)

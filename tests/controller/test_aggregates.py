@@ -142,12 +142,13 @@ def retract_random_range(generator, log, rows, retracted_offsets):
     update_offsets(row[4] for row in rows if is_covered(*row[4:]))
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(80))
 def test_incremental_builds_select_the_events_of_a_build_from_scratch(tmp_path, monkeypatch, seed):
     generator, log, rows, deletions, now_ms = random.Random(seed), MemoryLog(), [], [], ACKNOWLEDGED_AT
     monkeypatch.setattr("coengage.build.aggregate_merger.get_partition_count", lambda *_: generator.choice([1, 2, 4]))
     sections = {"build": {"event_budget": 25, "history_window": generator.choice([None, "20d"])}, "events": {}}
     builder, config, retracted_offsets = Builder(tmp_path, log), parse_config(sections), set()
+    checkpoints = []
     for _ in range(16):
         for _ in range(generator.randrange(0 if rows else 1, 4)):
             now_ms += int(generator.choice([0, 0.1, 0.1, 1, 1, 1, 3, 3, 12, -1]) * generator.random() * DAY_MS)
@@ -159,7 +160,7 @@ def test_incremental_builds_select_the_events_of_a_build_from_scratch(tmp_path, 
                 deletions.append((user, log.offset, now_ms))
             if generator.random() < 0.3:
                 log.merge_last_segments()
-            if seed >= 40 and generator.random() < 0.3:
+            if 40 <= seed < 70 and generator.random() < 0.3:
                 retract_random_range(generator, log, rows, retracted_offsets)
         if generator.random() < 0.3:
             config = generate_config(generator, sections)
@@ -167,6 +168,8 @@ def test_incremental_builds_select_the_events_of_a_build_from_scratch(tmp_path, 
             builder.lose_parts(lambda _: generator.random() < 0.5)
         if generator.random() < 0.05:
             builder.aggregates = None
+        if seed >= 60 and checkpoints and generator.random() < 0.4:
+            builder.aggregates = generator.choice(checkpoints)
         kept_rows = [row for row in rows if row[4] not in retracted_offsets]
         expected_events = select_expected_events(kept_rows, deletions, config, builder.published_offset, now_ms)
 
@@ -174,6 +177,7 @@ def test_incremental_builds_select_the_events_of_a_build_from_scratch(tmp_path, 
 
         if not builder.aggregates.unread_offset:
             assert builder.read_graph_events() == expected_events
+            checkpoints.append(builder.aggregates)
         totals = sum_read_rows(builder.cut, builder.aggregates)
         read_rows = [row[:4] for row in rows if row[4] >= totals.first_offset]
         checksum = hash_events(create_events(*zip(*read_rows, strict=True))).sum() if read_rows else 0

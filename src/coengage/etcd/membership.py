@@ -36,7 +36,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
     format_version: int = FORMAT_VERSION
     memory_bytes: int = 0  # Of the machine, or the limit of the node's cgroup.
     thread_count: int = 0  # Only of a worker.
-    disk_bytes: int = 0  # Only of a worker: the size of its file system.
+    disk_bytes: int = 0  # Only of a worker: its files and its disk's free space, at its start.
 
 
 class Members(NamedTuple):

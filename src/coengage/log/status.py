@@ -30,6 +30,7 @@ class ArchiveStatus:
     row_count: int
     byte_count: int
     error: str | None
+    checkpoint_cut_time: float | None = None  # The Unix time of the log cut whose aggregates the archive has.
 
 
 @dataclass(frozen=True)

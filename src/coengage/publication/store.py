@@ -1,9 +1,11 @@
 """The etcd keys of publication and builds, and the encoding of their values."""
 
+import json
 import uuid
 import zlib
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -13,6 +15,7 @@ from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient, Put, Range, RangeResult, get_prefix_end
+from coengage.etcd.membership import NodeInfo, list_nodes
 from coengage.publication.records import Publication, ServerReport, Snapshot
 
 Record = TypeVar("Record")
@@ -34,6 +37,7 @@ MANIFEST_CHUNK_BYTES = 256 << 10
 _CHUNKS_PER_PAGE = 8
 _EXPORT_PART = "export/"  # The keys of the export files' chunks, which sort after those of the rest of a manifest.
 _AGGREGATES_PART = f"stored-aggregates-v{aggregates.FORMAT_VERSION}/"  # Sorts after _EXPORT_PART.
+_WORKERS_PART = "workers"  # Also sorts after _EXPORT_PART.
 
 
 def get_build_suffix(cluster_id: str) -> str:
@@ -77,6 +81,31 @@ def _encode_chunks(prefix: str, content: bytes) -> list[Put]:
     return [Put(f"{prefix}{start:012}", data[start : start + MANIFEST_CHUNK_BYTES]) for start in starts]
 
 
+def _decode_chunks(data: bytes, new_addresses: Mapping[str, str]) -> bytes:
+    """Return the JSON content of the joined chunks in `data`, with the `new_addresses` in each FileReference."""
+
+    def replace_addresses(fields: dict[str, Any]) -> dict[str, Any]:
+        if isinstance(fields.get("addresses"), list):
+            fields["addresses"] = [new_addresses.get(address, address) for address in fields["addresses"]]
+        return fields
+
+    content = zlib.decompress(data)
+    return json.dumps(json.loads(content, object_hook=replace_addresses)).encode() if new_addresses else content
+
+
+def encode_worker_names(build_id: str, nodes: Iterable[NodeInfo]) -> Put:
+    """Return the write by which a build's files are found after their workers restart on other hosts or ports."""
+    names = {node.address: node.name for node in nodes if node.role == "worker"}
+    return Put(f"{MANIFESTS_PREFIX}{build_id}/{_WORKERS_PART}", encode_record(names))
+
+
+async def _read_new_addresses(etcd: EtcdClient, build_id: str) -> dict[str, str]:
+    """Return the current addresses of the workers that have moved since the build, by their addresses then."""
+    names = decode_optional(await etcd.range(f"{MANIFESTS_PREFIX}{build_id}/{_WORKERS_PART}"), dict[str, str]) or {}
+    addresses = {node.name: node.address for node in await list_nodes(etcd, "worker")}
+    return {address: addresses[name] for address, name in names.items() if addresses.get(name, address) != address}
+
+
 async def list_partial_manifests(etcd: EtcdClient) -> set[str]:
     """Return the names under which `read_manifest` finds them."""
     chunks = await etcd.range(MANIFESTS_PREFIX + _PARTIAL_NAME_PREFIX, prefix=True, keys_only=True)
@@ -91,9 +120,10 @@ async def read_manifest(etcd: EtcdClient, build_id: str, *, with_export_files: b
     if not (items := (await etcd.range(prefix, end=end, page_size=_CHUNKS_PER_PAGE)).items):
         raise UnavailableError(f"the manifest of build_id={build_id} was removed")
     serving_data = b"".join(item.value for item in items if item.key < export_prefix)
-    manifest = Manifest.model_validate_json(zlib.decompress(serving_data))
+    new_addresses = await _read_new_addresses(etcd, build_id)
+    manifest = Manifest.model_validate_json(_decode_chunks(serving_data, new_addresses))
     if export_data := b"".join(item.value for item in items if item.key > export_prefix):
-        export_files = decode_record(zlib.decompress(export_data), list[FileReference])
+        export_files = decode_record(_decode_chunks(export_data, new_addresses), list[FileReference])
         return manifest.model_copy(update={"export_files": export_files})
     return manifest
 
@@ -108,7 +138,8 @@ async def read_aggregates(etcd: EtcdClient, build_id: str) -> StoredAggregates |
         f"{MANIFESTS_PREFIX}{build_id}/{_AGGREGATES_PART}", prefix=True, page_size=_CHUNKS_PER_PAGE
     )
     data = b"".join(item.value for item in result.items)
-    return decode_record(zlib.decompress(data), StoredAggregates) if data else None
+    new_addresses = await _read_new_addresses(etcd, build_id)
+    return decode_record(_decode_chunks(data, new_addresses), StoredAggregates) if data else None
 
 
 class SnapshotReader:

@@ -1,14 +1,17 @@
-"""The leading controller's changes to the archive: new bundles, erasure of deleted users' events, and retention."""
+"""The leading controller's changes to the archive: bundles, checkpoints, erasure of deleted users, and retention."""
 
 import asyncio
 import itertools
 from collections import deque
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeAlias
 
 import msgspec
 import structlog
 
 from coengage.config import Config
+from coengage.core.aggregates import StoredAggregates
+from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient
 from coengage.log.archive.bundle import (
@@ -21,6 +24,7 @@ from coengage.log.archive.bundle import (
     read_index,
     write_index,
 )
+from coengage.log.archive.checkpoint import Checkpoint, generate_checkpoint_name, write_checkpoint
 from coengage.log.archive.garbage import ArchiveCollector
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import Archive
@@ -38,14 +42,28 @@ from coengage.log.segment import Segment
 from coengage.log.status import ArchiveStatus
 from coengage.transport.cluster_clock import ClusterClock
 
+AggregateReader: TypeAlias = Callable[[], Awaitable[StoredAggregates | None]]  # Of the newest published cut.
+
 _STEP_TIMEOUT = 3600.0  # A request to a stalled network file system never fails by itself.
+_CHECKPOINT_BACKOFF = 4  # After a failure, the next attempt waits this many times as long as that one took.
 
 logger = structlog.get_logger(__name__)
 
 
 class Archiver:
-    def __init__(self, config: Config, etcd: EtcdClient, fence: Compare, clock: ClusterClock) -> None:
+    def __init__(
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        fence: Compare,
+        clock: ClusterClock,
+        read_aggregates: AggregateReader | None = None,
+    ) -> None:
         self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
+        self._read_aggregates = read_aggregates
+        self._checkpoint: Checkpoint | None = None
+        self._checkpoint_error: str | None = None
+        self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
         self._collector = ArchiveCollector(self._archive, etcd, fence)
         self.last_error: str | None = None  # Of the last `maintain_archive`.
@@ -56,6 +74,7 @@ class Archiver:
             row_count=sum(bundle.row_count for bundle in catalog.bundles),
             byte_count=sum(bundle.size for bundle in catalog.bundles),
             error=self.last_error or next(iter(self._collector.problems.values()), None),
+            checkpoint_cut_time=self._checkpoint.cut_time_ms / 1000 if self._checkpoint else None,
         )
 
     async def maintain_archive(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
@@ -66,6 +85,7 @@ class Archiver:
                 await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
                 await _capture_error(self._continue_erasure(catalog, addresses)),
                 await _capture_error(self._expire_bundles(catalog, retained_offset)),
+                await _capture_error(self._maintain_checkpoint()) or self._checkpoint_error,
                 await _capture_error(self._collector.collect_garbage(catalog)),
             ]
         self.last_error = next(filter(None, errors), None)
@@ -94,7 +114,7 @@ class Archiver:
         if not (inputs := plan_bundle(list(itertools.takewhile(is_covered, catalog.event_segments)), catalog.bundles)):
             return
         directory = generate_directory_name(inputs[0].first_offset)
-        state = await self._mark_directory(directory, catalog)
+        state = await self._mark_directory(directory, catalog.revision)
         try:
             segments = await self._write_segments(
                 state, directory, addresses, list(split_runs(inputs, MAX_MERGED_BYTES))
@@ -116,7 +136,7 @@ class Archiver:
         if not due_segments or not (bundle := due_segments[0]).is_bundle:
             return
         segments = {segment.first_offset: segment for segment in await read_index(self._archive, bundle.name)}
-        state = await self._mark_directory(directory := get_directory(bundle), catalog)
+        state = await self._mark_directory(directory := get_directory(bundle), catalog.revision)
         runs = [[segment] for segment in Window(erasure.cursor).select_segments(segments.values())]
         if outputs := await self._write_segments(state, directory, addresses, runs, erasure):
             segments |= {output.first_offset: output for output in outputs}
@@ -132,10 +152,36 @@ class Archiver:
             state.mark_directories(directories, catalog.revision)
             await state.commit_changes([Delete(f"{BUNDLES_PREFIX}{name}/", prefix=True) for name in directories])
 
-    async def _mark_directory(self, directory: str, catalog: Catalog) -> ArchiveState:
+    async def _maintain_checkpoint(self) -> None:
+        """Remove a checkpoint that may hold an erased user, and replace a missing or old one."""
+        state = await read_archive_state(self._etcd, self._fence)
+        purged_offset = (await read_erasure_state(self._etcd)).purged_offset
+        if state.checkpoint and state.checkpoint.log_offset < purged_offset:
+            state.replace_checkpoint(None)
+            await state.commit_changes()
+        self._checkpoint = state.checkpoint
+        if not self._read_aggregates or (start_time := read_clock()) < self._checkpoint_retry_time:
+            return
+        aggregates, self._checkpoint_error = await self._read_aggregates(), None
+        if aggregates is None or aggregates.unread_offset or aggregates.log_offset < purged_offset:
+            return
+        if self._checkpoint is None or self._checkpoint.is_superseded_by(aggregates):
+            self._checkpoint_error = await _capture_error(self._add_checkpoint(aggregates))
+        if self._checkpoint_error:
+            self._checkpoint_retry_time = read_clock() + _CHECKPOINT_BACKOFF * (read_clock() - start_time)
+
+    async def _add_checkpoint(self, aggregates: StoredAggregates) -> None:
+        directory = generate_checkpoint_name(aggregates.log_offset)
+        state = await self._mark_directory(directory, aggregates.log_offset)
+        state.replace_checkpoint(checkpoint := await write_checkpoint(self._config, aggregates, directory))
+        await state.commit_changes()
+        self._checkpoint = checkpoint
+        logger.info("archived aggregates", size=checkpoint.size, directory=directory)
+
+    async def _mark_directory(self, directory: str, revision: int) -> ArchiveState:
         """Record that `directory` gets new files, so that any leader deletes them if they are not committed."""
         state = await read_archive_state(self._etcd, self._fence)
-        state.mark_directories([directory], catalog.revision)
+        state.mark_directories([directory], revision)
         await state.commit_changes()
         return state
 

@@ -14,6 +14,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import Compare, EtcdClient
 from coengage.log.archive.bundle import describe_bundle, get_directory, list_missing_names, read_index
+from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
 from coengage.log.catalog import PIN_KEY, Catalog, read_catalog
@@ -38,9 +39,9 @@ class ArchiveCollector:
         directories = {*state.dirty_directories, *self.problems}
         if is_sweep := read_clock() - self._sweep_time >= _SWEEP_INTERVAL:
             directories.update(map(get_directory, catalog.bundles))
-            directories.update(
-                name for name in await self._archive.list_directories() if name.startswith(BUNDLE_PREFIX)
-            )
+            directories.update([state.checkpoint.directory] if state.checkpoint else [])
+            prefixes = BUNDLE_PREFIX, CHECKPOINT_PREFIX
+            directories.update(name for name in await self._archive.list_directories() if name.startswith(prefixes))
         if names := sorted(directories):
             listings = await map_concurrently(self._archive.list_files, names, CONCURRENT_REQUESTS)
             await self._clean_directories(state, dict(zip(names, listings, strict=True)))
@@ -68,7 +69,10 @@ class ArchiveCollector:
                     "move or delete it"
                 )
             else:
-                if not bundle:
+                checkpoint = state.checkpoint if state.checkpoint and state.checkpoint.directory == directory else None
+                if checkpoint and sum(sizes.values()) < checkpoint.size:
+                    checkpoint = state.checkpoint = None  # The Archiver writes a new one.
+                if not (bundle or checkpoint):
                     await self._archive.delete_directory(directory)
                 self.problems.pop(directory, None)
                 state.dirty_directories.pop(directory, None)

@@ -1,4 +1,4 @@
-"""The etcd key through which every change of the archive's bundles is committed."""
+"""The etcd key through which every change of the archive's bundles and checkpoint is committed."""
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -8,6 +8,7 @@ import msgspec
 
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put
 from coengage.log.archive.bundle import get_directory
+from coengage.log.archive.checkpoint import Checkpoint
 from coengage.log.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX
 from coengage.log.epoch import CommitRejectedError
 from coengage.log.segment import Segment
@@ -17,6 +18,7 @@ _STATE_KEY = "/log/archive"
 
 class _StoredState(msgspec.Struct):
     dirty_directories: dict[str, int]
+    checkpoint: Checkpoint | None = None
     format_version: Literal[1] = 1
 
 
@@ -29,15 +31,22 @@ class ArchiveState:
     revision: int
     # The directories that may hold uncommitted or replaced files, with the catalog's revision when each was marked.
     dirty_directories: dict[str, int]
+    checkpoint: Checkpoint | None = None
+
+    def replace_checkpoint(self, checkpoint: Checkpoint | None) -> None:
+        """After the next commit, the collector deletes the previous checkpoint."""
+        if self.checkpoint:
+            self.mark_directories([self.checkpoint.directory], self.checkpoint.log_offset)
+        self.checkpoint = checkpoint
 
     def mark_directories(self, directories: Iterable[str], catalog_revision: int) -> None:
         """The next commit stores the marks."""
         self.dirty_directories = dict.fromkeys(directories, catalog_revision) | self.dirty_directories
 
     async def commit_changes(self, operations: Sequence[Operation] = (), conditions: Sequence[Compare] = ()) -> None:
-        """Store `dirty_directories` with `operations`. After an error, the outcome is unknown: read the state again."""
+        """Store this state with `operations`. After an error, the outcome is unknown: read the state again."""
         is_unchanged = Compare(_STATE_KEY, "mod_revision", "==", self.revision)
-        put = Put(_STATE_KEY, msgspec.json.encode(_StoredState(self.dirty_directories)))
+        put = Put(_STATE_KEY, msgspec.json.encode(_StoredState(self.dirty_directories, self.checkpoint)))
         result = await self.etcd.txn([*self.fences, is_unchanged, *conditions], [put, *operations], idempotent=True)
         if not result.succeeded:
             raise CommitRejectedError("the log has changed during a change of its archive")
@@ -54,5 +63,5 @@ class ArchiveState:
 async def read_archive_state(etcd: EtcdClient, *fences: Compare) -> ArchiveState:
     if item := await etcd.get(_STATE_KEY):
         stored = msgspec.json.decode(item.value, type=_StoredState)
-        return ArchiveState(etcd, fences, item.mod_revision, stored.dirty_directories)
+        return ArchiveState(etcd, fences, item.mod_revision, stored.dirty_directories, stored.checkpoint)
     return ArchiveState(etcd, fences, 0, {})

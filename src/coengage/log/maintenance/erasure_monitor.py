@@ -76,8 +76,10 @@ class ErasureMonitor:
         )
         if has_replaced_files or len(listings) < len(self._config.cluster.storage_nodes):
             return erased_offset
-        dirty_revisions = (await read_archive_state(self._etcd)).dirty_directories.values()
-        if any(revision <= self._clean_revision for revision in dirty_revisions):
+        archive = await read_archive_state(self._etcd)
+        if any(revision <= self._clean_revision for revision in archive.dirty_directories.values()):
+            return erased_offset
+        if archive.checkpoint and archive.checkpoint.log_offset < self._clean_offset:
             return erased_offset
         await self._etcd.txn([self._fence], [encode_erased_offset(self._clean_offset)], idempotent=True)
         return self._clean_offset

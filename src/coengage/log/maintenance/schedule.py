@@ -14,7 +14,7 @@ import structlog
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
-from coengage.log.archive.archiver import Archiver
+from coengage.log.archive.archiver import AggregateReader, Archiver
 from coengage.log.forecast import measure_growth
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
@@ -34,14 +34,19 @@ logger = structlog.get_logger(__name__)
 
 
 async def run_maintenance(
-    config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, get_retained_offset: Callable[[], int]
+    config: Config,
+    etcd: EtcdClient,
+    files: FileClient,
+    fence: Compare,
+    get_retained_offset: Callable[[], int],
+    read_aggregates: AggregateReader | None = None,
 ) -> NoReturn:
     """Compact, archive and collect garbage until cancelled.
 
     `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
     """
     async with asyncio.TaskGroup() as tasks:
-        maintenance = _Maintenance(config, etcd, files, fence, tasks)
+        maintenance = _Maintenance(config, etcd, files, fence, tasks, read_aggregates)
         while True:
             await _log_failure(maintenance.run_pass(get_retained_offset()))
             await asyncio.sleep(maintenance.get_pass_interval())
@@ -58,12 +63,19 @@ class _Maintenance:
     """A pass reads the listings and the catalog once. Compaction and archiving each continue across passes."""
 
     def __init__(
-        self, config: Config, etcd: EtcdClient, files: FileClient, fence: Compare, tasks: asyncio.TaskGroup
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        files: FileClient,
+        fence: Compare,
+        tasks: asyncio.TaskGroup,
+        read_aggregates: AggregateReader | None,
     ) -> None:
         self._etcd, self._files, self._fence, self._tasks = etcd, files, fence, tasks
         self._addresses = config.cluster.storage_nodes
         self._config, clock = config, ClusterClock(config, files)
-        self._compactor, self._archiver = Compactor(config, etcd, fence, clock), Archiver(config, etcd, fence, clock)
+        self._compactor = Compactor(config, etcd, fence, clock)
+        self._archiver = Archiver(config, etcd, fence, clock, read_aggregates)
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
         self._erasure_monitor = ErasureMonitor(config, etcd, files, fence)
         self._compaction_task: asyncio.Task[None] | None = None

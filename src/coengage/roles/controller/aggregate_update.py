@@ -73,7 +73,7 @@ def update_aggregates(
     has_time: Callable[[], bool],
     is_overdue: bool = False,
 ) -> StoredAggregates:
-    """Read the segments after `published_offset`, the cut of `previous`. Then read the older ones that parts lack.
+    """Read the segments after the cut of `previous`, or else `published_offset`. Then the older ones that parts lack.
 
     Those are read in rounds of `event_budget` rows: at least one, and further ones while `has_time()`. If the new
     events' publication `is_overdue`, it doesn't wait for older segments that are unreadable.
@@ -102,10 +102,10 @@ def update_aggregates(
                 return
 
     merger = AggregateMerger(executor, cut.config, event_budget, _adopt_aggregates(previous, cut, published_offset))
-    checksums = dict(merger.aggregates.segment_checksums)
-    new_segments = [segment for segment in cut.event_segments if segment.last_offset > published_offset]
+    checksums, stored_offset = dict(merger.aggregates.segment_checksums), merger.aggregates.log_offset
+    new_segments = [segment for segment in cut.event_segments if segment.last_offset > stored_offset]
     for segments in _split_rounds(new_segments, event_budget):
-        merge_segments(segments, published_offset, published_offset)
+        merge_segments(segments, stored_offset, stored_offset)
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset)
     read_old_segments()
     stored = merger.aggregates

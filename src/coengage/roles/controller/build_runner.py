@@ -14,12 +14,16 @@ from coengage.build.executor import Executor, Result
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
+from coengage.build.plan import derive_user_budget
 from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest, ModelFiles
 from coengage.etcd.membership import list_nodes, read_members
+from coengage.log.archive.checkpoint import load_checkpoint
+from coengage.log.archive.state import read_archive_state
+from coengage.log.archive.store import Archive
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
@@ -28,6 +32,7 @@ from coengage.publication.store import (
     BUILD_REQUEST_KEY,
     encode_aggregates,
     encode_manifest,
+    encode_worker_names,
     get_build_suffix,
     read_aggregates,
     read_manifest,
@@ -149,19 +154,22 @@ class BuildRunner:
             default_budget = choose_default_budget(
                 members, self._config.serving.shards, self.status.default_event_budget
             )
-            event_budget = self._config.build.event_budget or default_budget
+            new_row_count = sum(
+                segment.row_count for segment in cut.event_segments if segment.last_offset > published_offset
+            )
+            user_budget = derive_user_budget(graphs[-1].user_count if graphs else 0, new_row_count)
+            event_budget = self._config.build.event_budget or min(default_budget, user_budget)
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
             reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(deadline, graph_age)
             update = partial(
                 update_aggregates,
                 cut=cut,
-                previous=previous,
                 published_offset=published_offset,
                 event_budget=event_budget,
                 has_time=lambda: read_clock() < reread_end_time,
                 is_overdue=graph_age > deadline / 2,
             )
-            aggregates = await self._run_stages(aggregates_id, update, previous)
+            aggregates = await self._update_aggregates(aggregates_id, update, previous)
             self.status = replace(self.status, default_event_budget=default_budget)
         start_time = read_clock()
         allowed_seconds = get_allowed_seconds(deadline, graph_age, start_time - cut_clock_time)
@@ -180,7 +188,8 @@ class BuildRunner:
             )
         self.status = replace(self.status, state="publishing", stage=PUBLICATION_STAGE, progress=1.0)
         check_manifest(manifest, cut.row_count, self._config.serving.shards)
-        for put in encode_manifest(manifest) + encode_aggregates(manifest.build_id, aggregates):
+        worker_names = encode_worker_names(manifest.build_id, members.live + await list_nodes(self._etcd))
+        for put in [worker_names, *encode_manifest(manifest), *encode_aggregates(manifest.build_id, aggregates)]:
             await self._leadership.write([put])
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
         try:
@@ -199,6 +208,28 @@ class BuildRunner:
         has_failed = reason == LOST_FILES_REASON or self.status.failure_count > 0
         client, workers = self._scheduler.exchange.client, self._scheduler.get_free_threads()
         return await locate_parts(stored, client, workers, verify=has_failed)
+
+    async def _update_aggregates(
+        self, directory: str, update: Callable[..., StoredAggregates], previous: StoredAggregates | None
+    ) -> StoredAggregates:
+        """Run `update` on `previous`, or on the archive's checkpoint if a part is lost and that is readable."""
+        if previous and len(previous.files) < len(previous.parts):
+            try:
+                if restored := await self._load_checkpoint(directory, previous.log_offset):
+                    return await self._run_stages(directory, partial(update, previous=restored), restored)
+            except FilesLostError:
+                raise
+            except (BuildError, UnavailableError) as error:
+                logger.warning("cannot continue from the checkpoint", cause=str(error))
+        return await self._run_stages(directory, partial(update, previous=previous), previous)
+
+    async def _load_checkpoint(self, directory: str, published_offset: int) -> StoredAggregates | None:
+        checkpoint = (await read_archive_state(self._etcd)).checkpoint
+        if checkpoint is None or checkpoint.log_offset > published_offset:
+            return None
+        await Archive(self._config).check_owner(await self._etcd.read_cluster_id())
+        logger.info("loading the checkpoint", directory=checkpoint.directory)
+        return await load_checkpoint(self._config, checkpoint, sorted(self._scheduler.get_free_threads()), directory)
 
     async def _read_served_models(self) -> ModelFiles | None:
         if (current := self._publication_loop.publication.current) is None:

@@ -6,11 +6,13 @@ import structlog
 
 from coengage.build.executors.dask_scheduler import start_scheduler
 from coengage.config import Config
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.maintenance.schedule import run_maintenance
+from coengage.publication.store import read_aggregates
 from coengage.roles.controller.build_runner import BuildRunner
 from coengage.roles.controller.coordinator import Coordinator
 from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
@@ -43,10 +45,18 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
         graphs = publication_loop.get_published_graphs() if publication_loop.history_complete else []
         return min((graph.log_offset for graph in graphs), default=0)
 
+    async def read_published_aggregates() -> StoredAggregates | None:
+        graphs = publication_loop.get_published_graphs()
+        return await read_aggregates(leadership.etcd, graphs[-1].build_id) if graphs else None
+
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leadership.renew_lease())
         tasks.create_task(publication_loop.run())
-        tasks.create_task(run_maintenance(config, leadership.etcd, files, leadership.fence, get_retained_offset))
+        tasks.create_task(
+            run_maintenance(
+                config, leadership.etcd, files, leadership.fence, get_retained_offset, read_published_aggregates
+            )
+        )
         async with start_scheduler(config, leadership.etcd, files) as scheduler:
             runner = BuildRunner(config, leadership, scheduler, publication_loop)
             await Coordinator(config, leadership, publication_loop, runner).run()

@@ -12,6 +12,7 @@ import structlog
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.client import Delete
+from coengage.etcd.membership import list_nodes
 from coengage.publication.store import MANIFESTS_PREFIX, read_aggregates, read_manifest
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PublicationLoop
@@ -54,6 +55,7 @@ class WorkerCleanup:
         self._leadership = leadership
         self._client = client
         self._publication_loop = publication_loop
+        self._worker_addresses: dict[str, str] = {}  # By name, when `_builds` were read.
         self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need, the current one first.
         self._aggregate_builds: list[_BuildFiles] = []  # Those whose aggregates a later build may read.
 
@@ -70,6 +72,9 @@ class WorkerCleanup:
         Only the newest build, running or published, keeps two copies of its export files.
         The caller must cancel this before it starts another build.
         """
+        addresses = {node.name: node.address for node in await list_nodes(self._leadership.etcd, "worker")}
+        if addresses != self._worker_addresses:  # A worker keeps its files when it restarts at another address.
+            self._worker_addresses, self._builds = addresses, {}
         graphs = [record.graph for record in self._publication_loop.publication.get_records()]
         self._builds = {
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import ctypes
 import gc
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -21,7 +20,9 @@ from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.log.archive.store import Archive
 from coengage.log.cut import LogCut
+from coengage.roles.worker.routes import add_checkpoint_route
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.disk_health import DiskMonitor
 from coengage.transport.files.service import FileService
@@ -107,12 +108,9 @@ async def run_node(config: Config) -> None:
     # The default size counts all cores of the machine, not those of this node.
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_get_thread_count(config) + 4))
     LogCut.process_config = config
-    async with (
-        EtcdClient(config) as etcd,
-        FileClient(config, hedge_delay=1.0) as client,
-        FileService(config, config.node.data_directory / "files") as service,
-        asyncio.TaskGroup() as tasks,
-    ):
+    etcd, service = EtcdClient(config), FileService(config, config.node.data_directory / "files")
+    add_checkpoint_route(service, Archive(config), etcd)
+    async with etcd, FileClient(config, hedge_delay=1.0) as client, service, asyncio.TaskGroup() as tasks:
         disk_monitor = DiskMonitor(
             config.node.data_directory, service.store.get_free_bytes, stall_timeout=_DISK_STALL_TIMEOUT, sync=False
         )
@@ -123,7 +121,7 @@ async def run_node(config: Config) -> None:
             "worker",
             disk_monitor.get_fault,
             thread_count=_get_thread_count(config),
-            disk_bytes=shutil.disk_usage(config.node.data_directory).total,
+            disk_bytes=service.store.get_free_bytes() + sum(service.store.list_files().values()),
         )
         tasks.create_task(registration.run())
         await registration.is_registered.wait()

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import FileReference
+from coengage.etcd.membership import NodeInfo, list_nodes
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
 from coengage.publication.commands import read_status, request_build, roll_back
@@ -73,15 +74,17 @@ class _ExportedFiles:
     def __init__(self, context: ServerContext) -> None:
         self._etcd = context.etcd
         self._files: dict[str, tuple[FileReference, VersionRecord]] = {}
+        self._workers: list[NodeInfo] = []
 
     async def find_file(self, name: str) -> tuple[FileReference, VersionRecord]:
-        if name not in self._files:
+        workers = await list_nodes(self._etcd, "worker")  # One that has restarted may have another address.
+        if name not in self._files or workers != self._workers:
             status = await read_status(self._etcd)
             files: dict[str, tuple[FileReference, VersionRecord]] = {}
             for record in filter(None, (status.previous, status.current)):
                 manifest = await read_manifest(self._etcd, record.graph.build_id)
                 files |= {file.name: (file, record) for file in (*manifest.serving_files, *manifest.export_files)}
-            self._files = files
+            self._files, self._workers = files, workers
         if name not in self._files:
             raise HttpError(404, "neither the current nor the previous version has this file")
         return self._files[name]
