@@ -1,10 +1,11 @@
 """Collects the files of a build's manifest from stages that finish in any order."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 from coengage.build.stages.lists import ShardFile
 from coengage.core.files import FileReference
-from coengage.core.manifest import Manifest, ModelFiles
+from coengage.core.manifest import GraphQuality, Manifest, ModelFiles
 
 
 class ManifestParts:
@@ -29,6 +30,11 @@ class ManifestParts:
             self.add_serving_files(stage, common=[part.file for part in items])
         else:
             self.add_serving_files(stage, sharded=items)
+
+    def add_quality(self, list_sample: FileReference, quality: GraphQuality) -> None:
+        assert self.models is not None
+        self.models = replace(self.models, list_sample=list_sample)
+        self.header = self.header.model_copy(update={"quality": quality})
 
     def merge_parts(self) -> Manifest:
         manifest = self._create_manifest(sorted(self._serving_files), self.export_files)

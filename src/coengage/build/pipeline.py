@@ -49,6 +49,7 @@ from coengage.build.stages.models import (
     write_records,
     write_residuals,
 )
+from coengage.build.stages.quality import QualityInputs, measure_quality
 from coengage.build.stages.replication import (
     HotListInputs,
     Replication,
@@ -208,12 +209,16 @@ def _write_outputs(
         popular, trends = zip(*((result.popular, result.trends) for result in inputs.indexes), strict=True)
         common_inputs = CommonInputs(plan, parts.shard_count, lists, popular, trends)
         common = pool.submit(_write_common, executor, list_inputs, common_inputs, parts)
+        item_ids = RowFiles([graph.ids for graph in graphs[NodeType.ITEM]])
+        quality_inputs = QualityInputs(list_inputs, item_ids, previous_models.list_sample if previous_models else None)
+        [(list_sample, quality)] = executor.run_stage("quality", measure_quality, quality_inputs, 1)
 
         models = training.result()
         executor.store.delete_files(
             [file for graph in all_graphs for file in (*graph.transitions, graph.degrees, graph.sampled_edges)]
         )
         _write_codes(executor, EncodeInputs(list_inputs, models, RecordInputs(plan, graphs, None)), parts, common)
+    parts.add_quality(list_sample, quality)
     executor.store.delete_files(statistics + [graph.ids for graph in all_graphs])
 
 

@@ -28,13 +28,24 @@ class RetainedEvents:
 
 
 @dataclass(frozen=True)
+class GraphQuality:
+    """A graph's comparison with the one that was served during its build. A share is None if its count is 0."""
+
+    list_overlap: float | None = None  # The share of the sampled lists' entries that are in the served graph's sample.
+    list_count: int = 0
+    validation_recall: float | None = None  # The share of returning users whose newest item was in their served list.
+    validation_count: int = 0
+
+
+@dataclass(frozen=True)
 class ModelFiles:
-    """The encoder and the quantizer, from which the next build starts."""
+    """The encoder and the quantizer, from which the next build starts, and the lists with which it is compared."""
 
     fingerprint: str  # The files' format version, and a checksum of the settings that define the encoder.
     encoder: list[FileReference]
     first_level: FileReference
     second_level: list[FileReference]  # For consecutive ranges of first-level centroids.
+    list_sample: FileReference | None = None
 
 
 class Manifest(BaseModel, frozen=True):
@@ -60,6 +71,7 @@ class Manifest(BaseModel, frozen=True):
     event_budget: int | None = None
     is_budget_binding: bool = False
     retained_events: dict[str, RetainedEvents] = {}  # By type.
+    quality: GraphQuality = GraphQuality()
     common_files: list[FileReference]  # Loaded by every server.
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.
@@ -68,7 +80,9 @@ class Manifest(BaseModel, frozen=True):
 
     @property
     def trained_files(self) -> list[FileReference]:
-        return [*self.models.encoder, self.models.first_level, *self.models.second_level] if self.models else []
+        if (models := self.models) is None:
+            return []
+        return [*models.encoder, models.first_level, *models.second_level, *filter(None, [models.list_sample])]
 
     @property
     def serving_files(self) -> list[FileReference]:
