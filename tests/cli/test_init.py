@@ -14,6 +14,7 @@ import pytest
 from coengage import Client, UnavailableError
 from coengage.cli.node_files import override_config, write_config
 from coengage.config import load_config
+from coengage.config.usage import describe_unused_settings
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import list_nodes
 from tests.support.cluster import COMMAND, run_cli
@@ -44,6 +45,16 @@ def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
     assert configs["worker-0"].security.api_keys == {}
     assert all(config.security.encrypt_data for config in configs.values())
     assert is_trusted(configs["server-3"].security, tmp_path / "public-authority.pem", "new.example")
+
+
+def test_each_node_gets_only_the_settings_that_its_role_reads(tmp_path):
+    settings = 'serving = {shards = 1, pool_max_lag = "2s"}\nbuild.history_window = "7d"\nlog.retention = "9d"'
+    (path := tmp_path / "settings.toml").write_text(settings)
+    assert run_cli("init", "--output-directory", tmp_path, *ROLE_ARGUMENTS, "--config", path).returncode == 0
+    configs = {path.stem.partition("-")[0]: load_config(path) for path in tmp_path.glob("hosts/*/*.toml")}
+    assert [describe_unused_settings(config, role) for role, config in configs.items()] == [[]] * 4
+    assert configs["controller"].log.retention == 9 * 86400 and configs["controller"].serving.shards == 1
+    assert configs["storage"].serving.pool_max_lag == configs["server"].serving.pool_max_lag == 2
 
 
 def create_strict_context(ca_file):

@@ -12,14 +12,13 @@ from typing import get_args
 
 import click
 
-from coengage.cli.node_files import override_config, write_config
+from coengage.cli.node_files import SHARED_CONFIG_NAME, override_config, remove_unused_settings, write_config
 from coengage.config import Config, load_config
 from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope
 from coengage.core.errors import InvalidInputError
 from coengage.transport.credentials import CertifiedKey, create_authority, issue_public_certificate, write_credentials
 
 _BOOTSTRAP_WINDOW = datetime.timedelta(days=1)
-_SHARED_CONFIG_NAME = "cluster.toml"
 _SECRETS_NAME = "secrets"
 _PUBLIC_AUTHORITY_NAMES = ("public-authority.pem", "public-authority-key.pem")
 _DEFAULT_NODE = NodeConfig()
@@ -50,7 +49,7 @@ def _parse_hosts(_context: click.Context, _option: click.Parameter, values: tupl
     "--internal-port", type=int, show_default=str(_DEFAULT_NODE.port), help="Each host's first internal port."
 )
 @click.option(
-    "--config", "config_path", type=click.Path(path_type=Path), help="Settings to copy into every new node's file."
+    "--config", "config_path", type=click.Path(path_type=Path), help="Settings for the new nodes that read them."
 )
 @click.option("--no-public-tls", is_flag=True, help="Plain HTTP on the public port, for when a load balancer ends TLS.")
 @click.option(
@@ -75,7 +74,7 @@ def command(
     HOSTS are host names or IPv4 addresses, separated by commas. Name a host twice for two nodes on it.
     With the output directory of an earlier run, this adds servers, controllers or workers to that cluster.
     """
-    shared_path = output_directory / _SHARED_CONFIG_NAME
+    shared_path = output_directory / SHARED_CONFIG_NAME
     is_new_cluster = not shared_path.exists()
     base = load_config(config_path)
     node_options = {"data_directory": data_directory, "http_port": port, "port": internal_port}
@@ -105,7 +104,7 @@ def command(
         path = output_directory / "hosts" / config.node.host / f"{config.node.name}.toml"
         if authority and _get_role(config.node) == "server":
             config = _add_public_certificate(config, path.parent, authority, public_names)
-        write_config(path, config)
+        write_config(path, remove_unused_settings(config, _get_role(config.node)))
         shutil.copytree(output_directory / _SECRETS_NAME, path.parent / _SECRETS_NAME, dirs_exist_ok=True)
         click.echo(f"{config.node.host}: coengage node {_get_role(config.node)} --config {path}")
     click.echo(f"Copy {output_directory}/hosts/HOST to each host. The API keys are in {shared_path}.", err=True)

@@ -21,6 +21,7 @@ import uvloop
 
 from coengage.cli.encoder_check import check_custom_encoder
 from coengage.cli.joining import run_member
+from coengage.cli.node_files import SHARED_CONFIG_NAME
 from coengage.config import load_config
 from coengage.config.cluster import Role
 from coengage.config.usage import describe_unused_settings
@@ -61,7 +62,7 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
         check_custom_encoder(config)
         _detach_signals_in_forks()  # A custom encoder may use multiprocessing.
     check_credentials(config, role)
-    if not supervised:  # `up` gives every role the same settings, so each has its effect.
+    if not supervised and config_path.name != SHARED_CONFIG_NAME:  # Otherwise, every role has the same settings.
         for warning in describe_unused_settings(config, role):
             structlog.get_logger(__name__).warning(warning)
     with lock_directory(config.node.data_directory):

@@ -33,6 +33,8 @@ class BuildConfig(Section):
     """Versions whose export files workers keep. With 1, a publication or rollback breaks exports; 0 disables them."""
     freshness_deadline: Duration = 4 * 3600.0
     """Time within which a saved event must reach a published version. A build that would miss it gets lower budgets."""
+    quality_gate: bool = True
+    """Whether a scheduled graph that is far from the served one is held back. See bad-data.md."""
 
     @property
     def has_custom_encoder(self) -> bool:

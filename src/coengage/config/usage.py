@@ -15,6 +15,7 @@ _READERS = {
     "build.task_memory": (*_BUILDERS, "worker"),
     "build.exportable_versions": ("controller",),
     "build.freshness_deadline": ("controller",),
+    "build.quality_gate": ("controller",),
     "ranking": _BUILDERS,
     "events": (*_BUILDERS, "server"),
     "log": ("controller",),
@@ -23,6 +24,8 @@ _READERS = {
     "log.archive": _ROLES,
     "serving": ("server",),
     "serving.shards": ("controller", "server"),
+    "serving.pool_max_lag": ("server", "storage"),
+    "serving.stale_after": ("controller", "server"),
     "serving.replicated_memory": ("controller",),
     "serving.pool_window": ("controller", "server", "evaluate"),
     "cluster": _ROLES,
@@ -37,11 +40,17 @@ def get_readers(section_name: str, key: str) -> tuple[str, ...]:
     return _READERS.get(f"{section_name}.{key}", _READERS[section_name])
 
 
-def describe_unused_settings(config: Config, reader: str) -> list[str]:
-    """Return a warning for each key that `config` sets, but that the role or command `reader` doesn't read."""
-    return [
-        f"{reader} ignores {section_name}.{key}, which applies to: {', '.join(readers)}"
+def list_unused_keys(config: Config, reader: str) -> dict[str, set[str]]:
+    """Return the keys that `config` sets, but that the role or command `reader` doesn't read, by section."""
+    return {
+        section_name: {key for key in section.model_fields_set if reader not in get_readers(section_name, key)}
         for section_name, section in config
-        for key in sorted(section.model_fields_set)
-        if reader not in (readers := get_readers(section_name, key))
+    }
+
+
+def describe_unused_settings(config: Config, reader: str) -> list[str]:
+    return [
+        f"{reader} ignores {section_name}.{key}, which applies to: {', '.join(get_readers(section_name, key))}"
+        for section_name, keys in list_unused_keys(config, reader).items()
+        for key in sorted(keys)
     ]
