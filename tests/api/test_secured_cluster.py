@@ -1,6 +1,8 @@
 """The status page, the client and the OpenAPI document, on a cluster with TLS and API keys."""
 
+import importlib
 import re
+import ssl
 import subprocess
 import sys
 from pathlib import Path
@@ -88,9 +90,39 @@ def test_write_key_imports_but_does_not_read(cluster, certificate, tmp_path):
         Client(cluster.url, api_key=API_KEYS["write"], ca_file=certificate).recommend("a")
 
 
+def test_generated_client_writes_reads_and_decodes_errors(cluster, certificate, tmp_path, monkeypatch):
+    def call_operation(name, **arguments):
+        return importlib.import_module(f"generated.api.default.{name}").sync(client=generated_client, **arguments)
+
+    with Client(cluster.url, api_key=API_KEYS["read"], ca_file=certificate) as client:
+        (tmp_path / "openapi.json").write_bytes(client.send_request("GET", "/openapi.json"))
+        expected_items = client.get_similar_items("sku-1-0").items
+    (tmp_path / "config.yml").write_text("post_hooks: []")
+    options = "generate --path openapi.json --config config.yml --meta none --output-path generated"
+    subprocess.run([sys.executable, "-m", "openapi_python_client", *options.split()], cwd=tmp_path, check=True)
+    monkeypatch.syspath_prepend(tmp_path)
+    package, models = map(importlib.import_module, ["generated", "generated.models"])
+    context = ssl.create_default_context(cafile=certificate)
+    with package.AuthenticatedClient(cluster.url, API_KEYS["admin"], verify_ssl=context) as generated_client:
+        assert call_operation("send_events", body=[models.Event(user_id=7, item_id="sku-2-0")]).accepted == 1
+        assert call_operation("get_similar_items", item_id="sku-1-0").items == expected_items
+        assert len(call_operation("get_recommendations", user_id="user-1-0").items) == 200
+        body = models.RecommendationBody(seed_items=["sku-1-0"], exclude_items=expected_items[:1], count=5)
+        items = call_operation("query_recommendations", body=body).items
+        assert len(items) == 5 and expected_items[0] not in items
+        assert len(call_operation("recommend_batch", body=models.BatchBody(user_ids=[7, "a"])).results) == 2
+        assert call_operation("get_status").reads.available
+        assert "count" in call_operation("get_recommendations", user_id="a", count=0).detail
+
+
 def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path):
     # 503 is the specified response to a min_version that is not published yet.
-    (tmp_path / "schemathesis.toml").write_text('checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]')
+    # A schema can't state that a retraction's bounds must be in order.
+    (tmp_path / "schemathesis.toml").write_text("""
+        checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
+        [[operations]]
+        include-name = "POST /v1/retractions"
+        checks.positive_data_acceptance.enabled = false""")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
     command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]

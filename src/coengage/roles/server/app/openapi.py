@@ -80,7 +80,9 @@ def _describe_operation(route: Route, config: Config, components: Schema) -> Sch
         content = _describe_content({JSON_MEDIA_TYPE: body_type}, components)
         operation["requestBody"] = {"required": True, "content": content}
         _allow_null_options(components[body_type.__name__])
-        components[body_type.__name__] |= getattr(body_type, "extra_json_schema", {})
+        if constraint := getattr(body_type, "extra_json_schema", None):
+            # Without the double negation, client generators turn `anyOf` into a union that lacks all other fields.
+            components[body_type.__name__]["not"] = {"not": constraint}
     if route.scopes and any(config.security.api_keys.values()):
         operation["security"] = [{"apiKey": []}]
         operation["description"] += f" The API key needs the scope {' or '.join(route.scopes)}."
