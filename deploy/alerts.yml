@@ -50,6 +50,11 @@ groups:
         labels: { severity: warning, promise: "1" }
         annotations:
           summary: The build lowered its sampling and PageRank budgets to meet its deadline. Add workers.
+      - alert: CoengageGraphHeld
+        expr: max by (job) (coengage_graph_held) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A new graph is far from the served one, so recent events may be wrong. See `coengage status`.
       - alert: CoengageGraphOverdue
         expr: max by (job) (coengage_graph_age_seconds) > 3 * 3600
         labels: { severity: critical, promise: "1" }

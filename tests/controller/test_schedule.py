@@ -28,6 +28,14 @@ def test_later_builds_start_on_age_request_or_lost_shard():
     assert get_reason(schedule, 0, 1, is_shard_lost=True) == "lost shard"
 
 
+def test_held_build_counts_as_a_refresh_only_until_its_hold_expires():
+    schedule = Schedule(3600)
+    for expiry_time, due_time in (9000, 3700), (500, 500):
+        schedule.record_hold(100, expiry_time)
+        assert [get_reason(schedule, now, 9999) for now in (due_time - 1, due_time)] == [None, "refresh"]
+    assert schedule.get_build_reason(101, 1, False, False, has_new_retraction=True) == "retraction"
+
+
 def test_retries_back_off_up_to_a_limit():
     schedule = Schedule(3600)
     for failure_count, delay in [(1, 2), (2, 4), (5000, 300)]:

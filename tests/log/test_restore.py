@@ -12,6 +12,7 @@ from coengage.log.cut import read_newest_offset
 from coengage.log.hash_key import get_hash_key
 from coengage.log.reader import SegmentReader
 from coengage.log.records import RecordType, remove_superseded
+from coengage.log.retractions import EventRange
 from tests.support.backups import back_up, check_backup, empty_log, flip_bit, restore
 from tests.support.cluster import run_cli
 from tests.support.event_log import ALL_SLOTS, FUTURE_MS, open_log
@@ -51,6 +52,25 @@ async def manifest(log, tmp_path, monkeypatch):
     manifest = await back_up(log, tmp_path)
     await empty_log(log)
     return manifest
+
+
+async def test_restore_keeps_the_effect_of_retractions_and_of_the_records_in_their_ranges(log, tmp_path):
+    offsets = [await log.append_events(100, backfill=index % 2 == 1) for index in range(6)]
+    await log.writer.append_hides(["hidden"])
+    await log.delete_user("user-1")
+    await log.writer.append_retraction(EventRange(offsets[3]))
+    await log.writer.append_retraction(EventRange(offsets[4], offsets[4]), is_undo=True)
+    await log.compact_log()
+    await log.writer.append_retraction(EventRange(0, offsets[2], backfill_only=True))
+    await log.append_events(100)
+    expected_events = [row[:4] for row in log.get_expected_rows() if row[4] not in offsets[1::2]]
+    assert await read_events(log) == expected_events
+    await back_up(log, tmp_path)
+    await empty_log(log)
+    await restore(log, tmp_path)
+    assert await read_events(log) == expected_events
+    assert await log.read_hides() == {"hidden": True}
+    assert not (await read_catalog(log.etcd)).retraction_segments
 
 
 @pytest.mark.parametrize("name", ["backup_v1", "backup_0_4_0"])

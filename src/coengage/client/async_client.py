@@ -289,14 +289,43 @@ class AsyncClient:
                 raise CoengageError(f"the build failed in stage {failure['stage']}: {failure['cause']}")
             await asyncio.sleep(BUILD_POLL_SECONDS)
 
-    async def rollback(self) -> dict[str, Any]:
-        """Republish the previous version. This is never retried, because a second rollback undoes the first."""
-        endpoint = await self._find_responsive_endpoint()
-        response = endpoint.send(Request("POST", "/v1/rollback"))
-        await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
-        if response.cancel():
-            raise UnavailableError(f"no response from {endpoint.url}; check the status before you roll back again")
-        return self._decode_versioned(get_body(response, endpoint))
+    async def rollback(self, *, force: bool = False) -> dict[str, Any]:
+        """Republish the previous version. One that predates a retraction needs `force`."""
+        return await self._send_version_command("/v1/rollback?force=true" if force else "/v1/rollback")
+
+    async def publish_held_graph(self) -> dict[str, Any]:
+        return await self._send_version_command("/v1/held-graph/publish")
+
+    async def discard_held_graph(self) -> dict[str, Any]:
+        return await self._send_version_command("/v1/held-graph/discard")
+
+    async def retract_events(
+        self,
+        *,
+        first_offset: int | None = None,
+        last_offset: int | None = None,
+        start_time: int | None = None,
+        end_time: int | None = None,
+        backfill_only: bool = False,
+        undo: bool = False,
+        dry_run: bool = False,
+    ) -> dict[str, Any]:
+        """Leave a range of the events saved so far out of the live state and of later versions.
+
+        Times are those of the acknowledgement, in Unix milliseconds. Only `end_time` is exclusive.
+        """
+        bounds = {
+            "first_offset": first_offset,
+            "last_offset": last_offset,
+            "start_time": start_time,
+            "end_time": end_time,
+        }
+        options = {"backfill_only": backfill_only, "undo": undo, "dry_run": dry_run}
+        request = create_post_request("/v1/retractions", bounds | options)
+        return msgspec.json.decode(await self._send_ordered(request, self._bulk_timeout))
+
+    async def list_retractions(self) -> list[dict[str, Any]]:
+        return msgspec.json.decode(await self._send(Request("GET", "/v1/retractions")))["retractions"]
 
     async def send_request(self, method: str, target: str, body: bytes = b"") -> bytes:
         """Call any idempotent route, and return the response body. `target` must be percent-encoded."""
@@ -370,9 +399,19 @@ class AsyncClient:
             await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
             self._is_importer_loaded = True
 
-    async def _send_ordered(self, request: Request) -> bytes:
+    async def _send_ordered(self, request: Request, timeout: float | None = None) -> bytes:
         """Send without hedging: a paused server could apply an abandoned `hide` after a later `unhide`."""
-        return (await self._pool.send(request, self._timeout, first=await self._find_responsive_endpoint())).body
+        endpoint = await self._find_responsive_endpoint()
+        return (await self._pool.send(request, timeout or self._timeout, first=endpoint)).body
+
+    async def _send_version_command(self, target: str) -> dict[str, Any]:
+        """The request is never retried, because a second rollback undoes the first."""
+        endpoint = await self._find_responsive_endpoint()
+        response = endpoint.send(Request("POST", target))
+        await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
+        if response.cancel():
+            raise UnavailableError(f"no response from {endpoint.url}; check the status before you repeat the command")
+        return self._decode_versioned(get_body(response, endpoint))
 
     async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
         total = Acknowledgement(0, 0)

@@ -85,4 +85,8 @@ class Client:
     get_event_types = make_blocking(AsyncClient.get_event_types)
     build = make_blocking(AsyncClient.build)
     rollback = make_blocking(AsyncClient.rollback)
+    publish_held_graph = make_blocking(AsyncClient.publish_held_graph)
+    discard_held_graph = make_blocking(AsyncClient.discard_held_graph)
+    retract_events = make_blocking(AsyncClient.retract_events)
+    list_retractions = make_blocking(AsyncClient.list_retractions)
     send_request = make_blocking(AsyncClient.send_request)

@@ -1,12 +1,14 @@
 """Requests to the leading controller, and its status. Any node can call these."""
 
 import asyncio
+from typing import Literal
 
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 from coengage.etcd.client import EtcdClient, Range
 from coengage.publication.records import (
     BuildStatus,
     ControllerStatus,
+    HoldRequest,
     Publication,
     RollbackRequest,
     ServerReport,
@@ -16,6 +18,7 @@ from coengage.publication.records import (
 from coengage.publication.store import (
     BUILD_REQUEST_KEY,
     BUILD_STATUS_KEY,
+    HOLD_REQUEST_KEY,
     LEADER_KEY,
     PUBLICATION_KEY,
     REPORTS_PREFIX,
@@ -51,11 +54,34 @@ async def request_build(etcd: EtcdClient) -> int:
     return await etcd.put(BUILD_REQUEST_KEY, b"")
 
 
-async def roll_back(etcd: EtcdClient) -> VersionRecord:
-    """Publish the previous version's files under a new version, and return that version."""
+async def settle_hold(etcd: EtcdClient, action: Literal["publish", "discard"]) -> VersionRecord:
+    """Publish or discard the held graph, and return the version that is then current."""
+    status = await read_status(etcd)
+    if (hold := status.build.hold) is None:
+        raise InvalidInputError(f"cannot {action}: no graph is held back")
+    if status.leader is None:
+        raise UnavailableError(f"cannot {action}: no controller is running")
+    await etcd.put(HOLD_REQUEST_KEY, encode_record(HoldRequest(hold.graph.build_id, action)))
+    while status.build.hold == hold:
+        await asyncio.sleep(POLL_INTERVAL)
+        status = await read_status(etcd)
+    assert status.current is not None
+    is_published = status.current.graph.log_offset >= hold.graph.log_offset
+    if is_published != (action == "publish"):
+        raise CoengageError(f"cannot {action} build_id={hold.graph.build_id}: see `coengage status`")
+    return status.current
+
+
+async def roll_back(etcd: EtcdClient, retraction_offset: int = 0) -> VersionRecord:
+    """Publish the previous version's files under a new version, unless they predate `retraction_offset`."""
     status = await read_status(etcd)
     if status.current is None or status.previous is None:
         raise InvalidInputError("cannot roll back: there is no previous version")
+    if status.previous.graph.log_offset < retraction_offset:
+        raise InvalidInputError(
+            f"cannot roll back: version {status.previous.version} predates the retraction at offset "
+            f"{retraction_offset}, and may hold retracted events. Pass --force (force=true) to serve it anyway"
+        )
     if status.leader is None:
         raise UnavailableError("cannot roll back: no controller is running")
     version = status.current.version

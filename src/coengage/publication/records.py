@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
-from coengage.core.manifest import RetainedEvents, RowTotals
+from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals
 from coengage.publication.progress import StageProgress
 
 
@@ -28,6 +28,7 @@ class GraphSummary:
     event_budget: int | None = None
     retained_share: float = 1.0
     retained_events: dict[str, RetainedEvents] = field(default_factory=dict, hash=False)
+    quality: GraphQuality = field(default_factory=GraphQuality)
 
 
 @dataclass(frozen=True)
@@ -101,6 +102,28 @@ class BuildFailure:
 
 
 @dataclass(frozen=True)
+class GraphFigures:
+    """What the status keeps of an earlier graph."""
+
+    version: int  # The first that served it.
+    cut_time_ms: int
+    event_count: int
+    user_count: int
+    item_count: int
+    quality: GraphQuality
+
+
+@dataclass(frozen=True)
+class Hold:
+    """A graph that is not published, because it is far from the served one."""
+
+    graph: GraphSummary
+    deviations: list[str]
+    max_published_age: float  # The graph is published once the newest published cut is this many seconds old.
+    expires_at: float  # An estimate of that Unix time.
+
+
+@dataclass(frozen=True)
 class BuildStatus:
     """The running build, or else the last one."""
 
@@ -117,6 +140,14 @@ class BuildStatus:
     completed_request_id: int = 0
     failure_count: int = 0  # Since the last success.
     last_error: BuildFailure | None = None
+    recent_graphs: list[GraphFigures] = field(default_factory=list)  # Oldest first.
+    hold: Hold | None = None
+
+
+@dataclass(frozen=True)
+class HoldRequest:
+    build_id: str  # The request applies only while this graph is held.
+    action: Literal["publish", "discard"]
 
 
 @dataclass(frozen=True)

@@ -26,6 +26,7 @@ LEADER_KEY = "/controller/leader"
 BUILD_STATUS_KEY = "/controller/build-status"
 BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the request ID.
 ROLLBACK_REQUEST_KEY = "/controller/rollback-request"
+HOLD_REQUEST_KEY = "/controller/hold-request"
 MANIFESTS_PREFIX = "/manifests/"
 _PARTIAL_NAME_PREFIX = "partial-"  # Such a manifest lists files of a running build, for the servers to prefetch.
 REPORTS_PREFIX = "/publication/reports/"

@@ -27,7 +27,7 @@ from coengage.log.archive.store import Archive
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
-from coengage.publication.records import BuildFailure, BuildStatus, GraphSummary
+from coengage.publication.records import BuildFailure, BuildStatus, GraphFigures, GraphSummary
 from coengage.publication.store import (
     BUILD_REQUEST_KEY,
     encode_aggregates,
@@ -43,6 +43,7 @@ from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, g
 from coengage.roles.controller.event_budget import choose_default_budget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
+from coengage.roles.controller.quality_gate import QualityGate
 from coengage.roles.controller.server_memory import estimate_version_memory
 from coengage.roles.controller.tuning_cache import CachedTuning
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
@@ -53,6 +54,7 @@ LOST_FILES_REASON = "lost files"
 AGGREGATES_SUFFIX = "-aggregates"  # After a build ID, for the directory of that build's aggregates.
 PROJECTION_INTERVAL = 0.5
 PROGRESS_TIMEOUT = 1800.0
+RECENT_GRAPH_COUNT = 12
 MAX_RESTARTS = 2  # Of one build, after all copies of one of its files were lost.
 
 logger = structlog.get_logger(__name__)
@@ -94,45 +96,60 @@ class BuildRunner:
             leadership, scheduler.exchange.client, publication_loop, config.build.exportable_versions
         )
         self._disks = WorkerDisks(scheduler, self._cleanup)
+        self._gate = QualityGate(config, self._etcd, scheduler.exchange.client, publication_loop)
 
     async def run_build(self, reason: str, request_id: int) -> None:
-        """Build and publish a graph, and record the outcome in `status`."""
+        """Build a graph, publish or hold it, and record the outcome in `status`."""
         try:
-            graph = await self._build_with_restarts(reason)
+            graph = await self._build_with_restarts(reason, request_id > self.status.completed_request_id)
         except Exception as error:
-            if not isinstance(error, BuildError):
-                error = BuildError(self.status.stage or CUT_STAGE, f"{type(error).__name__}: {error}")
-            logger.exception("build failed", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
-            failure = BuildFailure(error.stage, error.cause[:2000], time.time(), request_id)
-            self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
+            self._record_failure(error, request_id)
         else:
-            logger.info(
-                "build published",
-                build_id=self.status.build_id,
-                version=self._publication_loop.publication.last_version,
-            )
             completed_id = self.status.completed_request_id
-            if graph.history_complete:
+            if graph.history_complete and not self._publication_loop.hold:
                 completed_id = max(request_id, await self._find_fulfilled_request(graph))
             self.status = replace(self.status, completed_request_id=completed_id, failure_count=0, last_error=None)
         finally:
             self.status = replace(self.status, state="idle", stage=None)
+
+    async def publish_held_graph(self, graph: GraphSummary) -> None:
+        """End the hold. If the publication fails, a retry builds a new graph."""
+        try:
+            await self._publish_graph(graph)
+        except BuildError as error:
+            self._publication_loop.hold = None
+            self._record_failure(error, 0)
 
     async def delete_unused_builds(self) -> None:
         """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
         await self._cleanup.delete_unused_manifests()
         await self._cleanup.delete_unused_files(self._scheduler.get_free_threads())
 
-    async def _build_with_restarts(self, reason: str) -> GraphSummary:
+    def _record_failure(self, error: Exception, request_id: int) -> None:
+        if not isinstance(error, BuildError):
+            error = BuildError(self.status.stage or CUT_STAGE, f"{type(error).__name__}: {error}")
+        logger.exception("build failed", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
+        failure = BuildFailure(error.stage, error.cause[:2000], time.time(), request_id)
+        self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
+
+    async def _publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
+        await self._publication_loop.publish_graph(graph, cut_clock_time)
+        self._publication_loop.hold, version = None, self._publication_loop.publication.last_version
+        logger.info("build published", build_id=graph.build_id, version=version)
+        counts = graph.event_count, graph.user_count, graph.item_count
+        recent_graphs = [*self.status.recent_graphs, GraphFigures(version, graph.cut_time_ms, *counts, graph.quality)]
+        self.status = replace(self.status, recent_graphs=recent_graphs[-RECENT_GRAPH_COUNT:])
+
+    async def _build_with_restarts(self, reason: str, is_requested: bool) -> GraphSummary:
         for _ in range(MAX_RESTARTS):
             try:
-                return await self._build_and_publish(reason)
+                return await self._build_and_publish(reason, is_requested)
             except FilesLostError as error:
                 logger.warning("build files lost", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
                 reason = LOST_FILES_REASON
-        return await self._build_and_publish(reason)
+        return await self._build_and_publish(reason, is_requested)
 
-    async def _build_and_publish(self, reason: str) -> GraphSummary:
+    async def _build_and_publish(self, reason: str, is_requested: bool) -> GraphSummary:
         build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
         build_id += get_build_suffix(await self._leadership.etcd.read_cluster_id())
         aggregates_id = build_id + AGGREGATES_SUFFIX
@@ -149,6 +166,8 @@ class BuildRunner:
         async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
             if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
                 raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
+            if cut.retractions and cut.retractions[-1].offset > published_offset:
+                self._tuning = None
             await self._disks.prepare_build(build_id, aggregates_id, has_failed=self.status.failure_count > 0)
             members = await read_members(self._etcd)
             default_budget = choose_default_budget(
@@ -192,8 +211,12 @@ class BuildRunner:
         for put in [worker_names, *encode_manifest(manifest), *encode_aggregates(manifest.build_id, aggregates)]:
             await self._leadership.write([put])
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
+        if not is_requested and (hold := await self._gate.decide_hold(graph, self.status)):
+            logger.warning("graph held back", build_id=graph.build_id, deviations=hold.deviations)
+            self._publication_loop.hold = hold
+            return graph
         try:
-            await self._publication_loop.publish_graph(graph, cut_clock_time)
+            await self._publish_graph(graph, cut_clock_time)
         except BuildError as error:
             workers = self._scheduler.get_responsive_workers().keys()
             if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
@@ -231,8 +254,9 @@ class BuildRunner:
         logger.info("loading the checkpoint", directory=checkpoint.directory)
         return await load_checkpoint(self._config, checkpoint, sorted(self._scheduler.get_free_threads()), directory)
 
-    async def _read_served_models(self) -> ModelFiles | None:
-        if (current := self._publication_loop.publication.current) is None:
+    async def _read_served_models(self, cut: LogCut) -> ModelFiles | None:
+        current = self._publication_loop.publication.current
+        if current is None or cut.is_changed_by_retraction(current.graph.log_offset):
             return None
         return (await read_manifest(self._etcd, current.graph.build_id, with_export_files=False)).models
 
@@ -267,7 +291,7 @@ class BuildRunner:
             shard_count=self._config.serving.shards,
             budget_scale=budget.scale,
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
-            previous_models=await self._read_served_models(),
+            previous_models=await self._read_served_models(cut),
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
         manifest = await self._run_stages(attempt_id, build, aggregates, check_deadline)

@@ -1,4 +1,4 @@
-"""The leading controller's main loop: it starts builds, rollbacks and cleanups, one at a time."""
+"""The leading controller's main loop: it starts builds, rollbacks and cleanups, one at a time, and ends holds."""
 
 import asyncio
 from dataclasses import replace
@@ -15,11 +15,12 @@ from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.cut import read_newest_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.publication.progress import INPUT_STAGE, BuildError
-from coengage.publication.records import BuildStatus, RollbackRequest
+from coengage.publication.records import BuildStatus, Hold, HoldRequest, RollbackRequest
 from coengage.publication.store import (
     BUILD_REQUEST_KEY,
     BUILD_STATUS_KEY,
     CONTROLLER_PREFIX,
+    HOLD_REQUEST_KEY,
     ROLLBACK_REQUEST_KEY,
     decode_record,
     encode_record,
@@ -54,8 +55,8 @@ class Coordinator:
     async def run(self) -> NoReturn:
         await self._publication_loop.wait_until(lambda publication: True)
         await self._read_keys()
-        if stored := self._keys.get(BUILD_STATUS_KEY):
-            self._runner.status = replace(decode_record(stored.value, BuildStatus), state="idle", stage=None)
+        self._runner.status = replace(self._get_stored_status(), state="idle", stage=None)
+        self._publication_loop.hold = self._runner.status.hold
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
         async with self._tasks:
             while True:
@@ -76,8 +77,13 @@ class Coordinator:
         self._keys |= {item.key: item for item in result.items}
         self._revision = result.revision
 
+    def _get_stored_status(self) -> BuildStatus:
+        stored = self._keys.get(BUILD_STATUS_KEY)
+        return decode_record(stored.value, BuildStatus) if stored else BuildStatus()
+
     async def _write_status(self) -> None:
-        stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(self._runner.status)
+        status = replace(self._runner.status, hold=self._publication_loop.hold)
+        stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(status)
         if stored is None or stored.value != value:
             is_unchanged = Compare(BUILD_STATUS_KEY, "mod_revision", "==", stored.mod_revision if stored else 0)
             await self._leadership.write([Put(BUILD_STATUS_KEY, value)], [is_unchanged])
@@ -85,6 +91,8 @@ class Coordinator:
     async def _start_job(self) -> None:
         if self._get_rollback_request():
             await self._roll_back()
+        if hold := self._publication_loop.hold:
+            await self._settle_hold(hold)
         if self._job and not self._job.done():
             return
         graph_age = self._publication_loop.get_newest_age()
@@ -95,14 +103,22 @@ class Coordinator:
         answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
         is_shard_lost = self._publication_loop.publisher.is_shard_lost
         if reason := self._schedule.get_build_reason(
-            read_clock(), graph_age, request_id > answered_id, is_shard_lost, self._publication_loop.history_complete
+            read_clock(),
+            graph_age,
+            request_id > answered_id,
+            is_shard_lost,
+            self._publication_loop.history_complete,
+            self._publication_loop.has_new_retraction,
         ):
             self._job = self._tasks.create_task(self._run_build(reason, request_id))
         elif read_clock() >= self._cleanup_time:
             self._job = self._tasks.create_task(self._delete_unused_builds())
 
     async def _run_build(self, reason: str, request_id: int) -> None:
+        start_time = read_clock()
         await self._runner.run_build(reason, request_id)
+        if hold := self._publication_loop.hold:
+            self._schedule.record_hold(start_time, read_clock() + self._get_remaining_seconds(hold))
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
         error = self._runner.status.last_error
         if error is None or error.stage != INPUT_STAGE:
@@ -112,10 +128,36 @@ class Coordinator:
 
     async def _delete_unused_builds(self) -> None:
         self._cleanup_time = read_clock() + CLEANUP_INTERVAL
+        while self._get_stored_status().hold != self._publication_loop.hold:  # A new leader needs the stored graph.
+            await asyncio.sleep(MAX_ACTIVE_POLL_INTERVAL)
         try:
             await self._runner.delete_unused_builds()
         except UnavailableError as error:
             logger.warning("cannot delete unused builds", cause=str(error))
+
+    def _get_remaining_seconds(self, hold: Hold) -> float:
+        return hold.max_published_age - (self._publication_loop.get_newest_age() or 0)
+
+    def _is_superseded(self, hold: Hold) -> bool:
+        """A cancelled build or a previous leader may have published the held events without recording it."""
+        return self._publication_loop.get_published_graphs()[-1].log_offset >= hold.graph.log_offset
+
+    async def _settle_hold(self, hold: Hold) -> None:
+        """End `hold` if it has expired, or if an operator has decided."""
+        stored = self._keys.get(HOLD_REQUEST_KEY)
+        request = decode_record(stored.value, HoldRequest) if stored else None
+        if self._is_superseded(hold) or request == HoldRequest(hold.graph.build_id, "discard"):
+            self._publication_loop.hold = None
+        elif request == HoldRequest(hold.graph.build_id, "publish") or self._get_remaining_seconds(hold) <= 0:
+            await self._cancel_job()
+            if not self._is_superseded(hold):
+                await self._runner.publish_held_graph(hold.graph)
+                self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
+
+    async def _cancel_job(self) -> None:
+        """A cancelled build is still due, so it restarts afterward, unless its commit was already sent."""
+        await cancel_tasks(self._job)
+        await self._publication_loop.wait_until(lambda publication: not publication.switching)
 
     def _get_rollback_request(self) -> RollbackRequest | None:
         """Return the request to roll back the current version, if one is pending."""
@@ -124,8 +166,7 @@ class Coordinator:
         return request if current and request == RollbackRequest(current.version) else None
 
     async def _roll_back(self) -> None:
-        await cancel_tasks(self._job)  # A cancelled build is still due, so it restarts afterward.
-        await self._publication_loop.wait_until(lambda publication: not publication.switching)
+        await self._cancel_job()
         request, previous = self._get_rollback_request(), self._publication_loop.publication.previous
         if request is None or previous is None:
             return  # The cancelled build's commit was already sent.

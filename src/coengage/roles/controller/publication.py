@@ -20,7 +20,7 @@ from coengage.publication.ages import estimate_cut_times
 from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
 from coengage.publication.progress import BuildError
 from coengage.publication.publisher import Change, Proposal, Publisher
-from coengage.publication.records import GraphSummary, Publication
+from coengage.publication.records import GraphSummary, Hold, Publication
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, REPORTS_PREFIX, SnapshotReader, encode_record
 from coengage.roles.controller.leadership import Leadership
 from coengage.transport.cluster_clock import ClusterClock
@@ -36,6 +36,7 @@ class PublicationLoop:
     def __init__(self, leadership: Leadership, clock: ClusterClock) -> None:
         self.publisher = Publisher()
         self.publication = Publication()
+        self.hold: Hold | None = None  # The Coordinator stores it in the build status.
         self._leadership = leadership
         self._clock = clock
         self._reader = SnapshotReader(leadership.etcd, timeout=5.0)
@@ -91,6 +92,15 @@ class PublicationLoop:
     @property
     def history_complete(self) -> bool:
         return all(graph.history_complete for graph in self.get_published_graphs()[-1:])
+
+    @property
+    def has_new_retraction(self) -> bool:
+        """Whether a retraction follows the newest published cut."""
+        return any(graph.log_offset < self.publisher.retraction_offset for graph in self.get_published_graphs()[-1:])
+
+    def get_kept_graphs(self) -> list[GraphSummary]:
+        """Return the graphs whose files must be kept: a held one, then the current one, then the others."""
+        return [record.graph for record in (self.hold, *self.publication.get_records()) if record]
 
     def get_newest_age(self) -> float | None:
         """Return the seconds since the newest published cut, if there is one."""

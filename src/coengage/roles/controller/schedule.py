@@ -17,6 +17,7 @@ class Schedule:
     _first_event_time: float = float("inf")
     _last_event_time: float = float("inf")
     _retry_time: float | None = None
+    _earliest_refresh_time: float = float("-inf")
 
     def observe_log(self, log_offset: int, now: float) -> None:
         """Record the offset of the newest event, or 0 if there is none. Needed only before the first version."""
@@ -29,6 +30,10 @@ class Schedule:
         delay = min(MIN_RETRY_DELAY * 2 ** min(failure_count - 1, 16), MAX_RETRY_DELAY, self.refresh_interval)
         self._retry_time = now + delay if failure_count else None
 
+    def record_hold(self, start_time: float, expiry_time: float) -> None:
+        """Count the held build from `start_time` as a refresh. If it is discarded, one is due by `expiry_time`."""
+        self._earliest_refresh_time = min(start_time + self.refresh_interval, expiry_time)
+
     def get_build_reason(
         self,
         now: float,
@@ -36,6 +41,7 @@ class Schedule:
         is_requested: bool,
         is_shard_lost: bool,
         history_complete: bool = True,
+        has_new_retraction: bool = False,
     ) -> str | None:
         """Return why a build is due, if it is. `graph_age` is None before the first version."""
         if is_requested:
@@ -48,7 +54,9 @@ class Schedule:
             return "lost shard"
         if not history_complete:
             return "incomplete history"
+        if has_new_retraction:
+            return "retraction"
         if graph_age is not None:
-            return "refresh" if graph_age >= self.refresh_interval else None
+            return "refresh" if graph_age >= self.refresh_interval and now >= self._earliest_refresh_time else None
         due_time = min(self._last_event_time + FIRST_BUILD_IDLE_SECONDS, self._first_event_time + FIRST_BUILD_MAX_DELAY)
         return "first events" if now >= due_time else None

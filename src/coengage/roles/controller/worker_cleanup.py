@@ -56,12 +56,12 @@ class WorkerCleanup:
         self._client = client
         self._publication_loop = publication_loop
         self._worker_addresses: dict[str, str] = {}  # By name, when `_builds` were read.
-        self._builds: dict[str, _BuildFiles] = {}  # The builds that versions need, the current one first.
+        self._builds: dict[str, _BuildFiles] = {}  # In the order of `get_kept_graphs`.
         self._aggregate_builds: list[_BuildFiles] = []  # Those whose aggregates a later build may read.
 
     async def delete_unused_manifests(self) -> None:
         """Call this only between builds."""
-        keep = {record.graph.build_id for record in self._publication_loop.publication.get_records()}
+        keep = {graph.build_id for graph in self._publication_loop.get_kept_graphs()}
         chunks = await self._leadership.etcd.range(MANIFESTS_PREFIX, prefix=True, keys_only=True)
         if unused := {_get_build_id(item.key.removeprefix(MANIFESTS_PREFIX)) for item in chunks.items} - keep:
             await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused])
@@ -75,7 +75,8 @@ class WorkerCleanup:
         addresses = {node.name: node.address for node in await list_nodes(self._leadership.etcd, "worker")}
         if addresses != self._worker_addresses:  # A worker keeps its files when it restarts at another address.
             self._worker_addresses, self._builds = addresses, {}
-        graphs = [record.graph for record in self._publication_loop.publication.get_records()]
+        graphs = self._publication_loop.get_kept_graphs()
+        exportable_count = self._exportable_versions + bool(self._publication_loop.hold)
         self._builds = {
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)
             for graph in graphs
@@ -88,7 +89,7 @@ class WorkerCleanup:
         results = await asyncio.gather(*(self._clean_worker(worker, running_ids) for worker in workers))
         listed_workers = set(compress(workers, results))
         for index, build in enumerate(self._builds.values()):
-            if index >= self._exportable_versions:
+            if index >= exportable_count:
                 await self._delete_copies(build, {worker: build.get_export_names(worker) for worker in listed_workers})
             elif index or running_ids:
                 names = {worker: build.select_second_copies(worker, listed_workers) for worker in listed_workers}

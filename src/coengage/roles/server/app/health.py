@@ -147,6 +147,11 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
         yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
     if error := state.controller.build.last_error:
         yield Problem(error.cause if error.stage == INPUT_STAGE else "build failed", ("builds",))
+    if hold := state.controller.build.hold:
+        yield Problem(
+            f"a new graph is held back until {time.strftime('%F %T', time.gmtime(hold.expires_at))} UTC: "
+            f"{'; '.join(hold.deviations)}. Run `coengage retract` if the new events are wrong, or `coengage publish`"
+        )
 
 
 def _check_nodes(state: ClusterState) -> Iterator[Problem]:

@@ -13,6 +13,7 @@ from prometheus_client.registry import Collector
 
 from coengage.config.cluster import Role
 from coengage.log.status import LogStatus
+from coengage.publication.records import GraphFigures, GraphSummary
 from coengage.roles.server.app.health import NodeState
 from coengage.roles.server.app.status import Status
 from coengage.roles.server.context import ServerContext
@@ -100,6 +101,18 @@ def collect_log_metrics(log: LogStatus) -> Iterator[Metric]:
         yield create_gauge("pending_deletions", "Deleted users that are on disk.", log.erasure.pending_deletion_count)
 
 
+def collect_newest_graph_metrics(graph: GraphFigures | GraphSummary) -> Iterator[Metric]:
+    for name, description, value in (
+        ("events", "Distinct events", graph.event_count),
+        ("users", "Users", graph.user_count),
+        ("items", "Items", graph.item_count),
+        ("list_overlap", "The overlap of sampled lists with the served ones", graph.quality.list_overlap),
+        ("validation_recall", "The served lists' recall of the new events", graph.quality.validation_recall),
+    ):
+        if value is not None:
+            yield create_gauge(f"newest_graph_{name}", f"{description} in the last built graph, even if held.", value)
+
+
 def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
     nodes = GaugeMetricFamily("coengage_nodes", "The cluster's nodes.", labels=["role", "state"])
     node_counts = Counter((node.role, node.state) for node in status.nodes)
@@ -114,6 +127,10 @@ def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
     yield create_gauge("controller_up", "1 if a controller leads.", status.leader is not None)
     yield create_gauge("build_running", "1 during a build or its publication.", status.build.state != "idle")
     yield create_gauge("build_failures", "Failed builds since the last success.", status.build.failure_count)
+    hold, recent_graphs = status.build.hold, status.build.recent_graphs
+    yield create_gauge("graph_held", "1 while a graph that is far from the served one is held back.", hold is not None)
+    if hold or recent_graphs:
+        yield from collect_newest_graph_metrics(hold.graph if hold else recent_graphs[-1])
     for name, description, value in (
         ("graph_budget_scale", "Below 1 if the build was cut to meet its deadline.", status.budget_scale),
         ("graph_events", "Distinct events in the current version.", status.event_count),

@@ -8,6 +8,7 @@ from coengage.roles.server.app import event_routes as events
 from coengage.roles.server.app import item_routes as items
 from coengage.roles.server.app import monitoring_routes as monitoring
 from coengage.roles.server.app import page_routes as page
+from coengage.roles.server.app import retraction_routes as retractions
 from coengage.roles.server.app import retrieval_routes as retrieval
 from coengage.roles.server.app import user_routes as users
 from coengage.roles.server.app import version_routes as versions
@@ -61,6 +62,10 @@ ROUTES = (
     Route("POST", "/v1/items/unhide", WRITE, events.unhide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/users/delete", ADMIN, events.delete_users, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/users/export", ADMIN, users.export_user),
+    Route("POST", "/v1/retractions", ADMIN, retractions.retract_events),
+    Route("GET", "/v1/retractions", ADMIN, retractions.list_retractions),
+    Route("POST", "/v1/held-graph/publish", ADMIN, versions.publish_held_graph, error_statuses=(409,)),
+    Route("POST", "/v1/held-graph/discard", ADMIN, versions.discard_held_graph, error_statuses=(409,)),
     Route("POST", "/v1/builds", ADMIN, versions.start_build, status=202),
     Route("POST", "/v1/rollback", ADMIN, versions.roll_back_version, error_statuses=(409,)),
     Route("GET", "/v1/export", ADMIN, versions.get_manifest, error_statuses=(409,)),

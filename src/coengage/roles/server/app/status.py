@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import RetainedEvents, RowTotals
 from coengage.etcd.membership import read_members
+from coengage.log.cut import read_newest_offset
 from coengage.log.restore_state import read_restore_state
 from coengage.log.status import LogStatus, combine_log_status, read_log_status, read_storage_health
 from coengage.publication.commands import read_status
@@ -58,6 +59,7 @@ class Status(Struct, kw_only=True):
     time: Annotated[float, Meta(description="Unix seconds on that server.")]
     leader: Annotated[str | None, Meta(description="The leading controller.")]
     event_types: list[str]
+    newest_offset: Annotated[int, Meta(description="Every event that is saved later has a higher offset.")] = 0
     log: LogStatus | None
     build: BuildStatus
     nodes: list[NodeStatus]
@@ -95,8 +97,12 @@ def set_health_fields(status: Status, state: ClusterState) -> None:
 async def read_cluster_status(context: ServerContext) -> Status:
     etcd, config = context.etcd, context.config
     try:
-        controller, members, log, restore = await asyncio.gather(
-            read_status(etcd), read_members(etcd), read_log_status(etcd), read_restore_state(etcd)
+        controller, members, log, restore, newest_offset = await asyncio.gather(
+            read_status(etcd),
+            read_members(etcd),
+            read_log_status(etcd),
+            read_restore_state(etcd),
+            read_newest_offset(etcd),
         )
     except UnavailableError as error:
         raise UnavailableError(
@@ -115,6 +121,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
         time=time.time(),
         leader=controller.leader,
         event_types=list(config.events.weights),
+        newest_offset=newest_offset,
         log=log,
         build=controller.build,
         nodes=[],

@@ -1,16 +1,18 @@
-"""The routes that build, roll back and export versions."""
+"""The routes that build, publish, roll back and export versions."""
 
 import functools
-from typing import Any
+from collections.abc import Awaitable
+from typing import Annotated, Any
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.membership import NodeInfo, list_nodes
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
-from coengage.publication.commands import read_status, request_build, roll_back
+from coengage.log.retractions import read_retraction_offset
+from coengage.publication.commands import read_status, request_build, roll_back, settle_hold
 from coengage.publication.records import VersionRecord
 from coengage.publication.store import read_manifest
 from coengage.roles.server.context import ServerContext
@@ -30,6 +32,10 @@ class ExportQuery(Struct):
     include_deleted: bool = False
 
 
+class RollbackQuery(Struct):
+    force: Annotated[bool, Meta(description="Allow a graph that predates a retraction.")] = False
+
+
 class PublishedVersion(Struct):
     version: int
     log_offset: int
@@ -42,10 +48,25 @@ async def start_build(context: ServerContext) -> BuildRequest:
     return BuildRequest(await request_build(context.etcd))
 
 
-async def roll_back_version(context: ServerContext) -> PublishedVersion:
+async def roll_back_version(context: ServerContext, query: RollbackQuery) -> PublishedVersion:
     """Republish the previous graph under a new version. This is not idempotent."""
+    retraction_offset = 0 if query.force else await read_retraction_offset(context.etcd)
+    return await _run_command(roll_back(context.etcd, retraction_offset))
+
+
+async def publish_held_graph(context: ServerContext) -> PublishedVersion:
+    """Publish the graph that is held back."""
+    return await _run_command(settle_hold(context.etcd, "publish"))
+
+
+async def discard_held_graph(context: ServerContext) -> PublishedVersion:
+    """Discard the graph that is held back, but not its events. Return the current version."""
+    return await _run_command(settle_hold(context.etcd, "discard"))
+
+
+async def _run_command(command: Awaitable[VersionRecord]) -> PublishedVersion:
     try:
-        record = await roll_back(context.etcd)
+        record = await command
     except UnavailableError:
         raise
     except CoengageError as error:

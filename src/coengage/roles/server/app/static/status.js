@@ -22,6 +22,7 @@ const getElement = (id) => document.getElementById(id);
 const setContent = (id, ...children) => updateChildren(getElement(id), createElement("div", {}, ...children));
 const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
 const formatNumber = (value) => (Number.isFinite(value) ? numberFormat.format(value) : "–");
+const formatShare = (share) => share?.toLocaleString("en", { style: "percent", maximumSignificantDigits: 3 }) ?? "–";
 
 // Strings become text nodes, so IDs and error messages are never parsed as HTML.
 function createElement(tag, attributes, ...children) {
@@ -91,8 +92,7 @@ function renderSummary(status) {
   for (const field of ["version", "event_count", "user_count", "item_count", "shard_count"]) {
     setContent(field, status[field]?.toLocaleString("en") ?? "–");
   }
-  const share = status.retained_share?.toLocaleString("en", { style: "percent", maximumSignificantDigits: 3 }) ?? "–";
-  setContent("retained_share", status.history_complete === false ? "incomplete" : share);
+  setContent("retained_share", status.history_complete === false ? "incomplete" : formatShare(status.retained_share));
   setContent("pending_deletions", status.log?.erasure?.pending_deletion_count.toLocaleString("en") ?? "–");
   setContent("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
   setContent("saved-count", status.log?.row_count.toLocaleString("en") ?? "–");
@@ -132,6 +132,22 @@ function renderBuild(status) {
     return createRow(stage.name, bar, formatDuration(stage.seconds), `${stage.finished_count}/${stage.task_count} tasks`);
   });
   setContent("stages", ...rows);
+}
+
+function createGraphRow(label, graph) {
+  const createNote = (text) => createElement("div", {}, createElement("small", {}, text));
+  const { list_overlap: overlap, list_count: listCount, validation_recall: recall, validation_count: userCount } = graph.quality;
+  return createRow(
+    [label, createNote(formatTime(graph.cut_time_ms))],
+    [`${formatNumber(graph.event_count)} events`, createNote(`${formatNumber(graph.user_count)} users, ${formatNumber(graph.item_count)} items`)],
+    [formatShare(overlap), createNote(`${formatNumber(listCount)} lists`)],
+    [formatShare(recall), createNote(`${formatNumber(userCount)} users`)],
+  );
+}
+
+function renderGraphs({ hold, recent_graphs: graphs }) {
+  const heldRows = hold ? [createGraphRow(createBadge("held", "down"), hold.graph)] : [];
+  setContent("graphs", ...heldRows, ...graphs.toReversed().map((graph) => createGraphRow(graph.version, graph)));
 }
 
 function renderNodes(nodes) {
@@ -241,6 +257,7 @@ async function refreshStatus() {
     getElement("status").classList.remove("outdated");
     renderSummary(status);
     renderBuild(status);
+    renderGraphs(status.build);
     renderNodes(status.nodes);
   } catch (error) {
     setContent("error", error.message);

@@ -1,0 +1,85 @@
+"""Whether a graph is held back instead of published, and for how long. See journal/quality-gate.md."""
+
+import time
+from collections.abc import Iterable, Iterator, Sequence
+
+from coengage.config import Config
+from coengage.etcd.client import EtcdClient
+from coengage.log.range_summary import summarize_range
+from coengage.log.retractions import EventRange
+from coengage.publication.records import BuildStatus, GraphFigures, GraphSummary, Hold
+from coengage.roles.controller.publication import PublicationLoop
+from coengage.transport.files.client import FileClient
+
+MIN_SERVED_EVENTS = 50_000  # A smaller graph changes too fast to be a baseline.
+MIN_SIZE_RATIO = 0.5
+MAX_NODE_GROWTH = 1.3  # Relative to the growth of the events.
+MIN_BASELINE_SHARE = 0.2
+DEFAULT_OVERLAP, DEFAULT_RECALL = 0.5, 0.02  # The baselines until a published graph has its own.
+MIN_SAMPLE_COUNT = 100
+MIN_EXPECTED_HITS = 10  # Chance then gives under MIN_BASELINE_SHARE of them once in 2,000 builds.
+MIN_IMPORT_SHARE = 0.25  # Of the new events.
+# A hold leaves this share of the deadline, and at least the time of this many builds.
+RESERVED_DEADLINE_SHARE, RESERVED_BUILD_COUNT = 0.3, 3
+
+
+def _check_sizes(served: GraphSummary, graph: GraphSummary) -> Iterator[str]:
+    max_ratio = MAX_NODE_GROWTH * max(graph.event_count / served.event_count, 1)
+    for name in "event_count", "user_count", "item_count":
+        served_count, count = getattr(served, name), getattr(graph, name)
+        if not MIN_SIZE_RATIO * served_count <= count <= max_ratio * served_count:
+            yield f"{name} went from {served_count:,} to {count:,}"
+
+
+def _check_share(name: str, samples: Iterable[tuple[float | None, int]], default_baseline: float) -> Iterator[str]:
+    """`samples` has the share and the sample size of each published graph, and then of the new one."""
+    *published, (share, count) = samples
+    baseline = next((value for value, size in reversed(published) if size >= MIN_SAMPLE_COUNT), default_baseline) or 0
+    is_significant = count >= MIN_SAMPLE_COUNT and baseline * count >= MIN_EXPECTED_HITS
+    if share is not None and is_significant and share < MIN_BASELINE_SHARE * baseline:
+        yield f"{name} is {share:.1%}, expected at least {MIN_BASELINE_SHARE * baseline:.1%}"
+
+
+def list_deviations(served: GraphSummary, graph: GraphSummary, recent_graphs: Sequence[GraphFigures]) -> list[str]:
+    """Describe the figures in which `graph` is far from `served`."""
+    if served.event_count < MIN_SERVED_EVENTS or not (served.history_complete and graph.history_complete):
+        return []
+    qualities = [*(figures.quality for figures in recent_graphs), graph.quality]
+    overlaps = ((quality.list_overlap, quality.list_count) for quality in qualities)
+    recalls = ((quality.validation_recall, quality.validation_count) for quality in qualities)
+    return [
+        *_check_sizes(served, graph),
+        *_check_share("list_overlap", overlaps, DEFAULT_OVERLAP),
+        *_check_share("validation_recall", recalls, DEFAULT_RECALL),
+    ]
+
+
+def get_max_published_age(config: Config, build_seconds: float) -> float:
+    """Return the age of the newest published cut at which a hold ends. No unpublished event is older than that cut."""
+    deadline = min(config.build.freshness_deadline, config.serving.stale_after)
+    return deadline - max(RESERVED_DEADLINE_SHARE * deadline, RESERVED_BUILD_COUNT * build_seconds)
+
+
+class QualityGate:
+    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, publication_loop: PublicationLoop) -> None:
+        self._config, self._etcd, self._files, self._publication_loop = config, etcd, files, publication_loop
+
+    async def decide_hold(self, graph: GraphSummary, status: BuildStatus) -> Hold | None:
+        """Return the hold of a `graph` that no operator has requested, or None if it is to be published."""
+        loop, now = self._publication_loop, time.time()
+        if not self._config.build.quality_gate or not loop.publication.current or loop.publisher.is_shard_lost:
+            return None
+        max_age = get_max_published_age(self._config, now - (status.started_at or now))
+        remaining_seconds = max_age - (loop.get_newest_age() or 0)
+        deviations = list_deviations(loop.publication.current.graph, graph, status.recent_graphs)
+        if not deviations or remaining_seconds <= 0 or loop.has_new_retraction or await self._has_large_import(graph):
+            return None
+        return Hold(graph, deviations, max_age, now + remaining_seconds)
+
+    async def _has_large_import(self, graph: GraphSummary) -> bool:
+        async def count_new_events(backfill_only: bool) -> int:
+            events = EventRange(published_offset + 1, graph.log_offset, backfill_only=backfill_only)
+            return (await summarize_range(self._config, self._etcd, self._files, events)).event_count
+
+        published_offset = self._publication_loop.get_published_graphs()[-1].log_offset
+        return await count_new_events(True) > MIN_IMPORT_SHARE * await count_new_events(False)
