@@ -122,7 +122,7 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
         checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
         [[operations]]
         include-name = "POST /v1/retractions"
-        checks.positive_data_acceptance.enabled = false""")
+        checks.positive_data_acceptance.expected-statuses = [200, 400]""")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
     command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]

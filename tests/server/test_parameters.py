@@ -40,6 +40,7 @@ def test_query_and_body_have_the_same_options():
         ("user_id=a&min_version=-1", "min_version"),
         ("user_id=a&min_version=null", "min_version"),
         ("user_id=a&limit=5", "limit"),
+        ("user_id=a&exclude_items=b", "need POST"),
     ],
 )
 def test_an_invalid_query_names_its_cause(query, expected_text):

@@ -86,6 +86,7 @@ STAGE_SHARES = {
     "codebooks": 0.01,
     "lists": 0.03,
     "common": 0.01,
+    "quality": 0.0,
     "encode": 0.11,
     "clusters": 0.02,
 }

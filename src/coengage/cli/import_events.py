@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 import click
+from msgspec.structs import asdict
 
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json
@@ -29,7 +30,9 @@ def command(paths: tuple[str, ...], read_options: ReadOptions, client: Client, a
     columns are required. Importing a file again adds nothing, so an interrupted import can be run again.
     """
     send_events = functools.partial(client.send_events, paths, backfill=True, **vars(read_options))
-    run_import(send_events, "events", print_columns, as_json)
+    # Not the first acknowledged offset, because an attempt whose response is lost can save a copy before it.
+    first_offset = client.get_status()["newest_offset"] + 1
+    run_import(send_events, "events", print_columns, as_json, first_offset)
 
 
 def run_import(
@@ -37,8 +40,13 @@ def run_import(
     noun: str,
     print_layouts: Callable[[list[dict[str, str]]], None],
     as_json: bool,
+    first_offset: int | None = None,
 ) -> None:
-    """Call `send_rows` with an `on_progress` that shows a progress bar, and print the result."""
+    """Call `send_rows` with an `on_progress` that shows a progress bar, and print the result.
+
+    With `first_offset`, the output has the command that retracts the rows.
+    """
+    retraction = f"coengage retract --backfill-only --first-offset {first_offset}"
     accepted_count = printed_layout_count = 0
     logged_at = time.monotonic()
 
@@ -60,10 +68,15 @@ def run_import(
         except CoengageError as error:
             if not accepted_count:
                 raise
-            raise CoengageError(f"{error} (earlier {noun} are saved; importing them again adds nothing)") from error
+            advice = "importing them again adds nothing" + (
+                f", and `{retraction}` retracts them" if first_offset else ""
+            )
+            raise CoengageError(f"{error} (earlier {noun} are saved; {advice})") from error
     print_skipped_rows(result.skipped_causes)
     if as_json:
-        print_json(result)
+        print_json(asdict(result) | ({"first_offset": first_offset} if first_offset else {}))
     else:
         skipped_note = f", and skipped {result.skipped:,} invalid rows" if result.skipped else ""
         click.echo(f"Saved {result.accepted:,} {noun}, up to offset {result.offset}{skipped_note}.")
+        if first_offset and result.accepted:
+            click.echo(f"To retract them: {retraction} --last-offset {result.offset}")

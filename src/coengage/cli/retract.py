@@ -26,7 +26,7 @@ def _format_time(time_ms: int) -> str:
     return datetime.datetime.fromtimestamp(time_ms / 1000, datetime.UTC).isoformat(timespec="milliseconds")
 
 
-def format_range_options(events: dict[str, Any]) -> str:
+def _format_options(events: dict[str, Any]) -> str:
     """Return the options of this command that select the range `events`."""
     words = []
     for name, value in events.items():
@@ -41,7 +41,7 @@ def _print_retractions(retractions: list[dict[str, Any]]) -> None:
         [
             row["offset"],
             _format_time(row["acknowledged_at"]),
-            format_range_options(row["events"]) + " --undo" * row["is_undo"],
+            _format_options(row["events"]) + " --undo" * row["is_undo"],
         ]
         for row in retractions
     )

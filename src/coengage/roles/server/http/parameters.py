@@ -117,6 +117,8 @@ def parse_query(query: bytes, parameter_type: type[Parameters]) -> Parameters:
         values = dict(pairs)
         if len(values) < len(pairs):
             raise InvalidInputError(f"invalid query: a parameter is repeated in {[name for name, _ in pairs]}")
+        if "seed_items" in values or "exclude_items" in values:
+            raise InvalidInputError("invalid query: seed_items and exclude_items need POST /v1/recommendations")
         parameters = msgspec.convert(values, parameter_type, strict=False)
         for name, text in values.items():
             if (

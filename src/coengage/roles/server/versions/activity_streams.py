@@ -56,10 +56,11 @@ class ActivitySender:
 
 class ActivityService:
     def __init__(self) -> None:
-        self.senders: dict[tuple[str, int], ActivitySender] = {}  # By build ID and shard.
+        # By version and shard. After a retraction, two versions of one graph have different activities.
+        self.senders: dict[tuple[int, int], ActivitySender] = {}
 
     async def handle_subscription(self, request: web.Request) -> web.StreamResponse:
-        sender = self.senders.get((request.query["build_id"], int(request.query["shard"])))
+        sender = self.senders.get((int(request.query["version"]), int(request.query["shard"])))
         if sender is None:
             raise web.HTTPNotFound
         socket = web.WebSocketResponse(compress=False, timeout=CONNECT_TIMEOUT)
@@ -75,7 +76,6 @@ class ActivityStream:
     def __init__(
         self,
         session: aiohttp.ClientSession,
-        build_id: str,
         shard: int,
         get_replicas: Callable[[], Sequence[str]],
         apply_frame: Callable[[ActivityFrame, bool], Awaitable[None]],
@@ -83,7 +83,7 @@ class ActivityStream:
         """`apply_frame` must take effect even if it is cancelled. Its second argument is true after a failover."""
         self.applied_offset = 0
         self.is_unreachable = False
-        self._session, self._query = session, {"build_id": build_id, "shard": str(shard)}
+        self._session, self._query = session, {"shard": str(shard)}
         self._get_replicas, self._apply_frame = get_replicas, apply_frame
         self._received_offset = self._failure_count = 0
         self._progress_time = 0.0  # Of the last connection attempt, or frame of a backlog.
@@ -95,7 +95,8 @@ class ActivityStream:
         if self._interruption and not self._interruption.expired() and read_clock() - self._progress_time > timeout:
             self._interruption.reschedule(0)
 
-    async def run(self, on_progress: Callable[[], None]) -> NoReturn:
+    async def run(self, version: int, on_progress: Callable[[], None]) -> NoReturn:
+        self._query["version"] = str(version)
         attempt_count = 0
         while True:
             replicas, self._progress_time = self._get_replicas(), read_clock()

@@ -73,11 +73,9 @@ class LiveFeed:
         self._pending: deque[asyncio.Task[None]] = deque()
         self._prepare_lock, self._write_lock = asyncio.Lock(), asyncio.Lock()  # They are fair, which keeps the order.
         self._is_active = asyncio.Event()
-        self._sender_key = loaded.manifest.build_id, loaded.shard
         self._streams = [
             ActivityStream(
                 resources.session,
-                loaded.manifest.build_id,
                 shard,
                 functools.partial(self._get_replicas, shard),
                 self._apply_remote_frame,
@@ -102,11 +100,11 @@ class LiveFeed:
 
     def resume(self, version: int) -> None:
         """Continue with the peers of `version`, which must have the same graph."""
-        self._version = version
+        self._version, self._sender_key = version, (version, self._loaded.shard)
         self._is_active.set()
         self._resources.activities.senders[self._sender_key] = self._sender = ActivitySender(self._writer.activity_log)
         self._stream_tasks = [
-            self._resources.tasks.create_task(stream.run(self._update_pool_time)) for stream in self._streams
+            self._resources.tasks.create_task(stream.run(version, self._update_pool_time)) for stream in self._streams
         ]
 
     def has_late_stream(self, max_lag: float) -> bool:
