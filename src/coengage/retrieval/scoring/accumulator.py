@@ -10,7 +10,7 @@ import numpy as np
 
 from coengage.index.formats import NO_INDEX
 from coengage.index.lists import load_entries, view_list_header
-from coengage.jit.arrays import as_uint16, copy_elements, fill_array
+from coengage.jit.arrays import as_bytes, as_uint16, copy_elements, fill_array
 from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.memory import map_huge_pages
@@ -39,12 +39,14 @@ class Accumulator(Struct):
     later_repeat_end: int
     threshold: int  # A running mean of the selections' lowest scores.
     collision_count: int
+    max_stamp: int  # An entry's stamp is this minus its position. It exceeds the stamps of earlier requests.
     keys: Array[UInt32]
     values: Array[Int32]
     scores: Array[Int32]
     sources: Array[UInt8]
     repeats: Array[UInt32]  # `position << 16 | first position` of each entry that is not its bucket's first.
-    first_positions: Array[UInt16]  # By the low bits of the key, which are random because indexes follow a hash order.
+    # Each bucket's highest stamp. A key's bucket is its low bits, which are random because indexes follow a hash order.
+    stamps: Array[UInt16]
     collision_buckets: Array[UInt16]
     used_buckets: Array[UInt16]
     selected: Array[UInt32]
@@ -123,18 +125,18 @@ def label_entries(accumulator: Accumulator, start: int, source_bit: int) -> None
 @compile_helper
 def _find_repeats(accumulator: Accumulator) -> None:
     """Copy the values of the buckets' first entries to `scores`, and list the other entries in `repeats`."""
-    low_bits, first_positions, end = as_uint16(accumulator.keys), accumulator.first_positions, accumulator.end
+    low_bits, stamps, end = as_uint16(accumulator.keys), accumulator.stamps, accumulator.end
     values, scores, repeats, repeat_count = accumulator.values, accumulator.scores, accumulator.repeats, 0
-    # Storing in reverse leaves the first position of each bucket, without reading or clearing the table.
-    for block in range((end - 1) & -LANE_COUNT, -1, -LANE_COUNT):
-        for lane in range(LANE_COUNT):
-            position = block + LANE_COUNT - 1 - lane
-            first_positions[low_bits[2 * position]] = position
+    if accumulator.max_stamp + end + LANE_COUNT >= POSITION_COUNT:
+        fill_array(as_bytes(stamps), 0)
+        accumulator.max_stamp = 0
+    accumulator.max_stamp = max_stamp = accumulator.max_stamp + end + LANE_COUNT
     for block in range(0, end, LANE_COUNT):
         for lane in range(LANE_COUNT):
-            scores[block + lane] = first_positions[low_bits[2 * (block + lane)]]
+            bucket = low_bits[2 * (block + lane)]
+            scores[block + lane] = stamps[bucket] = max(stamps[bucket], max_stamp - block - lane)
     for block in range(0, end, LANE_COUNT):
-        positions, firsts = number_lanes(block), load_vector(scores, block)
+        positions, firsts = number_lanes(block), max_stamp - load_vector(scores, block)
         lanes = positions != firsts
         store_vector(scores, block, replace_lanes(load_vector(values, block), lanes, -1))
         store_lanes(repeats, repeat_count, positions * POSITION_COUNT + firsts, lanes)
