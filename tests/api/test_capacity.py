@@ -94,6 +94,13 @@ def test_only_a_graph_that_fits_is_replicated():
     assert run_plan("--shards 16 --items 2e9")["replicated_list_share"] < 0.5
 
 
+def test_attributes_take_memory_on_every_server():
+    without, with_four = (run_plan(f"--shards 16 --history 1d --items 1e7 --attributes {count}") for count in (0, 4))
+    assert with_four["server_memory_bytes"] - without["server_memory_bytes"] == pytest.approx(2 * 4 * 8 * 1e7)
+    without, with_one = (run_plan(f"--shards 16 --items 2e9 --attributes {count}") for count in (0, 1))
+    assert with_one["replicated_list_share"] < without["replicated_list_share"]
+
+
 def test_longer_history_needs_more_storage_disk():
     day, month = (run_plan(f"--history {history}")["roles"]["storage"]["disk_bytes"] for history in ("1d", "30d"))
     assert month > 20 * day

@@ -10,10 +10,15 @@ from coengage.core.manifest import GraphQuality, Manifest, ModelFiles
 
 class ManifestParts:
     def __init__(
-        self, header: Manifest, version_memory: int | None, on_partial_manifest: Callable[[Manifest], object]
+        self,
+        header: Manifest,
+        version_memory: int | None,
+        attribute_count: int,
+        on_partial_manifest: Callable[[Manifest], object],
     ) -> None:
         """`header` is the manifest without files."""
         self.shard_count, self.version_memory = header.shard_count, version_memory
+        self.attribute_count = attribute_count
         self.export_files: list[FileReference] = []
         self.models: ModelFiles | None = None
         self.header, self._on_partial_manifest = header, on_partial_manifest

@@ -142,7 +142,7 @@ def _write_common(executor: Executor, graph: ListInputs, inputs: CommonInputs, p
     executor.store.delete_files([*inputs.popular, *inputs.trends])
     sizes, budget = sum_graph_sizes(graph, inputs.lists), parts.header.replicated_memory
     if budget is None and parts.version_memory is not None:
-        budget = derive_budget(sizes, parts.version_memory)
+        budget = derive_budget(sizes, parts.version_memory, parts.attribute_count)
     replication = plan_replication(sizes, common.size, math.inf if budget is None else budget)
     parts.header = parts.header.model_copy(
         update={"replicated_memory": budget, "replicated_list_share": min(replication.list_share, 1)}
@@ -234,6 +234,7 @@ def build_graph(
     shard_count: int,
     budget_scale: float = 1.0,
     version_memory: int | None = None,
+    attribute_count: int = 0,
     previous_models: ModelFiles | None = None,
     on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
@@ -277,6 +278,6 @@ def build_graph(
         shard_files=[[] for _ in range(shard_count)],
         export_files=[],
     )
-    parts = ManifestParts(header, version_memory, on_partial_manifest)
+    parts = ManifestParts(header, version_memory, attribute_count, on_partial_manifest)
     _write_outputs(executor, indexed, parts, previous_models)
     return parts.merge_parts()

@@ -11,6 +11,7 @@ from coengage.cli.options import json_option
 from coengage.cli.output import print_json, print_table
 from coengage.config.base import parse_duration
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.attributes import MAX_ATTRIBUTE_COUNT
 
 _GIB = 1 << 30
 _REFRESH_INTERVALS = Workload.refresh_seconds, 2 * Workload.refresh_seconds  # Both leave time to repeat a failed build.
@@ -21,6 +22,7 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.command(context_settings={"show_default": True})
 @click.option("--users", required=True, type=click.FloatRange(1, 4e9), help="Users in the history, such as 900e6.")
 @click.option("--items", required=True, type=click.FloatRange(1, 3.2e9), help="Items in the history.")
+@click.option("--attributes", default=0, type=click.IntRange(0, MAX_ATTRIBUTE_COUNT), help="Attribute names of items.")
 @click.option("--events-per-day", required=True, type=_COUNT)
 @click.option("--requests-per-second", required=True, type=_COUNT, help="At the peak.")
 @click.option("--history", default="90d", type=parse_duration, metavar="DURATION", help="The length of the log.")
@@ -53,6 +55,7 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 def command(
     users: float,
     items: float,
+    attributes: int,
     events_per_day: float,
     requests_per_second: float,
     history: float,
@@ -73,7 +76,15 @@ def command(
     event_rate = events_per_day / SECONDS_PER_DAY
     intervals = _REFRESH_INTERVALS if refresh_interval is None else (refresh_interval,)
     workload = Workload(
-        users, items, event_rate * history, event_rate, requests_per_second, intervals[0], routing, archive
+        users,
+        items,
+        event_rate * history,
+        event_rate,
+        requests_per_second,
+        intervals[0],
+        routing,
+        archive,
+        attribute_count=attributes,
     )
     machine = Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8)
     fixed = {name: value for name, value in layout.items() if value is not None}

@@ -17,7 +17,13 @@ from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive_user_budget, get_partition_count
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
-from coengage.build.stages.replication import GraphSizes, Replication, derive_budget, plan_replication
+from coengage.build.stages.replication import (
+    BYTES_PER_ATTRIBUTE,
+    GraphSizes,
+    Replication,
+    derive_budget,
+    plan_replication,
+)
 from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.membership import NodeInfo
@@ -59,6 +65,7 @@ class Workload:
     routes_by_user: bool = True  # Whether clients send each request to its user's shard.
     has_archive: bool = False
     min_event_count: float = 0  # That the graph must hold.
+    attribute_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -166,7 +173,8 @@ class Scenario:
         byte_counts = (int(self.estimate(name)) for name in ("user_list_bytes", "item_id_bytes", "item_list_bytes"))
         list_length = get_list_budget(user_count + item_count).cluster_items
         sizes = GraphSizes(self.layout.shard_count, user_count, item_count, list_length, *byte_counts)
-        return plan_replication(sizes, 0, self.layout.replicated_memory or derive_budget(sizes, self.version_memory))
+        default_budget = derive_budget(sizes, self.version_memory, self.workload.attribute_count)
+        return plan_replication(sizes, 0, self.layout.replicated_memory or default_budget)
 
     @property
     def shard_share(self) -> float:
@@ -248,6 +256,7 @@ class Scenario:
         pool_entry_count = self.workload.events_per_second * _DEFAULTS.serving.pool_window
         live_bytes += 2 * _POOL_ENTRY_BYTES * min(pool_entry_count, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
         live_bytes += 2 * get_size(ItemCounter) * min(self.workload.item_count, MAX_COUNTER_COUNT)
+        live_bytes += 2 * BYTES_PER_ATTRIBUTE * self.workload.attribute_count * self.workload.item_count
         return 2 * self.shard_bytes + live_bytes + _PROCESS_BYTES * (1 + self.layout.process_count)
 
     @property

@@ -24,6 +24,7 @@ from coengage.etcd.membership import list_nodes, read_members
 from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
+from coengage.log.attribute_names import count_names
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
@@ -291,6 +292,7 @@ class BuildRunner:
             shard_count=self._config.serving.shards,
             budget_scale=budget.scale,
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
+            attribute_count=await count_names(self._etcd),
             previous_models=await self._read_served_models(cut),
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Generic, NamedTuple, TypeVar
 
 import aiohttp
@@ -113,23 +113,19 @@ class LiveFeed:
         return any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
 
     async def apply_chunk(self, chunk: LogChunk) -> None:
-        """Large chunks of events may be applied in the background, in order, and before any other kind of chunk."""
+        """Attributes and large chunks of events may be applied in the background, in order, before any other chunk."""
         await self._is_active.wait()
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(await self._run_until_applied(lambda: self._writer.prepare_hides(chunk.hides), False))
-        if attributes := chunk.attributes:
-            await self._write(await self._run_until_applied(lambda: self._writer.prepare_attributes(attributes), False))
+        if chunk.attributes.num_rows:
+            await self._apply_in_background(lambda: self._apply_attributes(chunk))
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
             await self._run_until_applied(self._writer.resolve_removals, is_inline=False)
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
-            await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
-            self._pending.append(asyncio.create_task(self._apply_events(chunk, is_inline=False)))
-            # The overlap takes about two cores, and delays requests. See journal/rollback.md.
-            if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
-                await self._wait_for_pending_chunks(0)
+            await self._apply_in_background(lambda: self._apply_events(chunk, is_inline=False))
         elif chunk.events.num_rows:
             await self._apply_events(chunk, is_inline=True)
         if chunk.read_at is not None:
@@ -198,6 +194,18 @@ class LiveFeed:
     async def _wait_for_pending_chunks(self, max_count: int) -> None:
         while len(self._pending) > max_count:
             await self._pending.popleft()
+
+    async def _apply_in_background(self, apply: Callable[[], Awaitable[None]]) -> None:
+        await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
+        self._pending.append(asyncio.ensure_future(apply()))
+        # The overlap takes about two cores, and delays requests. See journal/rollback.md.
+        if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
+            await self._wait_for_pending_chunks(0)
+
+    async def _apply_attributes(self, chunk: LogChunk) -> None:
+        async with self._prepare_lock:
+            write = await self._run_until_applied(lambda: self._writer.prepare_attributes(chunk.attributes), False)
+        await self._write(write)
 
     async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:
         async with self._prepare_lock:
