@@ -4,6 +4,7 @@ import asyncio
 import random
 import signal
 from dataclasses import replace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from playwright.sync_api import expect
@@ -13,9 +14,9 @@ from coengage.config import Config, parse_config
 from coengage.core.manifest import GraphQuality
 from coengage.etcd.client import EtcdClient
 from coengage.publication.commands import read_status
-from coengage.publication.records import GraphFigures
+from coengage.publication.records import BuildStatus, GraphFigures
 from coengage.publication.store import BUILD_STATUS_KEY, encode_record
-from coengage.roles.controller.quality_gate import get_max_published_age, list_deviations
+from coengage.roles.controller.quality_gate import QualityGate, get_max_published_age, list_deviations
 from tests.support.browser import open_page, requires_chromium
 from tests.support.cluster import LocalCluster
 from tests.support.publication_simulation import create_graph
@@ -49,6 +50,19 @@ def test_only_large_and_significant_changes_are_deviations(changes, baseline, ex
 def test_hold_leaves_time_for_builds_and_never_makes_the_graph_stale():
     assert [get_max_published_age(Config(), seconds) for seconds in (60, 3600)] == [2.8 * 3600, 3600]
     assert get_max_published_age(parse_config({"serving": {"stale_after": "1h"}}), 60) == 0.7 * 3600
+
+
+@pytest.mark.parametrize(
+    ("retraction_offset", "published_age", "is_held"),
+    [(0, 3600, True), (0, 3 * 3600, False), (50, 3600, False), (51, 3600, True)],
+)
+async def test_graph_passes_at_the_deadline_or_if_its_cut_has_a_retraction(retraction_offset, published_age, is_held):
+    publisher = Mock(is_shard_lost=False, retraction_offset=retraction_offset)
+    loop = Mock(publisher=publisher, has_new_retraction=retraction_offset > 0, get_newest_age=lambda: published_age)
+    loop.publication.current.graph = SERVED
+    gate = QualityGate(Config(), None, None, loop)
+    gate._has_large_import = AsyncMock(return_value=False)
+    assert bool(await gate.decide_hold(replace(SERVED, log_offset=50, item_count=8000), BuildStatus())) == is_held
 
 
 def generate_events(event_count):

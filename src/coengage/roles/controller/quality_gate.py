@@ -72,7 +72,8 @@ class QualityGate:
         max_age = get_max_published_age(self._config, now - (status.started_at or now))
         remaining_seconds = max_age - (loop.get_newest_age() or 0)
         deviations = list_deviations(loop.publication.current.graph, graph, status.recent_graphs)
-        if not deviations or remaining_seconds <= 0 or loop.has_new_retraction or await self._has_large_import(graph):
+        applies_retraction = loop.has_new_retraction and loop.publisher.retraction_offset <= graph.log_offset
+        if not deviations or remaining_seconds <= 0 or applies_retraction or await self._has_large_import(graph):
             return None
         return Hold(graph, deviations, max_age, now + remaining_seconds)
 
