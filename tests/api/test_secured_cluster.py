@@ -117,11 +117,11 @@ def test_generated_client_writes_reads_and_decodes_errors(cluster, certificate, 
 
 def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path):
     # 503 is the specified response to a min_version that is not published yet.
-    # A schema can't state that a retraction's bounds must be in order.
+    # A schema can't state that a retraction's bounds must be in order, or the cluster's limit on attribute names.
     (tmp_path / "schemathesis.toml").write_text("""
         checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
         [[operations]]
-        include-name = "POST /v1/retractions"
+        include-name = ["POST /v1/retractions", "POST /v1/items"]
         checks.positive_data_acceptance.expected-statuses = [200, 400]""")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]

@@ -156,7 +156,7 @@ def _decode_json(body: bytes, decode_rows: Callable[[bytes, Any], list[Any]], ma
         any(None in columns[name] for name in EVENT_SCHEMA.names) or _SPARSE_ALIAS_PATTERN.search(body)
     ):
         _read_aliases(decode_rows(body, msgspec.Raw), columns, matcher)
-    return pa.Table.from_arrays([_build_column(values, name) for name, values in columns.items()], list(columns))
+    return pa.Table.from_arrays([build_column(values, name) for name, values in columns.items()], list(columns))
 
 
 def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any]], matcher: ColumnMatcher) -> None:
@@ -177,7 +177,7 @@ def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any
             raise InvalidEventError(row, error.field, error.cause) from error
 
 
-def _build_column(values: Sequence[object], field: str) -> pa.Array:
+def build_column(values: Sequence[object], field: str) -> pa.Array:
     array = convert_values(values, field)
     if field in ID_FIELDS and array.type == pa.string() and int in map(type, values):
         for row, value in enumerate(values):

@@ -8,7 +8,13 @@ import pyarrow as pa
 
 from coengage.core.errors import InvalidInputError
 from coengage.events.attributes import MAX_ATTRIBUTE_COUNT, MAX_VALUE_COUNT
-from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, NDJSON_MEDIA_TYPE, choose_json_decoder
+from coengage.events.decoding import (
+    ARROW_MEDIA_TYPE,
+    JSON_MEDIA_TYPE,
+    NDJSON_MEDIA_TYPE,
+    build_column,
+    choose_json_decoder,
+)
 from coengage.events.ipc import MAX_DECODED_BYTES, check_limit, read_stream
 from coengage.events.item_validation import ABSENT, KEEP_NULLS, check_names, flatten_column, normalize_items
 from coengage.events.schema import MAX_ID_BYTES, OPENAPI_ID
@@ -17,13 +23,18 @@ MAX_ITEM_BODY_BYTES = 8 << 20
 MAX_BATCH_ITEMS = 100_000
 MAX_BATCH_VALUES = 1_000_000  # An item counts at least once for each attribute of its batch.
 
-_VALUE_SCHEMAS = [{"type": "string", "maxLength": MAX_ID_BYTES}, {"type": "number"}, {"type": "boolean"}]
+_VALUE_SCHEMAS = [
+    {"type": "string", "maxLength": MAX_ID_BYTES},
+    {"type": "number"},
+    {"type": "boolean"},
+    {"type": "null"},
+]
 _LIST_SCHEMA = {"type": "array", "items": {"anyOf": _VALUE_SCHEMAS}, "maxItems": MAX_VALUE_COUNT}
 _ITEM_SCHEMA = {
     "description": "Every key but item_id replaces the values of that attribute. null and [] remove them.",
     "properties": {"item_id": msgspec.json.schema(OPENAPI_ID)},
     "required": ["item_id"],
-    "additionalProperties": {"anyOf": [*_VALUE_SCHEMAS, _LIST_SCHEMA, {"type": "null"}]},
+    "additionalProperties": {"anyOf": [*_VALUE_SCHEMAS, _LIST_SCHEMA]},
     "maxProperties": MAX_ATTRIBUTE_COUNT + 1,
 }
 
@@ -43,7 +54,7 @@ def decode_items(body: bytes, content_type: str) -> pa.Table:
         names = list(dict.fromkeys(itertools.chain(["item_id"], *records)))
         _check_shape(names, len(records))
         columns = {name: [record.get(name, ABSENT) for record in records] for name in names[1:]}
-        columns["item_id"] = [record.get("item_id") for record in records]
+        columns["item_id"] = build_column([record.get("item_id") for record in records], "item_id")
     else:
         table = read_stream(body)
         _check_shape(names := table.column_names, len(table))

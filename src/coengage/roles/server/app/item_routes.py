@@ -9,6 +9,7 @@ from prometheus_client import Counter
 from coengage.core.results import Acknowledgement, HiddenItems, Item
 from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, decode_items
 from coengage.events.item_validation import create_attribute_rows
+from coengage.events.schema import MAX_ID_BYTES
 from coengage.events.validation import validate_id
 from coengage.log.item_records import read_hidden_items, read_item
 from coengage.roles.server.app.event_routes import decode_request
@@ -21,7 +22,7 @@ SAVED_ITEMS = Counter("coengage_saved_items", "Item updates that this server has
 
 
 class ItemQuery(Struct, forbid_unknown_fields=True):
-    item_id: Annotated[str, Meta(min_length=1)]
+    item_id: Annotated[str, Meta(min_length=1, max_length=MAX_ID_BYTES)]
 
 
 class HiddenItemsQuery(Struct, forbid_unknown_fields=True):
