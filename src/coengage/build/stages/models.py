@@ -2,7 +2,8 @@
 
 import json
 from collections.abc import Sequence
-from functools import partial
+from dataclasses import dataclass
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -64,10 +65,19 @@ _ENCODER_USER_NEIGHBORS = 8
 logger = structlog.get_logger(__name__)
 
 
-class RecordInputs(NamedTuple):
+@dataclass(frozen=True)
+class RecordInputs:
     plan: Plan
     graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
     ranks: Sequence[PageRankResult] | None  # If None, tasks compute the PageRank lists that they need.
+
+    @cached_property
+    def ids(self) -> RowFiles:
+        return RowFiles([graph.ids for graphs in self.graphs for graph in graphs])
+
+    @cached_property
+    def pagerank(self) -> PageRankInputs:
+        return PageRankInputs(self.plan, self.graphs)
 
 
 def check_encoder(store: Store, config: BuildConfig, task: int) -> None:
@@ -81,10 +91,9 @@ def compute_fingerprint(config: BuildConfig) -> str:
 
 
 def add_node_ids(store: Store, inputs: RecordInputs, features: NodeFeatures) -> NodesWithIds:
-    files = [graph.ids for graphs in inputs.graphs for graph in graphs]
     user_boundaries, item_boundaries = inputs.plan.boundaries
     key_boundaries = np.append(user_boundaries[:-1], NodeType.ITEM << 32 | item_boundaries)
-    return attach_ids(features, lambda keys: copy_rows(fetch_rows(store, RowFiles(files), key_boundaries, keys)))
+    return attach_ids(features, lambda keys: copy_rows(fetch_rows(store, inputs.ids, key_boundaries, keys)))
 
 
 def create_encoder_features(
@@ -106,7 +115,7 @@ def _fetch_features(
     def fetch_table(files: Sequence[FileReference]) -> Rows:
         return copy_rows(fetch_rows(store, RowFiles(files), inputs.plan.boundaries[node_type], indexes))
 
-    plan, graphs, ranks = inputs
+    plan, graphs, ranks = inputs.plan, inputs.graphs, inputs.ranks
     degrees = fetch_table([graph.degrees for graph in graphs[node_type]]).data.view(np.uint32)
     # The default encoder reads no user neighbors.
     targets = list(NodeType) if plan.config.has_custom_encoder else [NodeType.ITEM]
@@ -116,7 +125,7 @@ def _fetch_features(
         edges = [unpack_lists(fetch_table([graph.edges[target] for graph in graphs[node_type]])) for target in NodeType]
         nodes = SourceNodes(node_type, indexes, degrees, edges)
         for target in targets:
-            neighbors[target] = compute_neighbors(store, PageRankInputs(plan, graphs), nodes, target)
+            neighbors[target] = compute_neighbors(store, inputs.pagerank, nodes, target)
     else:
         for target in targets:
             neighbors[target] = unpack_lists(fetch_table([result.neighbors[node_type][target] for result in ranks]))
