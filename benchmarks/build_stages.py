@@ -8,7 +8,9 @@ import time
 from collections import namedtuple
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
+from itertools import product
 from pathlib import Path
 from unittest.mock import patch
 
@@ -36,10 +38,12 @@ STAGE_LOCK = threading.Lock()  # Concurrent stages would count each other's CPU 
 Stage = namedtuple("Stage", "name seconds cpu_seconds skew peak_memory_mib")
 
 
-def write_chunk(population, directory, chunk):
+def write_chunk(directory, population, chunk):
     source = MemoryEventSource(read_event_table(population.generate_chunk(chunk, END_TIME_MS)), END_TIME_MS)
     options = pa.ipc.IpcWriteOptions(compression="lz4")
-    with pa.ipc.new_file(directory / f"{chunk}.arrow", LOGGED_EVENT_SCHEMA, options=options) as writer:
+    with pa.ipc.new_file(
+        directory / f"{population.seed}-{chunk}.arrow", LOGGED_EVENT_SCHEMA, options=options
+    ) as writer:
         for slot in range(SLOT_COUNT):
             table = pa.concat_tables(source.read_events(range(slot, slot + 1)))
             writer.write_batch(pa.record_batch([column.combine_chunks() for column in table], schema=table.schema))
@@ -49,10 +53,12 @@ def write_chunk(population, directory, chunk):
 class FileEventSource:
     """A synthetic log with one batch per slot in each file, so that the process holds only what the build reads."""
 
-    def __init__(self, population, directory):
+    def __init__(self, population, directory, log_count=1):
         self._directory = directory
+        populations = [replace(population, seed=population.seed + index) for index in range(log_count)]
+        arguments = zip(*product(populations, range(population.chunk_count)), strict=True)
         with ProcessPoolExecutor(4) as pool:
-            self.row_count = sum(pool.map(partial(write_chunk, population, directory), range(population.chunk_count)))
+            self.row_count = sum(pool.map(partial(write_chunk, directory), *arguments))
 
     def read_events(self, slots):
         for path in sorted(self._directory.glob("*.arrow")):
@@ -134,19 +140,7 @@ def describe_lists(store, manifest):
     }
 
 
-@click.command(help=__doc__, context_settings={"show_default": True})
-@click.option("--nodes", default=2_000_000)
-@click.option("--threads", default=4)
-@click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
-@click.option("--task-memory", default="2GiB")
-@click.option("--partitions", type=int, help="Force this power of two.")
-@click.option("--tune/--no-tune", default=True)
-def main(nodes, threads, outliers, task_memory, partitions, tune):
-    config = parse_config({"build": {"task_memory": task_memory}, "ranking": {"tune": tune}})
-    with tempfile.TemporaryDirectory() as directory:
-        source = FileEventSource(Population(nodes, outliers=outliers), Path(directory))
-        executor, manifest = profile_build(source, config, Path(directory), threads, partitions)
-        list_checks = describe_lists(executor.store, manifest)
+def print_profile(executor, manifest, nodes):
     print(f"{'stage':12}{'seconds':>9}{'CPU us/node':>13}{'slowest/median':>16}{'peak MiB':>10}")
     for name, seconds, cpu_seconds, skew, memory in executor.stages:
         print(f"{name:12}{seconds:9.1f}{cpu_seconds / nodes * 1e6:13.1f}{skew:16.2f}{memory:10}")
@@ -157,7 +151,24 @@ def main(nodes, threads, outliers, task_memory, partitions, tune):
         "peak_memory_mib": max(stage.peak_memory_mib for stage in executor.stages),
         "serving_bytes_per_node": serving_bytes // nodes,
     }
-    print(json.dumps(totals | list_checks))
+    print(json.dumps(totals | describe_lists(executor.store, manifest)), flush=True)
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--nodes", default=2_000_000)
+@click.option("--threads", default=4)
+@click.option("--outliers/--no-outliers", default=True, help="Include the viral item and the bots.")
+@click.option("--task-memory", default="2GiB")
+@click.option("--partitions", type=int, multiple=True, help="Force this power of two. Repeat it for several builds.")
+@click.option("--logs", default=1, help="Generated logs of the same nodes, to vary the events per node.")
+@click.option("--tune/--no-tune", default=True)
+def main(nodes, threads, outliers, task_memory, partitions, logs, tune):
+    config = parse_config({"build": {"task_memory": task_memory}, "ranking": {"tune": tune}})
+    with tempfile.TemporaryDirectory() as log_directory:
+        source = FileEventSource(Population(nodes, outliers=outliers), Path(log_directory), logs)
+        for partition_count in partitions or [None]:
+            with tempfile.TemporaryDirectory() as directory:
+                print_profile(*profile_build(source, config, Path(directory), threads, partition_count), nodes)
 
 
 if __name__ == "__main__":

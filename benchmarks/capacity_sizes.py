@@ -1,9 +1,7 @@
 """Measure an in-process build and the live state of one shard, as entries for capacity_runs.toml."""
 
 import tempfile
-from itertools import chain
 from pathlib import Path
-from types import SimpleNamespace
 
 import click
 import numpy as np
@@ -21,14 +19,6 @@ from coengage.retrieval.routing import pack_requests
 
 LIVE_EVENTS_PER_SECOND = 30_000
 LIVE_SECONDS = 60, 240, 960
-
-
-def create_source(populations, directory):
-    sources = [FileEventSource(population, Path(tempfile.mkdtemp(dir=directory))) for population in populations]
-    return SimpleNamespace(
-        row_count=sum(source.row_count for source in sources),
-        read_events=lambda slots: chain.from_iterable(source.read_events(slots) for source in sources),
-    )
 
 
 class RecordingStore(LocalStore):
@@ -94,9 +84,9 @@ def print_run(name, workload, measured, **values):
 @click.option("--logs", default=1, help="Generated logs of the same nodes, to vary the events per node.")
 @click.option("--threads", default=1)
 def main(nodes, user_share, logs, threads):
-    populations = [Population(nodes, seed, user_share) for seed in range(logs)]
+    population = Population(nodes, user_share=user_share)
     with tempfile.TemporaryDirectory() as directory:
-        source = create_source(populations, directory)
+        source = FileEventSource(population, Path(directory), logs)
         executor = ProfilingExecutor(RecordingStore(Path(directory), "graph"), threads)
         config = parse_config({"ranking": {"tune": False}})
         options = {"build_id": "graph", "log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 1}
@@ -107,7 +97,7 @@ def main(nodes, user_share, logs, threads):
         executor.store.delete_files(manifest.export_files)
         name = f"in one process, {nodes / 1e6:g}M nodes, {user_share:.0%} users, {source.row_count / 1e6:.0f}M events"
         workload = {"user_count": manifest.user_count, "item_count": manifest.item_count}
-        live_states = dict(measure_live_state(populations[0], manifest, Path(directory)))
+        live_states = dict(measure_live_state(population, manifest, Path(directory)))
         measured["engine_seconds"] = live_states[LIVE_SECONDS[0]].pop("engine_seconds")
         print_run(name, workload | {"history_event_count": source.row_count}, measured)
         for seconds, measured in live_states.items():

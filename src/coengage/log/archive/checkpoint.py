@@ -25,8 +25,8 @@ CHECKPOINT_INTERVAL_MS = 86_400_000
 TRANSFER_PATH = "/v1/checkpoint-transfers"
 _DESCRIPTION_NAME = "aggregates.json"
 _TRANSFERS_PER_WORKER = 2
-_MIN_TRANSFER_TIMEOUT = 20.0
-_MIN_BYTES_PER_SECOND = 2e6
+_MIN_TRANSFER_TIMEOUT = 60.0
+_MIN_BYTES_PER_SECOND = 0.3e6  # All concurrent transfers may share one S3 server.
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
