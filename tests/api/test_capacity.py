@@ -91,7 +91,7 @@ def test_write_limit_adds_workers_or_lengthens_the_refresh_interval():
 
 def test_only_a_graph_that_fits_is_replicated():
     assert run_plan("--shards 16 --history 1d")["replicated_list_share"] == 1
-    assert run_plan("--shards 16 --items 2e9")["replicated_list_share"] < 0.5
+    assert run_plan("--shards 16 --items 2e9 --event-budget 20e9")["replicated_list_share"] < 0.5
 
 
 def test_attributes_take_memory_on_every_server():

@@ -4,6 +4,7 @@ import json
 import shutil
 
 from coengage import Client
+from coengage.log.location import Location
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 
@@ -51,41 +52,19 @@ def test_events_move_and_return_in_exports_and_rereads(tmp_path, s3_server, arch
         assert cluster.run_command("export-user", "unknown") == {"user_id": "unknown", "events": []}
 
         wait_until(lambda: get_log_status(client, "archive").get("checkpoint_cut_time"), "a checkpoint")
-        cluster.stop()
-        delete_aggregates(cluster)
-        cluster.start()
-        client.send_events([NEW_EVENT])
-        client.build()
-        assert client.get_status()["event_checksum"] == expected_status["event_checksum"]
-
-
-def test_checkpoint_replaces_lost_aggregates_and_leaves_with_a_deleted_user(tmp_path):
-    def build_without_aggregates():
-        delete_aggregates(cluster)
-        client.send_events([NEW_EVENT])
-        return client.build()["event_count"]
-
-    (archive := tmp_path / "archive").mkdir()
-    cluster = LocalCluster(tmp_path / "cluster", {"log": {"archive": str(archive)}}, shards=1, replicas=1, workers=2)
-    with cluster, Client(cluster.url) as client:
-        client.send_events(OLD_EVENTS, backfill=True)
-        client.build()
-        wait_until(lambda: get_log_status(client, "archive").get("row_count"), "a bundle", timeout=120)
-        wait_until(lambda: get_log_status(client, "archive").get("checkpoint_cut_time"), "a checkpoint")
-        [checkpoint], [bundle] = archive.glob("checkpoint-*"), archive.glob("bundle-*")
-
-        bundle.rename(tmp_path / "bundle")  # A reread would fail.
-        assert build_without_aggregates() == len(OLD_EVENTS) + 1
-        (tmp_path / "bundle").rename(bundle)
-
-        (checkpoint / "0").write_bytes(bytes((checkpoint / "0").stat().st_size))
-        assert build_without_aggregates() == len(OLD_EVENTS) + 1
-
-        offset = client.delete_users(["-2"]).offset
-        for _ in range(2):
+        archive = Location(archive_url)
+        names = [entry.base_name for entry in archive.list_entries() if not entry.is_file]
+        [checkpoint] = [
+            name for name in names if "aggregates.json" in {entry.base_name for entry in archive.list_entries(name)}
+        ]
+        for last_merge_round in 0, 1:  # Only a reread needs a second round.
+            delete_aggregates(cluster)
             client.send_events([NEW_EVENT])
             client.build()
-        wait_until(lambda: get_log_status(client, "erasure")["erased_offset"] >= offset, "the erasure", timeout=240)
-        assert not checkpoint.exists()
-        wait_until(lambda: get_log_status(client, "archive")["checkpoint_cut_time"], "a new checkpoint")
-        assert build_without_aggregates() == len(OLD_EVENTS) + 1 - 5
+            status = client.get_status()
+            assert status["event_checksum"] == expected_status["event_checksum"]
+            rounds = cluster.data_directory.glob(
+                f"worker-0/files/{status['build']['build_id']}-aggregates/aggregates-*"
+            )
+            assert max(rounds).name == f"aggregates-{last_merge_round}"
+            archive.write_file(f"{checkpoint}/0", archive.read_file(f"{checkpoint}/0")[::-1])

@@ -20,9 +20,10 @@ def test_the_scarcest_resource_sets_the_budget():
 
 
 def test_users_limit_the_budget_but_an_import_of_new_users_fits():
-    assert derive_user_budget(10_000_000, 0) == 1_600_000_000
-    assert derive_user_budget(10, 0) == 100_000_000
-    assert derive_user_budget(10, 5_000_000_000) > 5_000_000_000
+    assert derive_user_budget(10_000_000, 0, 0) == 1_600_000_000
+    assert derive_user_budget(10_000_000, 2_000_000_000, 0) == 6_000_000_000
+    assert derive_user_budget(10, 0, 0) == 100_000_000
+    assert derive_user_budget(10, 0, 5_000_000_000) > 5_000_000_000
 
 
 def test_a_failed_node_keeps_the_budget_and_a_restarting_one_lowers_it_slowly():

@@ -25,9 +25,9 @@ class ArchivedLog(RecordedLog):
         super().__init__(*arguments)
         self.archive = Archive(self.config)
 
-    async def maintain_archive(self, retained_offset=ALL_OFFSETS, config=None):
+    async def maintain_archive(self, retained_offset=ALL_OFFSETS, config=None, read_aggregates=None):
         """Run one step as a new leader, and return the status's error."""
-        leader = Archiver(config or self.config, self.etcd, self.fence, self.clock)
+        leader = Archiver(config or self.config, self.etcd, self.fence, self.clock, read_aggregates)
         await leader.maintain_archive(catalog := await read_catalog(self.etcd), self.addresses, retained_offset)
         return leader.get_status(catalog).error
 

@@ -20,7 +20,8 @@ _EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
 DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
 _SERVER_BYTES_PER_EVENT = 14  # Histories then take about half of a version's memory.
 _MIN_DEFAULT_EVENT_BUDGET = 100_000_000
-EVENTS_PER_USER = 160  # A higher mean adds little recall: see journal/stored-aggregates.md.
+EVENTS_PER_USER = 160  # See journal/default-event-budget.md.
+_MIN_DAYS_OF_EVENTS = 3  # The last day's events always stay, and must leave room for older ones.
 
 
 def derive_event_budget(worker_thread_count: int, worker_disk_bytes: float, version_memory_bytes: float) -> int:
@@ -33,9 +34,10 @@ def derive_event_budget(worker_thread_count: int, worker_disk_bytes: float, vers
     return max(int(budget), _MIN_DEFAULT_EVENT_BUDGET)
 
 
-def derive_user_budget(user_count: float, new_row_count: float) -> int:
+def derive_user_budget(user_count: float, last_day_count: float, new_row_count: float) -> int:
     """Return the highest default event budget after a graph of `user_count` users. New rows may be of new users."""
-    return max(int(EVENTS_PER_USER * user_count + new_row_count), _MIN_DEFAULT_EVENT_BUDGET)
+    event_count = max(EVENTS_PER_USER * user_count, _MIN_DAYS_OF_EVENTS * last_day_count)
+    return max(int(event_count + new_row_count), _MIN_DEFAULT_EVENT_BUDGET)
 
 
 def get_max_task_events(config: BuildConfig) -> int:

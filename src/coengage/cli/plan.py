@@ -28,7 +28,10 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.option("--history", default="90d", type=parse_duration, metavar="DURATION", help="The length of the log.")
 @click.option("--archive/--no-archive", default=False, help="Whether log.archive is set.")
 @click.option(
-    "--events-per-user", default=EVENTS_PER_USER, type=_COUNT, help="The least mean that the graph must keep."
+    "--events-per-user",
+    default=EVENTS_PER_USER,
+    type=_COUNT,
+    help="The least mean that the graph must keep. Above the default, set build.event_budget as printed.",
 )
 @click.option("--build-time", default="45m", type=parse_duration, metavar="DURATION", help="From the cut until served.")
 @click.option("--replicas", default=3, type=click.IntRange(2), help="At least this many per shard.")

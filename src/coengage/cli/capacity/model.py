@@ -117,8 +117,9 @@ class Scenario:
     def event_budget(self) -> float:
         thread_count = self.layout.worker_count * self.machine.core_count
         memory_bytes = self.layout.shard_count * self.version_memory
+        workload, last_day_count = self.workload, self.count_retained_events(0)
         user_budget = max(
-            derive_user_budget(self.workload.user_count, self.read_event_count), self.workload.min_event_count
+            derive_user_budget(workload.user_count, last_day_count, self.read_event_count), workload.min_event_count
         )
         return self.layout.event_budget or min(derive_event_budget(thread_count, math.inf, memory_bytes), user_budget)
 

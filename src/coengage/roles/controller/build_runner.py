@@ -14,7 +14,6 @@ from coengage.build.executor import Executor, Result
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
-from coengage.build.plan import derive_user_budget
 from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
@@ -41,7 +40,7 @@ from coengage.publication.store import (
 from coengage.roles.controller.aggregate_copies import locate_parts
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
 from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds
-from coengage.roles.controller.event_budget import choose_default_budget
+from coengage.roles.controller.event_budget import choose_default_budget, choose_graph_budget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.roles.controller.quality_gate import QualityGate
@@ -174,12 +173,9 @@ class BuildRunner:
             default_budget = choose_default_budget(
                 members, self._config.serving.shards, self.status.default_event_budget
             )
-            new_row_count = sum(
-                segment.row_count for segment in cut.event_segments if segment.last_offset > published_offset
-            )
-            user_budget = derive_user_budget(graphs[-1].user_count if graphs else 0, new_row_count)
-            event_budget = self._config.build.event_budget or min(default_budget, user_budget)
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
+            graph_budget = choose_graph_budget(cut, graphs[-1] if graphs else None, previous)
+            event_budget = self._config.build.event_budget or min(default_budget, graph_budget)
             reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(deadline, graph_age)
             update = partial(
                 update_aggregates,

@@ -1,7 +1,10 @@
-"""The default of `build.event_budget`: the events that the cluster's cores, disks and memory can carry."""
+"""The default of `build.event_budget`: the lower of what the cluster can carry and what the graph needs."""
 
-from coengage.build.plan import derive_event_budget
+from coengage.build.plan import derive_event_budget, derive_user_budget
+from coengage.core.aggregates import StoredAggregates
 from coengage.etcd.membership import Members
+from coengage.log.cut import LogCut
+from coengage.publication.records import GraphSummary
 from coengage.roles.controller.server_memory import estimate_version_memory
 
 _MAX_DECLINE = 0.1  # Per build. During a restart, some nodes have left the cluster and not yet joined again.
@@ -17,3 +20,10 @@ def choose_default_budget(members: Members, shard_count: int, previous_budget: i
         shard_count * (estimate_version_memory([node for node in nodes if node.memory_bytes]) or 0),
     )
     return max(budget, int((1 - _MAX_DECLINE) * previous_budget))
+
+
+def choose_graph_budget(cut: LogCut, graph: GraphSummary | None, aggregates: StoredAggregates | None) -> int:
+    """Return the budget for the users of the newest published `graph`, and for the rows of `cut` that follow it."""
+    user_count, log_offset = (graph.user_count, graph.log_offset) if graph else (0, 0)
+    new_row_count = sum(segment.row_count for segment in cut.event_segments if segment.last_offset > log_offset)
+    return derive_user_budget(user_count, aggregates.level_counts[0] if aggregates else 0, new_row_count)
