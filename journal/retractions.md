@@ -22,3 +22,20 @@ Three things besides the events would have carried bad data past a retraction:
 - Servers found each other's activity streams by build ID, so the replayed version could read the old version's stream. They now use the version.
 
 With those, `tests/api/test_retraction.py` gets the same items and scores as before the bad events, after a build and also without one.
+
+## On a real log
+
+A local cluster with two shards served 447,000 Globo events, and got 100,000 live events with random, prefixed items. These are the top 20
+of 1,000 affected users, in two runs on a busy machine.
+
+| Step | Invalid items | Overlap with the earlier lists |
+| --- | --- | --- |
+| The next graph is held | 93% | 4% |
+| 3.8 and 4.0 s after `retract`, without a build | 0% | 100% |
+| The next graph, first run | 69% | 21% |
+| The next graph, second run, tuned again | 0% | 98% |
+
+The first run found a bug: a build that was already running counted as the first after the retraction, and passed the gate. A fuzzer
+led to another: the republication made a concurrent rollback fail as superseded.
+
+A dry run took 0.4 s for 3.5M events, 0.7 s for 9.5M, and 0.7 s for an estimate of 12.5M.

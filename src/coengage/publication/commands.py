@@ -95,6 +95,8 @@ async def roll_back(etcd: EtcdClient, retraction_offset: int = 0) -> VersionReco
             raise CoengageError(f"rollback of version={version} is requested, but not confirmed: {error}") from error
         current = decode_record(state.items[0].value, Publication).current
         if current and current.version > version:
+            if current.graph == status.current.graph:  # It was republished, for example after a retraction.
+                return await roll_back(etcd, retraction_offset)
             if current.graph != status.previous.graph:
                 raise CoengageError(f"rollback of version={version} was superseded by version={current.version}")
             return current
