@@ -7,6 +7,7 @@ from pathlib import Path
 from pydantic import ByteSize
 
 from coengage.config import Config
+from coengage.config.scenarios import ScenarioConfig
 from coengage.config.usage import get_readers
 
 PAGE_PATH = Path(__file__).with_name("configuration.md")
@@ -32,6 +33,9 @@ view = 1.0
 purchase = 5.0
 ```
 """
+SCENARIO_HEADING = """## [scenarios.NAME]
+
+A [scenario](surfaces.md#scenarios) also takes request options as keys, such as `count` and `filter`."""
 
 
 def format_default(value, serialized_value):
@@ -49,8 +53,9 @@ def format_default(value, serialized_value):
 
 def render_page():
     lines = [INTRODUCTION]
-    for section_name, section in Config():
-        lines += [f"## [{section_name}]", "", "| Key | Default | Read by | Meaning |", "| --- | --- | --- | --- |"]
+    for section_name, section in (dict(Config()) | {"scenarios": ScenarioConfig()}).items():
+        lines.append(SCENARIO_HEADING if section_name == "scenarios" else f"## [{section_name}]")
+        lines += ["", "| Key | Default | Read by | Meaning |", "| --- | --- | --- | --- |"]
         for key, serialized_value in section.model_dump(mode="json").items():
             description = " ".join(type(section).model_fields[key].description.split())
             default, readers = format_default(getattr(section, key), serialized_value), get_readers(section_name, key)

@@ -27,7 +27,7 @@ from coengage.events.id_text import Id, format_id, format_ids
 from coengage.events.item_tables import read_items
 from coengage.events.item_validation import create_attribute_rows
 from coengage.events.read_options import EventInput, ItemReadOptions, ReadOptions
-from coengage.events.request_options import RecommendationKeywords, format_options
+from coengage.events.request_options import FilterKeywords, RecommendationKeywords, format_options
 from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, add_log_columns
 from coengage.events.tables import ReadReport, list_sources, read_event_table
 from coengage.events.validation import validate_id
@@ -35,8 +35,8 @@ from coengage.log.item_records import ItemRecords, read_record_file
 from coengage.log.records import RecordType
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.options import parse_options
-from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Request, check_range
+from coengage.retrieval.options import parse_options, parse_scenarios
+from coengage.retrieval.requests import DEFAULT_COUNT, Request
 from coengage.retrieval.warmup import compile_in_background
 
 _MANIFEST_NAME = "manifest.json"
@@ -51,7 +51,6 @@ def _encode_ids(ids: Iterable[Id] | None) -> list[bytes]:
 
 def _create_request(
     user_id: Id | None,
-    count: int,
     fields: Mapping[str, Any],
     seed_items: Iterable[Id] | None,
     exclude_items: Iterable[Id] | None,
@@ -59,7 +58,7 @@ def _create_request(
     user, seeds = b"" if user_id is None else format_id(user_id).encode(), _encode_ids(seed_items)
     if not user and not seeds:
         raise InvalidInputError("user_id is required without seed_items")
-    return Request(user, count, seed_items=seeds, exclude_items=_encode_ids(exclude_items), **fields)
+    return Request(user, seed_items=seeds, exclude_items=_encode_ids(exclude_items), **fields)
 
 
 def _read_item_tables(items: EventInput, options: ItemReadOptions, report: ReadReport) -> list[pa.Table]:
@@ -99,6 +98,7 @@ class Recommender:
     def __init__(self, manifest: Manifest, directory: Path, clock: Callable[[], float] = time.time) -> None:
         self.manifest = manifest
         self._clock = clock
+        self._scenarios = parse_scenarios(manifest.scenarios)
         self._directory = directory
         self._engine = LocalEngine(manifest, directory)
         self._temporary_directory: tempfile.TemporaryDirectory[str] | None = None
@@ -131,6 +131,7 @@ class Recommender:
         finish. `items` is the input of `upsert_items`. `read_options` are the keywords of ReadOptions, for `events`.
         """
         settings = load_config(Path(config)) if isinstance(config, str | os.PathLike) else parse_config(config or {})
+        parse_scenarios(settings.scenarios)  # Report a mistake before the build.
         for warning in describe_unused_settings(settings, "Recommender"):
             warnings.warn(warning, stacklevel=2)
         with track_progress(on_progress) as report_stage:
@@ -145,6 +146,7 @@ class Recommender:
                     table, settings, Path(directory.name), cut_time_ms=_read_time_ms(clock), on_progress=report_stage
                 )
                 report_stage("load", 0, 1)
+                manifest = manifest.model_copy(update={"scenarios": settings.scenarios})
                 recommender = cls(manifest, Path(directory.name), clock)
                 recommender._apply_records(RecordType.ATTRIBUTE, map(create_attribute_rows, item_tables))
         recommender._temporary_directory = directory
@@ -184,31 +186,31 @@ class Recommender:
     def recommend(
         self,
         user_id: Id | None = None,
-        count: int = DEFAULT_COUNT,
+        count: int | None = None,
         *,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> Recommendations:
         """Return candidates for a user, for `seed_items`, or for both."""
-        request = _create_request(user_id, count, self._parse_options(options), seed_items, exclude_items)
+        request = _create_request(user_id, self._parse_options(count, options), seed_items, exclude_items)
         with self._request_lock:  # Otherwise other threads take the GIL at each kernel call, which triples the time.
             return self._answer([request])[0]
 
     def recommend_batch(
         self,
         user_ids: Iterable[Id],
-        count: int = DEFAULT_COUNT,
+        count: int | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> list[Recommendations]:
         """Return candidates for each user, in order."""
-        fields = self._parse_options(options)
-        return self._answer([Request(user, count, **fields) for user in _encode_ids(user_ids)])
+        fields = self._parse_options(count, options)
+        return self._answer([Request(user, **fields) for user in _encode_ids(user_ids)])
 
     def recommend_table(
         self,
         user_ids: Iterable[Id] | None = None,
-        count: int = DEFAULT_COUNT,
+        count: int | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> pa.Table:
         """Return an Arrow table with one row per candidate, for `user_ids` in order or for all users of the graph."""
@@ -217,20 +219,22 @@ class Recommender:
     def iterate_tables(
         self,
         user_ids: Iterable[Id] | None = None,
-        count: int = DEFAULT_COUNT,
+        count: int | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> Iterator[pa.Table]:
         """Yield the result of `recommend_table` in parts of at most CHUNK_ROW_COUNT rows."""
-        check_range("count", count, 1, MAX_COUNT)
-        fields = self._parse_options(options)
-        for ids in self._split_users(user_ids, CHUNK_ROW_COUNT // count):
-            requests = [Request(user_id.encode(), count, **fields) for user_id in ids]
+        fields = self._parse_options(count, options)
+        for ids in self._split_users(user_ids, CHUNK_ROW_COUNT // fields.get("count", DEFAULT_COUNT)):
+            requests = [Request(user_id.encode(), **fields) for user_id in ids]
             result = self._engine.rank(requests, _read_time_ms(self._clock))
             item_ids = self._engine.read_item_ids(result.items)
             yield create_table(ids, np.diff(result.offsets), item_ids, result.scores, result.sources)
 
-    def get_similar_items(self, item_id: Id, count: int = DEFAULT_COUNT) -> SimilarItems:
-        return SimilarItems(0, False, False, *self._engine.find_similar_items(format_id(item_id).encode(), count))
+    def get_similar_items(
+        self, item_id: Id, count: int | None = None, **options: Unpack[FilterKeywords]
+    ) -> SimilarItems:
+        fields = parse_options(format_options(count, options, FilterKeywords), self._scenarios)
+        return SimilarItems(0, False, False, *self._engine.find_similar_items(format_id(item_id).encode(), **fields))
 
     def get_similar_users(self, user_id: Id, count: int = DEFAULT_COUNT) -> SimilarUsers:
         return SimilarUsers(0, False, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
@@ -238,14 +242,14 @@ class Recommender:
     def explain(
         self,
         user_id: Id | None = None,
-        count: int = DEFAULT_COUNT,
+        count: int | None = None,
         *,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> dict[str, Any]:
         """Return the candidates of `recommend` with the seed items and the cluster behind each."""
-        request = _create_request(user_id, count, self._parse_options(options), seed_items, exclude_items)
+        request = _create_request(user_id, self._parse_options(count, options), seed_items, exclude_items)
         return self._engine.explain(request, _read_time_ms(self._clock))
 
     def send_events(self, events: EventInput, **read_options: Any) -> ImportResult:
@@ -295,8 +299,8 @@ class Recommender:
                 self._engine.apply_deletions(deletions.select(DELETION_SCHEMA.names), self._last_deletion_ms)
             return Acknowledgement(len(ids), self._offset)
 
-    def _parse_options(self, options: Mapping[str, Any]) -> dict[str, Any]:
-        return parse_options(format_options(options))
+    def _parse_options(self, count: int | None, options: Mapping[str, Any]) -> dict[str, Any]:
+        return parse_options(format_options(count, options), self._scenarios)
 
     def _set_hidden(self, item_ids: Id | Iterable[Id], is_hidden: bool) -> Acknowledgement:
         ids = [validate_id(item_id, "item_ids", row) for row, item_id in enumerate(format_ids(item_ids))]

@@ -5,6 +5,7 @@ import pytest
 from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
+from tests.support.attribute_reference import create_attributes
 from tests.support.live_events import NOW_MS, create_deletions, create_events, create_hides
 from tests.support.serving_files import create_catalog_graph, write_graph
 
@@ -27,6 +28,9 @@ class Deployment:
 
     def send_events(self, events, now_ms=NOW_MS, **fields):
         self.engine.apply_events(create_events(events, **{"acknowledged_at": now_ms} | fields), now_ms)
+
+    def set_attributes(self, items):
+        self.engine.apply_attributes(create_attributes(items))
 
     def hide_items(self, item_ids, is_hidden=True):
         self.engine.apply_hides(create_hides(item_ids, is_hidden))

@@ -7,7 +7,9 @@ from hypothesis import strategies as st
 
 from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.options import parse_options
 from coengage.retrieval.requests import Request
+from tests.support.attribute_reference import create_attributes
 from tests.support.fusion_reference import create_random_network
 from tests.support.live_events import NOW_MS, create_events, create_hides
 from tests.support.retrieval_reference import ReferenceEngine
@@ -102,6 +104,64 @@ def test_response_is_a_prefix_of_the_response_for_a_larger_count(tmp_path_factor
             )
             for count, response in zip(counts[1:], others, strict=True):
                 assert all(response[name] == longest[name][:count] for name in ("items", "scores", "sources"))
+
+
+# The number of each attribute's values, and how many an item may have. They need all kinds of cell.
+ATTRIBUTES = {"country": (4, [2]), "category": (40, [0, 1, 1, 1]), "tag": (400, [0, 1, 2, 60])}
+
+
+def generate_attributes(generator, item_ids):
+    return create_attributes(
+        {
+            item_id: {
+                name: generator.sample(range(value_count), generator.choice(counts))
+                for name, (value_count, counts) in ATTRIBUTES.items()
+                if generator.random() < 0.95
+            }
+            for item_id in item_ids
+        }
+    )
+
+
+def generate_filter(generator):
+    names = generator.choices([*ATTRIBUTES, "unknown"], [9, 9, 9, 1], k=generator.choice([0, 1, 1, 2]))
+    return {
+        name: generator.choices(range(ATTRIBUTES.get(name, [0])[0] + 1), k=generator.choice([0, *[1, 2, 3] * 5]))
+        for name in names
+    }
+
+
+@settings(max_examples=6, phases=[Phase.generate])
+@given(seed=st.integers(0, 1000), ranking=RANKINGS, event_count=st.sampled_from([300, 0]))
+@example(seed=1, ranking=RankingConfig(fusion=create_random_network(0), entry_budget=256), event_count=1000)
+def test_filtered_responses_match_reference_while_attributes_change(tmp_path_factory, seed, ranking, event_count):
+    graph, directory, generator = generate_graph(seed), tmp_path_factory.mktemp("graph"), random.Random(seed)
+    manifest = write_graph(graph, directory, 1 + seed % 2, replicate_ids=False, ranking=ranking)
+    engine, reference = LocalEngine(manifest, directory), ReferenceEngine(manifest, directory)
+    for events, now_ms, requests in generate_traffic(graph, seed, event_count):
+        item_ids = generator.sample(graph.items + NEW_ITEMS, 720 if now_ms == NOW_MS else 200)
+        attributes = generate_attributes(generator, item_ids)
+        for target in (engine, reference):
+            target.apply_attributes(attributes)
+            target.apply_events(events, now_ms)
+        for base in [*map(Request, requests[1:4]), *requests[-4:]]:
+            options = {"filter": generate_filter(generator), "exclude_filter": generate_filter(generator)}
+            request = base._replace(**parse_options(options, {}))
+            reference.check_response(request, engine.recommend([request], now_ms)[0], now_ms)
+
+            limits = {name: generator.choice([1, 3, 90]) for name in generate_filter(generator)}
+            fields = parse_options(options | {"max_per_value": limits}, {})
+            limited = base._replace(**fields)
+            variants = [request, request._replace(count=1000), limited, limited._replace(count=1000)]
+            responses = list(map(json.loads, engine.recommend(variants, now_ms)))
+            for response, longest in (responses[:2], responses[2:]):
+                assert all(response[name] == longest[name][: base.count] for name in ("items", "scores", "sources"))
+            unlimited_items = responses[1 if ranking.head_limit == 1 else 3]["items"]
+            assert responses[3]["items"] == reference.attributes.apply_options(limited, unlimited_items)
+
+            item_id = generator.choice(graph.items).encode()
+            expected = reference.attributes.apply_options(limited, engine.find_similar_items(item_id, 1000).ids)
+            assert engine.find_similar_items(item_id, 20, **fields).ids == expected[:20]
 
 
 @pytest.mark.parametrize("shard_count", [2, 3, 16, 40])

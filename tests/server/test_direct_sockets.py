@@ -4,7 +4,7 @@ import contextlib
 import ctypes
 import json
 import socket
-from urllib.parse import quote, quote_plus
+from urllib.parse import quote, quote_plus, urlencode
 
 import numpy as np
 import pytest
@@ -14,16 +14,18 @@ from hypothesis import strategies as st
 from coengage.jit.intrinsics import get_address
 from coengage.jit.types import Array
 from coengage.retrieval.requests import MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, Request
-from coengage.roles.server.http.direct_sockets import DirectSockets, get_template
+from coengage.roles.server.http.direct_sockets import DirectSockets
 from coengage.roles.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
 from coengage.roles.server.http.request_pattern import create_pattern
 from coengage.roles.server.http.request_queue import MAX_INPUT_BYTES, MAX_QUEUE_LENGTH, ReplyAddress
+from coengage.roles.server.http.templates import add_form, get_template
 from tests.support.http_socket import encode_request, parse_stream
 
 CONNECTION_ID = 5
 TEXT_IDS = st.text(min_size=1, max_size=64) | st.sampled_from(["x" * 256, "\U0001f600" * 64])
 # The kernels leave the escapes \b, \f, \n, \r and \t to Python.
 JSON_IDS = TEXT_IDS.filter(set("\b\f\n\r\t").isdisjoint) | st.integers(-(2**62), 10**19 - 1)
+SCENARIOS = {"feed": {"scenario": 1, "count": 9, "filter": (b"type:video",), "max_per_value": (b"author:2",)}}
 SOCKETS = DirectSockets()
 
 
@@ -45,19 +47,28 @@ def encode_lists(text):
     return encode_body(f'{{"seed_items": [{text}], "exclude_items": ["a",{text} ], "min_version": 3}}')
 
 
+def encode_terms(text, name="filter"):
+    return encode_body(f'{{"user_id": 1, "{name}": {text}, "min_version": 3}}')
+
+
+def encode_query_terms(text, name="filter"):
+    return encode_recommendation(f"a&{name}={text}")
+
+
 FIRST_GET, FIRST_POST, FIRST_LISTS = encode_recommendation("first"), encode_post(1), encode_lists(1)
 
 
 def parse_parameters(request):
     query, body = request.query, request.body
     parameters = parse_body(body, RecommendationBody) if body else parse_query(query, RecommendationQuery)
-    return parameters.to_request(), parameters.min_version
+    return parameters.to_request(SCENARIOS), parameters.min_version
 
 
 def create_template(first_request=FIRST_GET):
-    (request,) = parse_stream(first_request)
-    options, min_version = parse_parameters(request)
-    return get_template(create_pattern(request), Request(count=options.count), min_version)
+    forms = ()
+    for request in parse_stream(first_request):
+        forms = add_form(forms, request, *parse_parameters(request))
+    return get_template(forms)
 
 
 @contextlib.contextmanager
@@ -81,14 +92,14 @@ def check_against_parser(stream, first_request=FIRST_GET):
     batch, unmatched = match_stream(stream, first_request)
     assert stream.endswith(unmatched)
     # The appended request shows that the parser agrees on where the last matched one ends.
-    *requests, last_request = parse_stream(stream[: len(stream) - len(unmatched)] + first_request)
+    *requests, last_request = parse_stream(stream[: len(stream) - len(unmatched)] + FIRST_GET)
+    assert last_request.query == parse_stream(FIRST_GET)[0].query
+    header_names = [request.headers.keys() for request in parse_stream(first_request)]
     assert batch.records["sequence"].tolist() == list(range(len(requests)))
     for request, matched_request, record in zip(requests, batch.list_requests(), batch.records, strict=True):
         assert parse_parameters(request) == (matched_request, record["min_version"])
         assert request.get_request_id() == ctypes.string_at(*record["request_id"].tolist())
-        assert (
-            request.headers[b"authorization"] == b"Bearer key" and request.headers.keys() == last_request.headers.keys()
-        )
+        assert request.headers[b"authorization"] == b"Bearer key" and request.headers.keys() in header_names
     return unmatched
 
 
@@ -113,6 +124,42 @@ def test_post_requests_match_whatever_their_ids_lists_and_counts(rows, json_opti
     bodies = [json.dumps(dict(zip(names, (*row, 3, None), strict=True)), **json_options) for row in rows]
     requests = [encode_body(body, [f"X-Request-ID: {len(body)}"]) for body in bodies]
     assert check_against_parser(b"".join(requests), requests[0]) == b""
+
+
+NAMES = st.text('ab &%é"', min_size=1, max_size=5)
+VALUES = st.dictionaries(NAMES, st.lists(NAMES | st.just("a:b"), min_size=1, max_size=3), min_size=1, max_size=3)
+OPTIONS = st.fixed_dictionaries(
+    {"user_id": NAMES, "min_version": st.just(3)},
+    optional={
+        "filter": VALUES,
+        "exclude_filter": VALUES,
+        "max_per_value": st.dictionaries(NAMES, st.integers(1, 1000), min_size=1, max_size=3),
+        "scenario": st.just("feed"),
+    },
+)
+
+
+def encode_options(options, method):
+    if method == "POST":
+        return encode_body(json.dumps(options))
+    query = {
+        option: [f"{name}:{element}" for name in value for element in np.ravel(value[name])]
+        if isinstance(value, dict)
+        else value
+        for option, value in options.items()
+    }
+    return encode_request(f"/v1/recommendations?{urlencode(query, True)}", headers=["Authorization: Bearer key"])
+
+
+@given(st.lists(st.tuples(OPTIONS, st.sampled_from(["GET", "POST"])), min_size=1, max_size=8))
+def test_alternating_forms_match_whatever_their_filters(rows):
+    first_requests = [
+        encode_options(
+            {name: {"x": 1} if isinstance(value, dict) else value for name, value in options.items()}, method
+        )
+        for options, method in rows
+    ]
+    assert check_against_parser(b"".join(encode_options(*row) for row in rows * 2), b"".join(first_requests)) == b""
 
 
 @pytest.mark.parametrize(("name", "limit"), [("seed_items", MAX_SEED_ITEMS), ("exclude_items", MAX_EXCLUDE_ITEMS)])
@@ -178,6 +225,22 @@ def test_whatever_matches_has_the_same_meaning_for_the_parser(encode, encoded_id
             for text in ("$", "$a", "a$", "x" * 128 + "$")
         ),
         (FIRST_POST, encode_post(f"{2**64 // 10}$")),
+        *(
+            (encode_terms("{}"), encode_terms(text))
+            for text in (
+                *("{$}", '{"$": 1}', '{"a"$1}', '{"a": [$]}', '{"a": [1$2]}', '{"a": [1,$]}', '{"a": 1$"b": 2}'),
+                *('{"a": 1,$}', '{"a": [], "$": 2}', "{$: 1}", f'{{"{"x" * 64}$": 1}}', f'{{"a": [{"1," * 255}1$1]}}'),
+            )
+        ),
+        *(
+            (encode_terms("{}", "max_per_value"), encode_terms(text, "max_per_value"))
+            for text in ('{"a": $}', '{"a": 100$}', '{"a": "$"}', '{"a": [$]}')
+        ),
+        *(
+            (encode_query_terms("a:1", name), encode_query_terms(text, name))
+            for name in ("filter", "max_per_value")
+            for text in ("a$1", "$:1", "a:$", "a:100$", f"a:1${name}=b:2", "x" * 64 + "$:1")
+        ),
     ],
 )
 def test_every_byte_value_and_truncation_agrees_with_the_parser(first_request, stream):

@@ -37,7 +37,7 @@ class LocalServer:
         self.set_lag(-math.inf)
         self.clients, forwarder = ConnectionGroup(self.metrics, config.serving), None  # The server never lags.
         shards = ShardClient(config, self.metrics)
-        retriever = Retriever(config.serving, node_state, {1: loaded}, shards, self._confirm_version)
+        retriever = Retriever(config, node_state, {1: loaded}, shards, self._confirm_version)
         self.direct = DirectResponder(retriever, self.clients)
         responder = Responder(retriever, self.clients, forwarder)
         self.batcher = Batcher(self.clients, self.direct, responder, BatchInterval(0.01))

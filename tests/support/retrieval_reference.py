@@ -19,6 +19,7 @@ from coengage.index.formats import NO_INDEX
 from coengage.index.lists import decode_list
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import ALL_SOURCES, FALLBACK, U2I2I, U2U2I, Request
+from tests.support.attribute_reference import ReferenceAttributes
 from tests.support.fusion_reference import ItemStatistics, rescore_candidates
 from tests.support.pool_reference import ReferencePool
 
@@ -137,6 +138,7 @@ class ReferenceEngine:
         self.graph = ReferenceGraph(manifest, directory)
         self.pool = ReferencePool(self.graph.files.branch_count, pool_window)
         self.users, self.hidden_items, self.live_items = {}, set(), set()
+        self.attributes = ReferenceAttributes()
         self.user_counts, self.first_times = Counter(), {}
         self.queue_cells = {}  # By (queue, position): (time and owner, the queue's item, item, level).
         self.count_terms = defaultdict(list)  # By item: (Unix seconds, count per half-life).
@@ -152,6 +154,10 @@ class ReferenceEngine:
         for event in events.to_pylist():
             if event["event_type"] in self.manifest.event_weights:
                 self._apply_event(event, min(event["acknowledged_at"], now_ms))
+
+    def apply_attributes(self, table):
+        self.attributes.apply_attributes(table)
+        self.live_items.update(table["item_id"].to_pylist())
 
     def hide_items(self, item_ids):
         self._compute_trending.cache_clear()
@@ -321,6 +327,30 @@ class ReferenceEngine:
         )
         return list(itertools.islice((item_id for item_id in item_ids if item_id not in self.hidden_items), length))
 
+    def _add_value_lists(self, request, trending, now):
+        """Return the entries of the trending source, of whose weight the lists of the filter's values get 0.01."""
+        if not (member_sets := self.attributes.list_narrowest_members(request)):
+            return trending
+        indexes, share = self.graph.files.common["popular_items"].tolist(), 0.01 / (self.ranking.trending_weight + 0.01)
+        ranks = {self.graph.read_id(formats.ITEM_IDS, index): rank for rank, index in enumerate(indexes)}
+        entries = scale_entries(trending, 1 - share)
+        for members in member_sets:
+            counts = {
+                item: np.average(self._describe_item(item, now).counts, weights=self.ranking.trending_shares)
+                + 2**-20 / (1 + ranks.get(item, len(ranks)))
+                for item in members - self.hidden_items
+            }
+            best = normalize_entries(Counter(counts).most_common(512), 1e-300)
+            entries += scale_entries(best[: 512 // len(member_sets)], share / len(member_sets))
+        return entries
+
+    def _list_mismatches(self, request):
+        if not request.filter and not request.exclude_filter:
+            return set()
+        item_ids = {self.graph.read_id(formats.ITEM_IDS, index) for index in range(self.manifest.item_count)}
+        item_ids |= self.live_items
+        return item_ids - self.attributes.select_matches(request, item_ids)
+
     def _list_other_sources(self, request, now):
         """Return the entries of the pool, the cluster lists, and the trending and the popular list."""
         user_id, pool_entries, cluster_entries, home_share = request.user_id.decode(), [], [], 1
@@ -333,6 +363,7 @@ class ReferenceEngine:
                 cluster_entries += scale_entries(self.graph.read_list(formats.CLUSTER_LISTS, codes[0]), home_share)
             pool_entries = list(self.pool.read_queues(codes, hash_id(user_id), now, self.ranking.probe_weight))
         trending = self._compute_trending(now)[0][: int(200 * (1 + self.ranking.trending_weight))]
+        trending = self._add_value_lists(request, trending, now)
         popular = zip(self._list_popular(200), self.graph.files.common["popular_weights"].tolist(), strict=False)
         return [normalize_entries(pool_entries, 32), cluster_entries, trending, list(popular)]
 
@@ -340,6 +371,7 @@ class ReferenceEngine:
         """Return each item's score and bit mask, and its sum in each source."""
         names = "item_queue_weight", "pool_weight", "cluster_weight", "trending_weight", "popular_weight"
         weights = [1, *(getattr(self.ranking, name) for name in names)]
+        weights[4] += 0.01 * bool(self.attributes.list_narrowest_members(request))
         candidates, source_sums = {}, defaultdict(lambda: [0] * len(sources))
         for number, bit in enumerate((U2I2I, U2I2I, U2U2I, U2U2I, FALLBACK, FALLBACK)):
             for item_id, weight in sources[number] if request.sources & bit and weights[number] else []:
@@ -357,6 +389,7 @@ class ReferenceEngine:
         )
         history, engagements = self.graph.read_history(user_id), self.users.get(user_id, LiveUser()).engagements
         excluded = {item.decode() for item in request.exclude_items} | self.hidden_items
+        excluded |= self._list_mismatches(request)
         if request.exclude_seen:
             excluded |= {*seed_items, *engagements, *(entry.item_id for entry in history)}
         ordered = self._order_engagements(engagements, history)
@@ -395,6 +428,7 @@ class ReferenceEngine:
             budget = min(4 * budget, 32768)
         if request.sources & FALLBACK:
             fill = [*dict(trending), *self._list_popular(request.count + len(excluded))]
+            fill += itertools.chain(*self.attributes.list_narrowest_members(request))
             yield {item_id: (0, FALLBACK) for item_id in fill if item_id not in excluded}, False
 
     def _select_rescored(self, candidates, returned_items):

@@ -2,7 +2,6 @@
 
 import asyncio
 import importlib.util
-import operator
 import os
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -32,7 +31,7 @@ from coengage.core.results import (
 )
 from coengage.core.tasks import map_concurrently
 from coengage.events.id_text import Id, format_id, format_ids
-from coengage.events.request_options import RecommendationKeywords, format_options
+from coengage.events.request_options import FilterKeywords, RecommendationKeywords, format_options
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -73,7 +72,9 @@ def format_id_parameters(
     return parameters
 
 
-def create_get_request(path: str, parameters: dict[str, Any]) -> Request:
+def create_read_request(path: str, parameters: dict[str, Any]) -> Request:
+    if not {list, dict}.isdisjoint(map(type, parameters.values())):
+        return create_post_request(path, parameters)
     pairs = [
         f"{name}={quote(value, safe='') if isinstance(value, str) else str(value).lower()}"
         for name, value in parameters.items()
@@ -133,7 +134,7 @@ class AsyncClient:
     async def recommend(
         self,
         user_id: Id | None = None,
-        count: int = 200,
+        count: int | None = None,
         *,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
@@ -141,15 +142,14 @@ class AsyncClient:
     ) -> Recommendations:
         """Return candidates for a user, for `seed_items`, or for both."""
         parameters = format_id_parameters(user_id, seed_items, exclude_items)
-        parameters |= format_options(options) | self._create_parameters(count)
-        create_request = create_get_request if seed_items is None and exclude_items is None else create_post_request
-        request = create_request("/v1/recommendations", parameters)
+        parameters |= format_options(count, options) | self._get_version_parameter()
+        request = create_read_request("/v1/recommendations", parameters)
         return await self._read(request, Recommendations, parameters.get("user_id"))
 
     async def recommend_batch(
         self,
         user_ids: Iterable[Id],
-        count: int = 200,
+        count: int | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> list[Recommendations]:
         """Return candidates for each user, in order. A long call can span versions."""
@@ -159,7 +159,7 @@ class AsyncClient:
     async def recommend_table(
         self,
         user_ids: Iterable[Id],
-        count: int = 200,
+        count: int | None = None,
         **options: Unpack[RecommendationKeywords],
     ) -> "pa.Table":
         """Return the results of `recommend_batch` as an Arrow table with one row per candidate."""
@@ -167,18 +167,21 @@ class AsyncClient:
         batches = await self._request_batches(user_ids, count, options, tables.convert_results)
         return tables.concatenate_tables(batches)
 
-    async def get_similar_items(self, item_id: Id, count: int = 200) -> SimilarItems:
-        parameters = {"item_id": format_id(item_id)} | self._create_parameters(count)
-        return await self._read(create_get_request("/v1/similar-items", parameters), SimilarItems)
+    async def get_similar_items(
+        self, item_id: Id, count: int | None = None, **options: Unpack[FilterKeywords]
+    ) -> SimilarItems:
+        parameters = {"item_id": format_id(item_id)} | format_options(count, options, FilterKeywords)
+        parameters |= self._get_version_parameter()
+        return await self._read(create_read_request("/v1/similar-items", parameters), SimilarItems)
 
     async def get_similar_users(self, user_id: Id, count: int = 200) -> SimilarUsers:
-        parameters = {"user_id": format_id(user_id)} | self._create_parameters(count)
-        return await self._read(create_get_request("/v1/similar-users", parameters), SimilarUsers)
+        parameters = {"user_id": format_id(user_id)} | format_options(count, {}) | self._get_version_parameter()
+        return await self._read(create_read_request("/v1/similar-users", parameters), SimilarUsers)
 
     async def explain(
         self,
         user_id: Id | None = None,
-        count: int = 200,
+        count: int | None = None,
         *,
         seed_items: Iterable[Id] | None = None,
         exclude_items: Iterable[Id] | None = None,
@@ -186,7 +189,7 @@ class AsyncClient:
     ) -> dict[str, Any]:
         """Return the candidates of `recommend` with the seed items and the cluster behind each."""
         parameters = format_id_parameters(user_id, seed_items, exclude_items)
-        parameters |= format_options(options) | self._create_parameters(count)
+        parameters |= format_options(count, options) | self._get_version_parameter()
         return self._decode_versioned(await self._send(create_post_request("/v1/explain", parameters)))
 
     async def send_events(
@@ -247,13 +250,13 @@ class AsyncClient:
 
     async def get_item(self, item_id: Id) -> Item:
         """Return an item's saved attributes, and whether it is hidden."""
-        request = create_get_request("/v1/items", {"item_id": format_id(item_id)})
+        request = create_read_request("/v1/items", {"item_id": format_id(item_id)})
         return msgspec.json.decode(await self._send(request, BULK_HEDGE_SECONDS), type=Item)
 
     async def list_hidden_items(self) -> list[str]:
         item_ids, page = [], HiddenItems([], "")
         while page.next_after is not None:
-            request = create_get_request("/v1/items/hidden", {"after": page.next_after})
+            request = create_read_request("/v1/items/hidden", {"after": page.next_after})
             page = msgspec.json.decode(await self._send(request, BULK_HEDGE_SECONDS), type=HiddenItems)
             item_ids += page.item_ids
         return item_ids
@@ -334,14 +337,14 @@ class AsyncClient:
     async def _request_batches(
         self,
         user_ids: Iterable[Id],
-        count: int,
+        count: int | None,
         options: Mapping[str, Any],
         convert_results: Callable[[list[str], list[Recommendations]], Batch],
     ) -> list[Batch]:
-        options = format_options(options)  # Once, because a value may be an iterator.
+        options = format_options(count, options)  # Once, because a value may be an iterator.
 
         async def request_batch(ids: list[str]) -> Batch:
-            parameters = {"user_ids": ids} | options | self._create_parameters(count)  # With the newest min_version.
+            parameters = {"user_ids": ids} | options | self._get_version_parameter()
             body = await self._send(create_post_request("/v1/recommendations/batch", parameters), BULK_HEDGE_SECONDS)
             results = msgspec.json.decode(body, type=RecommendationBatch).results
             self._observe_version(results[0].version)
@@ -356,11 +359,8 @@ class AsyncClient:
             self._event_types = (await self.get_status())["event_types"]
         return self._event_types
 
-    def _create_parameters(self, count: int) -> dict[str, Any]:
-        parameters: dict[str, Any] = {"count": operator.index(count)}
-        if self._min_version:
-            parameters["min_version"] = self._min_version
-        return parameters
+    def _get_version_parameter(self) -> dict[str, Any]:
+        return {"min_version": self._min_version} if self._min_version else {}
 
     def _observe_version(self, version: int) -> None:
         self._min_version = max(self._min_version, version)

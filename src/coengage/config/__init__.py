@@ -7,13 +7,14 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Self
 
-from pydantic import ValidationError, model_validator
+from pydantic import Field, ValidationError, model_validator
 
 from coengage.config.base import Section
 from coengage.config.build import BuildConfig
 from coengage.config.cluster import ClusterConfig, NodeConfig, SecurityConfig
 from coengage.config.events import EventsConfig, LogConfig
 from coengage.config.ranking import RankingConfig
+from coengage.config.scenarios import ScenarioConfigs
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import InvalidInputError
 
@@ -29,6 +30,7 @@ class Config(Section):
     cluster: ClusterConfig = ClusterConfig()
     node: NodeConfig = NodeConfig()
     security: SecurityConfig = SecurityConfig()
+    scenarios: ScenarioConfigs = Field(default={})
 
     @model_validator(mode="after")
     def _check_retention(self) -> Self:

@@ -33,6 +33,7 @@ _READERS = {
     "node.threads": ("storage", "worker"),
     "node.etcd_path": ("storage",),
     "security": _ROLES,
+    "scenarios": ("server", "Recommender"),
 }
 
 
@@ -43,8 +44,8 @@ def get_readers(section_name: str, key: str) -> tuple[str, ...]:
 def list_unused_keys(config: Config, reader: str) -> dict[str, set[str]]:
     """Return the keys that `config` sets, but that the role or command `reader` doesn't read, by section."""
     return {
-        section_name: {key for key in section.model_fields_set if reader not in get_readers(section_name, key)}
-        for section_name, section in config
+        section_name: {key for key in section if reader not in get_readers(section_name, key)}
+        for section_name, section in config.model_dump(exclude_unset=True).items()
     }
 
 

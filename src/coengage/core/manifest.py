@@ -6,6 +6,7 @@ from typing import Literal
 from pydantic import BaseModel
 
 from coengage.config.ranking import StoredRanking
+from coengage.config.scenarios import ScenarioConfig
 from coengage.core.files import FileReference
 
 
@@ -62,6 +63,7 @@ class Manifest(BaseModel, frozen=True):
     item_count: int
     event_weights: dict[str, float]
     ranking: StoredRanking
+    scenarios: dict[str, ScenarioConfig] = {}  # Only of a Recommender. Servers read their own configuration.
     established_degree: int = 1  # The history length from which a user has full influence.
     budget_scale: float = 1.0  # Below 1 if deadline control lowered the sampling and PageRank budgets.
     replicated_memory: int | None = None  # The budget for `common_files`, if the build had one.

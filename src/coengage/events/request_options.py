@@ -1,12 +1,23 @@
 """The keyword options of the recommendation methods of the clients and of Recommender."""
 
-from collections.abc import Iterable, Mapping
+import operator
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypedDict
 
+from coengage.core.errors import InvalidInputError
+from coengage.events.id_text import Id, format_id, format_ids
 
-class RecommendationKeywords(TypedDict, total=False):
-    """Each is the HTTP parameter of the same name. None selects the default."""
 
+class FilterKeywords(TypedDict, total=False):
+    """Each is the HTTP parameter of the same name. None selects the scenario's value, or else the default."""
+
+    filter: Mapping[str, Id | Iterable[Id]] | None
+    exclude_filter: Mapping[str, Id | Iterable[Id]] | None
+    max_per_value: Mapping[str, int] | None
+    scenario: str | None
+
+
+class RecommendationKeywords(FilterKeywords, total=False):
     sources: str | Iterable[str] | None
     exclude_seen: bool | None
 
@@ -15,11 +26,27 @@ def _join_names(names: str | Iterable[str]) -> str:
     return names if isinstance(names, str) else ",".join(names)
 
 
-_FORMATTERS: dict[str, Any] = {"sources": _join_names, "exclude_seen": bool}
+def _format_by_attribute(values: object, format_value: Callable[[Any], Any]) -> dict[str, Any]:
+    if not isinstance(values, Mapping):
+        raise InvalidInputError(f"a filter or max_per_value must be a dict by attribute, got {values!r:.100}")
+    return {format_id(name): format_value(value) for name, value in values.items()}
 
 
-def format_options(options: Mapping[str, Any], keywords: type = RecommendationKeywords) -> dict[str, Any]:
-    """Return the JSON values of `options`, whose names must be fields of `keywords`."""
+_FORMATTERS: dict[str, Callable[[Any], Any]] = {
+    "count": operator.index,
+    "filter": lambda values: _format_by_attribute(values, format_ids),
+    "exclude_filter": lambda values: _format_by_attribute(values, format_ids),
+    "max_per_value": lambda limits: _format_by_attribute(limits, operator.index),
+    "scenario": format_id,
+    "sources": _join_names,
+    "exclude_seen": bool,
+}
+
+
+def format_options(
+    count: int | None, options: Mapping[str, Any], keywords: type = RecommendationKeywords
+) -> dict[str, Any]:
+    """Return the JSON values of `count` and of `options`, whose names must be fields of `keywords`."""
     if unknown_names := options.keys() - keywords.__annotations__.keys():
         raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
-    return {name: _FORMATTERS[name](value) for name, value in options.items() if value is not None}
+    return {name: _FORMATTERS[name](value) for name, value in {"count": count, **options}.items() if value is not None}

@@ -3,6 +3,7 @@
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.tables import Lookup
 from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt16, UInt32
+from coengage.retrieval.attributes.conditions import Conditions
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.live.state import LiveState
@@ -38,6 +39,25 @@ class SharedList(Struct):
     keys: Array[UInt32]
     weights: Array[Float32]
     length: int
+
+
+class ValueList(Struct):
+    code: int  # Of its attribute value.
+    length: int
+    generation: int
+    time_ms: int
+
+
+class ValueLists(Struct):
+    """A direct-mapped cache of the best items of attribute values."""
+
+    generation: int  # Lists of another one are expired.
+    lists: Array[ValueList]
+    keys: Array[UInt32]
+    weights: Array[Float32]
+    codes: Array[UInt32]  # Of the values that the current request reads.
+    code_count: int
+    has_unlisted_items: bool  # One of those values has more items than a list holds.
 
 
 class Fusion(Struct):
@@ -78,12 +98,14 @@ class Context(Struct):
     trending: SharedList
     has_traffic: bool  # In the last days. It is false for an old log that nothing has followed.
     popular: SharedList
+    value_lists: ValueLists
     trending_time_ms: int
     blocked_change_count: int  # Of the live items, when both lists were computed.
     # Scratch memory, valid during one kernel call.
     lookups: Array[Lookup]
     user_ids: Bytes
     seed_selector: SeedSelector
+    conditions: Conditions
     accumulator: Accumulator
     source_ranges: Array[SourceRange]
     leaders: SharedList  # The best items of all half-lives, before they are summed.
@@ -97,6 +119,10 @@ class RequestState(Struct):
     listed_ids: Bytes
     listed_keys: Array[UInt32]
     listed_seed_count: int
+    # Encoded terms.
+    filter: Bytes
+    exclude_filter: Bytes
+    max_per_value: Bytes
     seeds: Array[Seed]
     queue_seeds: Array[QueueSeed]
     newest_time_ms: int  # Of the seeds, or 0.

@@ -13,8 +13,8 @@ from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SI
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
-from coengage.jit.vectors import LANE_COUNT
 from coengage.model.fusion import FusionInputs
+from coengage.retrieval.attributes.conditions import create_conditions
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
 from coengage.retrieval.graph_reads import Span
@@ -50,6 +50,7 @@ from coengage.retrieval.seeds import (
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.sources import popular, trending
 from coengage.retrieval.sources.table import SOURCES
+from coengage.retrieval.sources.value_lists import create_value_lists
 
 _MAX_IDLE_BATCHES = 8
 
@@ -76,7 +77,7 @@ def _create_shared_list(capacity: int) -> SharedList:
 
 
 def _create_batch(shard_count: int) -> Batch:
-    result_count = MAX_BATCH_SIZE * MAX_COUNT + LANE_COUNT
+    result_count = (MAX_BATCH_SIZE + 1) * MAX_COUNT  # A request uses the memory after its results.
     return Batch(
         requests=allocate_array(RequestState, MAX_BATCH_SIZE),
         profiles=allocate_array(Profile, MAX_BATCH_SIZE),
@@ -108,15 +109,17 @@ class Engine:
             graph=shard.graph,
             live=shard.live,
             head_items=create_head_bitmap(shard.graph, shard.live.items),
-            trending=_create_shared_list(trending.MAX_ENTRIES),
+            trending=_create_shared_list(trending.MAX_LENGTH),
             popular=SharedList(keys=allocate_array(UInt32, popular.MAX_LENGTH), weights=shard.graph.popular_weights),
+            value_lists=create_value_lists(),
+            conditions=create_conditions(shard.live.attributes),
             blocked_change_count=-1,
             lookups=shard.reader.lookups,
             user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
             seed_selector=create_seed_selector(),
             accumulator=create_accumulator(),
             source_ranges=allocate_array(SourceRange, len(SOURCES)),
-            leaders=_create_shared_list(SCALE_COUNT * trending.MAX_ENTRIES),
+            leaders=_create_shared_list(SCALE_COUNT * trending.MAX_LENGTH),
             outbox=self._messages.outbox,
         )
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
@@ -152,6 +155,7 @@ class Engine:
 
     def expire_trending(self) -> None:
         self._context.trending_time_ms = -(1 << 62)
+        self._context.value_lists.generation += 1
 
     def set_local_envelope(self, envelope: Envelope) -> None:
         """Set what `respond_locally` writes around the results of `local_steps`."""

@@ -20,7 +20,7 @@ from coengage.retrieval.explanation import explain
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Result
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
-from coengage.retrieval.requests import Envelope, Neighbors, Request
+from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request
 from coengage.retrieval.routing import pack_requests
 from coengage.retrieval.shard import Shard
 
@@ -93,8 +93,8 @@ class LocalEngine:
         self.set_clock(now_ms)
         return self.run(explain(self._front, request, _get_envelope))
 
-    def find_similar_items(self, item_id: bytes, count: int) -> Neighbors:
-        return self.run(find_similar_items(self._front.shard, item_id, count))
+    def find_similar_items(self, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Neighbors:
+        return self.run(find_similar_items(self._front.shard, item_id, count, **options))
 
     def find_similar_users(self, user_id: bytes, count: int) -> Neighbors:
         return self.run(find_similar_users(self._front.shard, user_id, count))

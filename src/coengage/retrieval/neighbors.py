@@ -1,5 +1,7 @@
 """Similar items and similar users: a node's PageRank neighbors."""
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -8,10 +10,11 @@ from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.retrieval.attributes.matching import find_permitted_rows
 from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import Exchange
-from coengage.retrieval.requests import MAX_COUNT, Neighbors, check_range
+from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Neighbors, Request, check_range
 from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
 
 _DEGREE_SHRINKAGE = 50.0  # Keeps the correction from favoring items with a few users. See journal/similar-items.md.
@@ -47,8 +50,8 @@ def _read_item_queue(live: LiveState, queue_id: int) -> WeightedIndexes:
     return keys[order], weights[order] / (weights.sum() or 1)
 
 
-def find_similar_items(shard: Shard, item_id: bytes, count: int) -> Exchange[Neighbors]:
-    """Return the item's list, and then the other items of its queue.
+def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Exchange[Neighbors]:
+    """Return the item's list, and then the other items of its queue. `options` are fields of a Request.
 
     A hidden item's page needs alternatives. An orphaned item gets none, as they are deleted users' items.
     """
@@ -65,7 +68,8 @@ def find_similar_items(shard: Shard, item_id: bytes, count: int) -> Exchange[Nei
     is_added = ~np.isin(live_keys, keys)
     keys, weights = np.append(keys, live_keys[is_added]), np.append(weights, shares[is_added] * weights.min(initial=1))
     order = np.argsort(-weights, kind="stable")
-    rows = order[~shard.find_blocked(keys[order])][:count]
+    rows = order[~shard.find_blocked(keys[order])]
+    rows = rows[find_permitted_rows(live.attributes, Request(**options), keys[rows])[:count]]
     return Neighbors((yield from shard.read_item_ids(keys[rows])), _round_scores(weights[rows]))
 
 

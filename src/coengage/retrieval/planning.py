@@ -1,11 +1,11 @@
 """The steps of a batch before its ranking. Each may leave messages in the outbox, whose replies the next one reads."""
 
-from coengage.index.encoded_ids import copy_id, get_encoded_size, hash_id, measure_ids
+from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, copy_id, get_encoded_size, hash_id, measure_ids
 from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, ITEM_LISTS, NO_INDEX, ROW_PADDING
 from coengage.index.lists import get_entry_offset, view_list_header
 from coengage.index.strengths import STRENGTHS
 from coengage.index.tables import LOCAL, Lookup, find_nodes, find_part, get_code, get_hot_row, get_row, prefetch_offset
-from coengage.jit.arrays import as_uint32, prefetch_element
+from coengage.jit.arrays import as_uint16, as_uint32, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32, get_size
 from coengage.retrieval.context import Batch, Context, RequestState
@@ -24,8 +24,15 @@ from coengage.retrieval.messages import (
     view_message_header,
 )
 from coengage.retrieval.profiles import find_profiles, get_home_cluster
-from coengage.retrieval.requests import MAX_COUNT, MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, U2I2I
-from coengage.retrieval.routing import OPTIONS_SIZE, REQUEST_HEADER_SIZE, view_list_lengths, view_options
+from coengage.retrieval.requests import (
+    MAX_COUNT,
+    MAX_EXCLUDE_ITEMS,
+    MAX_SEED_ITEMS,
+    MAX_TERM_BYTES,
+    MAX_TERM_COUNT,
+    U2I2I,
+)
+from coengage.retrieval.routing import OPTIONS_SIZE, REQUEST_HEADER_SIZE, view_options
 from coengage.retrieval.seeds import MAX_QUEUE_SEEDS, QueueSeed, Seed, get_age_weight, select_seeds
 
 _USER_SEED_RATIO = 0.25  # The summed weight of a user's own seeds, relative to that of a request's seed items.
@@ -52,6 +59,18 @@ def _plan_item_lookups(context: Context, request: RequestState) -> None:
         item_id = item_id[size:]
 
 
+@compile_inline
+def _split_terms(data: Bytes, count: int) -> tuple[Bytes, Bytes]:
+    """Return the first `count` encoded terms of `data`, and the rest."""
+    size = 0
+    for _ in range(count):
+        term_size = get_encoded_size(data[size:])
+        size += term_size
+        if count > MAX_TERM_COUNT or term_size > ID_HEADER_SIZE + MAX_TERM_BYTES or size + COPY_SIZE > len(data):
+            raise ValueError("a list of terms is malformed")
+    return data[:size], data[size:]
+
+
 @compile_entry
 def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
     """Read the requests of `message`, and find their users. Return the number of item IDs that other shards hold."""
@@ -63,19 +82,23 @@ def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
     user_ids, listed_keys = context.user_ids, batch.listed_keys
     reset_outbox(context.outbox)
     for row in range(batch.request_count):
-        request, lengths = batch.requests[row], view_list_lengths(data, OPTIONS_SIZE)
+        request, lengths = batch.requests[row], as_uint16(data[OPTIONS_SIZE:])
+        seed_count, excluded_count = lengths[0], lengths[1]
         request.options, request.profile, data = view_options(data, 0), batch.profiles[row], data[REQUEST_HEADER_SIZE:]
         if (
             not 1 <= request.options.count <= MAX_COUNT
-            or lengths.seed_count > MAX_SEED_ITEMS
-            or lengths.excluded_count > MAX_EXCLUDE_ITEMS
+            or seed_count > MAX_SEED_ITEMS
+            or excluded_count > MAX_EXCLUDE_ITEMS
         ):
             raise ValueError("a request exceeds a limit")
-        listed_count = lengths.seed_count + lengths.excluded_count
+        listed_count = seed_count + excluded_count
         size, user_id_size = measure_ids(data, 1 + listed_count), copy_id(user_ids, data)
         request.listed_ids, request.listed_keys = data[user_id_size:], listed_keys[:listed_count]
-        request.listed_seed_count = lengths.seed_count
+        request.listed_seed_count = seed_count
         data, user_ids, listed_keys = data[size:], user_ids[user_id_size:], listed_keys[listed_count:]
+        request.filter, data = _split_terms(data, lengths[2])
+        request.exclude_filter, data = _split_terms(data, lengths[3])
+        request.max_per_value, data = _split_terms(data, lengths[4])
         if not context.graph.item_ids.is_replicated:
             _plan_item_lookups(context, request)
     user_ids = context.user_ids

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from coengage.core.errors import InvalidInputError
+from coengage.events.attributes import MAX_NAME_BYTES
 from coengage.events.schema import MAX_ID_BYTES
 
 U2I2I, U2U2I, FALLBACK = 1, 2, 4
@@ -16,6 +17,8 @@ MAX_SEED_ITEMS = 256
 MAX_EXCLUDE_ITEMS = 4096
 MAX_BATCH_SIZE = 512
 MAX_LISTED_ITEMS = MAX_SEED_ITEMS + MAX_EXCLUDE_ITEMS
+MAX_TERM_COUNT = 256  # Of `filter`, `exclude_filter` or `max_per_value`.
+MAX_TERM_BYTES = MAX_NAME_BYTES + len(":") + MAX_ID_BYTES
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
@@ -42,6 +45,15 @@ class Request(NamedTuple):
     exclude_seen: bool = True
     seed_items: Sequence[bytes] = ()
     exclude_items: Sequence[bytes] = ()
+    # Terms "name:value" and "name:limit", which options.py validates.
+    filter: Sequence[bytes] = ()
+    exclude_filter: Sequence[bytes] = ()
+    max_per_value: Sequence[bytes] = ()
+    # Of the scenario: its number, from 1, and the factors of the sources' weights.
+    scenario: int = 0
+    u2i2i_weight: float = 1.0
+    u2u2i_weight: float = 1.0
+    fallback_weight: float = 1.0
 
     def validate(self) -> None:
         check_range("byte length of user_id", len(self.user_id), 0, MAX_ID_BYTES)

@@ -1,9 +1,10 @@
 """Encodes requests into one RANK_REQUESTS message per shard of their users.
 
-A request in a message is RequestOptions, ListLengths, and the encoded IDs of its user, seed items and excluded items.
+A request in a message is RequestOptions, a uint16 length for each of LIST_NAMES, and the encoded user ID and lists.
 """
 
 from collections.abc import Sequence
+from operator import attrgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,11 +12,12 @@ from numpy.typing import NDArray
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.encoded_ids import ID_HEADER_SIZE, MAX_ENCODED_SIZE, copy_id, hash_id, write_id
 from coengage.index.formats import ROW_PADDING
-from coengage.jit.arrays import as_uint16, copy_elements, define_view
+from coengage.jit.arrays import as_uint16, copy_elements, define_cast, define_view
 from coengage.jit.intrinsics import compile_entry, compile_helper
-from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, get_dtype, get_size
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, get_dtype, get_size
+from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.messages import MAX_MESSAGE_SIZE, RANK_REQUESTS, Outbox, append_query, get_shard, reset_outbox
-from coengage.retrieval.requests import MAX_LISTED_ITEMS, Request
+from coengage.retrieval.requests import MAX_LISTED_ITEMS, MAX_TERM_BYTES, MAX_TERM_COUNT, Request
 
 
 class RequestOptions(Struct):
@@ -24,18 +26,20 @@ class RequestOptions(Struct):
     count: UInt16
     sources: UInt8
     exclude_seen: bool
-
-
-class ListLengths(Struct):
-    seed_count: UInt16
-    excluded_count: UInt16
+    scenario: UInt16
+    u2i2i_weight: Float32
+    u2u2i_weight: Float32
+    fallback_weight: Float32
 
 
 class PackedIds(Struct):
-    """Each ID of a list is a 16-bit length and that many bytes. The user's ID follows this struct."""
+    """The lists of a Request, whose elements are a 16-bit length and that many bytes. The user's ID follows this."""
 
     seed_items: Bytes
     exclude_items: Bytes
+    filter: Bytes
+    exclude_filter: Bytes
+    max_per_value: Bytes
     user_id_length: UInt16
 
 
@@ -48,30 +52,30 @@ class Router(Struct):
 
 
 OPTIONS_SIZE = get_size(RequestOptions)
-REQUEST_HEADER_SIZE = OPTIONS_SIZE + get_size(ListLengths)
+LIST_NAMES = tuple(name for name, field in PackedIds.__annotations__.items() if field == Bytes)
+LIST_COUNT = len(LIST_NAMES)
+REQUEST_HEADER_SIZE = OPTIONS_SIZE + get_size(UInt16) * LIST_COUNT
 USER_ID_OFFSET = OPTIONS_SIZE + get_size(PackedIds)
 # A request as a record of fixed size, which a socket kernel can fill.
 PACKED_REQUEST = np.dtype(
     [*get_dtype(RequestOptions).descr, *get_dtype(PackedIds).descr, ("user_id", f"S{MAX_ID_BYTES}")]
 )
 _MAX_REQUEST_SIZE = REQUEST_HEADER_SIZE + MAX_ENCODED_SIZE * (1 + MAX_LISTED_ITEMS)
+_MAX_REQUEST_SIZE += LIST_COUNT * MAX_TERM_COUNT * (ID_HEADER_SIZE + MAX_TERM_BYTES)
 assert 2 * _MAX_REQUEST_SIZE < MAX_MESSAGE_SIZE
-view_options, view_list_lengths, view_packed_ids = (
-    define_view(RequestOptions),
-    define_view(ListLengths),
-    define_view(PackedIds),
-)
+view_options, view_packed_ids = define_view(RequestOptions), define_view(PackedIds)
+as_spans = define_cast(Array[Span])
+_get_options, _get_lists = attrgetter(*RequestOptions.__annotations__), attrgetter(*LIST_NAMES)
 
 
 def pack_request(request: Request, buffers: list[Bytes]) -> tuple[object, ...]:
     """Return the field values of a PACKED_REQUEST. They point into memory that is appended to `buffers`."""
     spans = []
-    for ids in (request.seed_items, request.exclude_items):
+    for ids in _get_lists(request):
         if ids:
             buffers.append(Array(UInt8, b"".join([len(item_id).to_bytes(2, "little") + item_id for item_id in ids])))
         spans.append(buffers[-1].span if ids else (0, 0))
-    options = [getattr(request, name) for name in RequestOptions.__annotations__]
-    return *options, *spans, len(request.user_id), request.user_id
+    return *_get_options(request), *spans, len(request.user_id), request.user_id
 
 
 def pack_requests(requests: Sequence[bytes | Request], buffers: list[Bytes]) -> NDArray[np.void]:
@@ -108,13 +112,16 @@ def route_requests(router: Router, records: Bytes, record_size: int, start: int)
         ids, user_id = view_packed_ids(record, OPTIONS_SIZE), router.encoded_user_id
         size = REQUEST_HEADER_SIZE + write_id(user_id, record[USER_ID_OFFSET:][: min(ids.user_id_length, MAX_ID_BYTES)])
         shard = get_shard(hash_id(user_id), len(outbox.sizes)) if ids.user_id_length else router.own_shard
-        target = append_query(outbox, shard, RANK_REQUESTS, 0, size + len(ids.seed_items) + len(ids.exclude_items))
+        lists, total_size, router.shards[row] = as_spans(record[OPTIONS_SIZE:]), size, shard
+        for index in range(LIST_COUNT):
+            total_size += len(lists[index].data)
+        target = append_query(outbox, shard, RANK_REQUESTS, 0, total_size)
         router.own_count += shard == router.own_shard
         copy_elements(target, record, OPTIONS_SIZE)
         copy_id(target[REQUEST_HEADER_SIZE:], user_id)
-        lengths, router.shards[row] = view_list_lengths(target, OPTIONS_SIZE), shard
-        lengths.seed_count = _encode_list(target[size:], ids.seed_items)
-        lengths.excluded_count = _encode_list(target[size + len(ids.seed_items) :], ids.exclude_items)
+        for index in range(LIST_COUNT):
+            as_uint16(target[OPTIONS_SIZE:])[index] = _encode_list(target[size:], lists[index].data)
+            size += len(lists[index].data)
         if outbox.sizes[shard] + _MAX_REQUEST_SIZE + ROW_PADDING > MAX_MESSAGE_SIZE:
             return row + 1
     return count

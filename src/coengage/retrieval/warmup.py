@@ -14,6 +14,7 @@ from coengage.core.rows import Rows
 from coengage.index.encoded_ids import encode_ids
 from coengage.jit.compile import get_declared_types
 from coengage.jit.intrinsics import get_address
+from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.graph_reads import answer_read
@@ -34,7 +35,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (route_requests, plan_id_reads, write_responses, read_results, write_results),
     (apply_user_events, delete_users, set_items_hidden, write_new_ids),
     (apply_activities, remove_unknown_users, load_item_counts),
-    (apply_attribute_rows,),
+    (apply_attribute_rows, select_matching_rows),
 )
 
 

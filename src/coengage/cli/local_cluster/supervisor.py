@@ -32,6 +32,7 @@ from coengage.core.directory_owner import lock_directory
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
+from coengage.retrieval.options import parse_scenarios
 from coengage.transport.addresses import bind_port
 from coengage.transport.security import check_credentials, resolve_bind_address
 
@@ -47,6 +48,7 @@ _MIN_SECONDS_BETWEEN_STARTS = 2.0
 def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
     """Yield once the cluster accepts events, and stop it afterwards."""
     config = load_config(options.config_path, os.environ)
+    parse_scenarios(config.scenarios)  # Report a mistake before any node starts.
     check_custom_encoder(config)
     with lock_directory(options.data_directory), tempfile.TemporaryDirectory(prefix="coengage-") as socket_directory:
         config = add_credentials(config, options.data_directory)

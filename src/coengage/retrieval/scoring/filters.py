@@ -1,4 +1,7 @@
-"""Blocked items and the limit on head items. All candidates are examined only if a selected one is affected."""
+"""Attribute filters, blocked items and the limit on head items.
+
+For the last two, all candidates are examined only if a selected one is affected.
+"""
 
 import math
 
@@ -9,7 +12,8 @@ from coengage.jit.intrinsics import compile_helper
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
 from coengage.jit.vectors import LANE_COUNT, load_vector, number_lanes, replace_lanes, store_vector
-from coengage.retrieval.context import Context
+from coengage.retrieval.attributes.matching import filter_entries
+from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.live.items import LiveItems, is_bit_set
 from coengage.retrieval.requests import DEFAULT_COUNT
@@ -25,6 +29,17 @@ def create_head_bitmap(graph: Graph, items: LiveItems) -> Bytes:
     bitmap = allocate_array(UInt8, len(items.blocked))
     np.bitwise_or.at(bitmap.values, indexes >> 3, (1 << (indexes & 7)).astype(np.uint8))
     return bitmap
+
+
+@compile_helper
+def remove_mismatches(context: Context, request: RequestState, start: int) -> None:
+    """Remove the staged entries from `start` on that the request's `filter` or `exclude_filter` rejects."""
+    accumulator, first_list_length = context.accumulator, max(request.first_list_end - start, 0)
+    if context.conditions.clause_count != 0:
+        keys, values, length = accumulator.keys[start:], accumulator.values[start:], accumulator.end - start
+        count, first_list_count = filter_entries(context.conditions, keys, values, length, first_list_length)
+        accumulator.end = start + count
+        request.first_list_end -= first_list_length - first_list_count
 
 
 @compile_helper

@@ -146,8 +146,8 @@ def _protect_new_items(context: Context, min_scores: Array[Int32]) -> None:
 
 
 @compile_helper
-def select_rescored(context: Context, request: RequestState) -> int:
-    """Write the request's first results, and return their number."""
+def select_rescored(context: Context, request: RequestState, max_count: int) -> int:
+    """Write up to `max_count` first results of the request, and return their number."""
     accumulator, fusion = context.accumulator, context.fusion
     fusion.candidate_count = count = select_filtered(context, CANDIDATE_COUNT, fusion.keys, fusion.values)
     write_features(context, request)
@@ -166,6 +166,6 @@ def select_rescored(context: Context, request: RequestState) -> int:
     sources, first_results, threshold = accumulator.sources[1:], fusion.values, accumulator.threshold
     for row in range(count):
         sources[row] = first_results[row] & ALL_SOURCES
-    count = select_results(accumulator, request.options.count, request.result_keys, request.result_values)
+    count = select_results(accumulator, max_count, request.result_keys, request.result_values)
     accumulator.threshold = threshold
     return count

@@ -8,6 +8,14 @@ larger count.
 from coengage.index.histories import get_history_items, view_history_header
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper
+from coengage.jit.types import Array, Int32, UInt32
+from coengage.retrieval.attributes.conditions import (
+    are_conditions_current,
+    names_incomplete_attribute,
+    resolve_conditions,
+)
+from coengage.retrieval.attributes.matching import admit_entries, list_limited_values
+from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
 from coengage.retrieval.live.id_map import NO_POSITION
 from coengage.retrieval.live.items import is_bit_set
@@ -22,14 +30,16 @@ from coengage.retrieval.scoring.accumulator import (
     sum_entries,
 )
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
-from coengage.retrieval.scoring.filters import select_filtered
+from coengage.retrieval.scoring.filters import remove_mismatches, select_filtered
 from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
-from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE
-from coengage.retrieval.sources import item_lists, popular, trending
+from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE, get_result_position
+from coengage.retrieval.sources import item_lists
 from coengage.retrieval.sources.table import MAX_SOURCE_ENTRIES, stage_sources, sum_source_weights
+from coengage.retrieval.sources.value_lists import get_value_list, prepare_value_lists, stage_members
 
 BUDGET_GROWTH = 4
-assert max(MAX_SOURCE_ENTRIES, trending.MAX_ENTRIES + popular.MAX_LENGTH) + MAX_EXCLUSIONS < MAX_ENTRIES
+_MIN_FILL_SURPLUS = 256  # Replaces the items that are excluded, or among the results already.
+assert max(MAX_SOURCE_ENTRIES, MAX_MEMBER_COUNT) + MAX_EXCLUSIONS < MAX_ENTRIES
 
 
 @compile_helper
@@ -50,13 +60,10 @@ def _stage_exclusions(context: Context, request: RequestState) -> None:
 
 
 @compile_helper
-def _sum_candidates(context: Context, request: RequestState) -> int:
-    """Return the number of exclusions."""
+def _sum_candidates(context: Context, request: RequestState) -> None:
     candidate_end = context.accumulator.end
     _stage_exclusions(context, request)
-    exclusion_count = context.accumulator.end - candidate_end
     sum_entries(context.accumulator, candidate_end)
-    return exclusion_count
 
 
 @compile_helper
@@ -75,41 +82,110 @@ def _lacks_neighbors(context: Context) -> bool:
 
 
 @compile_helper
+def _select_within_limits(context: Context, max_count: int, keys: Array[UInt32], values: Array[Int32]) -> int:
+    """Like `select_filtered`, under `max_per_value`. It takes the best CANDIDATE_COUNT at a time, for any count."""
+    accumulator, conditions, count = context.accumulator, context.conditions, 0
+    while True:
+        length = select_filtered(context, CANDIDATE_COUNT, keys[count:], values[count:])
+        count += admit_entries(conditions, keys[count:][:length], values[count:], max_count - count)
+        if count == max_count or length < CANDIDATE_COUNT:
+            return count
+        for rank in range(length):
+            accumulator.scores[get_result_position(accumulator, rank)] = -1
+        for position in range(1, accumulator.end):
+            if accumulator.scores[position] >= 0 and list_limited_values(conditions, accumulator.keys[position]) < 0:
+                accumulator.scores[position] = -1
+
+
+@compile_helper
 def _append_tier(context: Context, request: RequestState) -> None:
     """Append the best candidates to the results. Those of any tier after the first get the lowest score."""
     start, values = request.result_count, request.result_values
-    request.result_count += select_filtered(
-        context, request.options.count - start, request.result_keys[start:], values[start:]
-    )
+    max_count, keys = request.options.count - start, request.result_keys[start:]
+    if context.conditions.limited_attributes == 0:
+        request.result_count += select_filtered(context, max_count, keys, values[start:])
+    else:
+        request.result_count += _select_within_limits(context, max_count, keys, values[start:])
     for row in range(start, request.result_count if start else 0):
         values[row] = 1 << SOURCE_BIT_COUNT | values[row] & ALL_SOURCES
 
 
 @compile_helper
-def rank_request(context: Context, request: RequestState) -> None:
-    accumulator, count, unit = context.accumulator, request.options.count, TOTAL_SCORE / sum_source_weights(context)
-    request.entry_budget, request.result_count = context.ranking.entry_budget, 0
-    request.is_degraded, has_more, exclusion_count = context.live.status.has_dropped_events, True, 0
-    while has_more and request.result_count < count:
-        reset_accumulator(accumulator)
+def _append_rescored_tier(context: Context, request: RequestState) -> None:
+    conditions, count = context.conditions, request.options.count
+    request.result_count = select_rescored(
+        context, request, CANDIDATE_COUNT if conditions.limited_attributes else count
+    )
+    if conditions.limited_attributes != 0:
+        keys = request.result_keys[: request.result_count]
+        request.result_count = admit_entries(conditions, keys, request.result_values, count)
+
+
+@compile_helper
+def _append_fill(context: Context, request: RequestState) -> None:
+    """Append the staged entries, whose values are zero, in their order."""
+    remove_mismatches(context, request, 1)
+    label_entries(context.accumulator, 1, FALLBACK)
+    _sum_candidates(context, request)
+    _append_tier(context, request)
+
+
+@compile_helper
+def _fill_from_list(context: Context, request: RequestState, keys: Array[UInt32]) -> None:
+    start, length = 0, request.options.count - request.result_count + _MIN_FILL_SURPLUS
+    while start < len(keys) and request.result_count < request.options.count:
+        reset_accumulator(context.accumulator)
+        stage_weighted_keys(context.accumulator, keys[start : start + length], context.popular.weights[:0], 0.0)
+        _append_fill(context, request)
+        start, length = start + length, min(BUDGET_GROWTH * length, MAX_MEMBER_COUNT)
+
+
+@compile_helper
+def _fill_response(context: Context, request: RequestState) -> None:
+    """Read the lists of the filter's values, the trending and the popular list, and the values' other items."""
+    codes = context.value_lists.codes[: context.value_lists.code_count]
+    for row in range(len(codes)):
+        _fill_from_list(context, request, get_value_list(context.value_lists, codes[row]))
+    if len(codes) == 0 or context.value_lists.has_unlisted_items:
+        for fill in (context.trending, context.popular):
+            _fill_from_list(context, request, fill.keys[: fill.length])
+    for row in range(len(codes)):
+        if request.result_count < request.options.count:
+            reset_accumulator(context.accumulator)
+            stage_members(context, codes[row])
+            _append_fill(context, request)
+
+
+@compile_helper
+def _append_tiers(context: Context, request: RequestState) -> None:
+    unit, has_more = TOTAL_SCORE / sum_source_weights(context, request), True
+    while has_more and request.result_count < request.options.count:
+        reset_accumulator(context.accumulator)
         request.is_truncated, request.first_list_end = False, 0
         stage_sources(context, request, unit)
-        exclusion_count, has_more = _sum_candidates(context, request), request.is_truncated
+        _sum_candidates(context, request)
+        has_more = request.is_truncated
         if request.result_count or not (request.is_truncated and _lacks_neighbors(context)):
             if request.result_count or not is_rescored(context, request):
                 _append_tier(context, request)
             else:
-                request.result_count = select_rescored(context, request)
-                if request.result_count == CANDIDATE_COUNT:  # The same budget may have further candidates.
-                    has_more = True
+                _append_rescored_tier(context, request)
+                if request.result_count and context.fusion.candidate_count == CANDIDATE_COUNT:
+                    has_more = True  # The same budget may have further candidates.
                     continue
         request.entry_budget = min(BUDGET_GROWTH * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
-    if request.result_count < count and request.options.sources & FALLBACK:
-        reset_accumulator(accumulator)
-        for fill in (context.trending, context.popular):
-            stage_weighted_keys(
-                accumulator, fill.keys[: min(fill.length, count + exclusion_count)], fill.weights[:0], 0.0
-            )
-        label_entries(accumulator, 1, FALLBACK)
-        _sum_candidates(context, request)
-        _append_tier(context, request)
+    if request.result_count < request.options.count and request.options.sources & FALLBACK:
+        _fill_response(context, request)
+
+
+@compile_helper
+def rank_request(context: Context, request: RequestState) -> None:
+    conditions, is_ranked = context.conditions, False
+    while not is_ranked:
+        request.entry_budget, request.result_count = context.ranking.entry_budget, 0
+        resolve_conditions(conditions, request.filter, request.exclude_filter, request.max_per_value)
+        if not conditions.matches_nothing:
+            prepare_value_lists(context)
+            _append_tiers(context, request)
+        is_ranked = are_conditions_current(conditions, request.exclude_filter)
+    request.is_degraded = context.live.status.has_dropped_events or names_incomplete_attribute(conditions)

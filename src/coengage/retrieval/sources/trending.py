@@ -1,4 +1,7 @@
-"""Fallback: the items with the highest decayed counts, mixed over the half-lives by `ranking.trending_shares`."""
+"""Fallback: the items with the highest decayed counts, mixed over the half-lives by `ranking.trending_shares`.
+
+A request with a `filter` also gets the lists of its values.
+"""
 
 import numpy as np
 
@@ -16,9 +19,12 @@ from coengage.retrieval.scoring.selection import (
     get_result_position,
     select_results,
 )
+from coengage.retrieval.sources.value_lists import LIST_LENGTH, stage_value_lists
 
 BIT = FALLBACK
-MAX_ENTRIES = 512
+MAX_LENGTH = 512
+MAX_ENTRIES = MAX_LENGTH + LIST_LENGTH
+VALUE_LIST_WEIGHT = 0.01  # Little beside the other sources, unless a narrow filter has removed most of their weight.
 _ENTRIES_PER_WEIGHT = 200  # A request reads this many, and as many again for each unit of `trending_weight`.
 # Lower counts are normalized as if they had this sum, that of about 256 clicks, so that a few users weigh little.
 MIN_TOTAL_COUNT = 180.0
@@ -28,7 +34,7 @@ _MIN_TRAFFIC_COUNTS = 0.0, 0.0, 16.0, MIN_TOTAL_COUNT  # By half-life, for `Cont
 
 @compile_inline
 def get_weight(context: Context) -> float:
-    return context.ranking.trending_weight
+    return context.ranking.trending_weight + (VALUE_LIST_WEIGHT if context.value_lists.code_count else 0.0)
 
 
 @compile_inline
@@ -38,9 +44,13 @@ def plan_reads(context: Context, request: RequestState) -> None:
 
 @compile_inline
 def stage_entries(context: Context, request: RequestState, share: float) -> None:
-    trending = context.trending
-    length = int(min(trending.length, _ENTRIES_PER_WEIGHT * (1 + get_weight(context))))
-    stage_weighted_keys(context.accumulator, trending.keys[:length], trending.weights, share)
+    trending, weight = context.trending, context.ranking.trending_weight
+    length, own_share = (
+        int(min(trending.length, _ENTRIES_PER_WEIGHT * (1 + weight))),
+        share * weight / get_weight(context),
+    )
+    stage_weighted_keys(context.accumulator, trending.keys[:length], trending.weights, own_share)
+    stage_value_lists(context, share - own_share)
 
 
 @compile_helper
@@ -57,7 +67,7 @@ def _append_leaders(context: Context, scale: int) -> float:
     if context.live.items.totals.blocked_count != 0:
         remove_blocked(accumulator, context.live.items.blocked)
     best_keys, min_users, total = context.trending.keys, context.ranking.trending_min_users, 0.0
-    for row in range(select_results(accumulator, MAX_ENTRIES, best_keys, accumulator.values)):
+    for row in range(select_results(accumulator, MAX_LENGTH, best_keys, accumulator.values)):
         if min_users == 1 or get_counter(counters, best_keys[row]).user_count >= min_users:
             count = np.exp2(((accumulator.values[row] >> SOURCE_BIT_COUNT) - 1) / LOG_UNIT + MIN_COUNT_OCTAVES)
             leaders.keys[leaders.length], leaders.weights[leaders.length] = best_keys[row], count
@@ -79,7 +89,7 @@ def refresh_trending(context: Context) -> None:
     reset_accumulator(accumulator)
     stage_weighted_keys(accumulator, leaders.keys[: leaders.length], leaders.weights, TOTAL_SCORE)
     sum_entries(accumulator, accumulator.end)
-    trending.length = select_results(accumulator, MAX_ENTRIES, trending.keys, accumulator.values)
+    trending.length = select_results(accumulator, MAX_LENGTH, trending.keys, accumulator.values)
     for rank in range(trending.length):
         trending.weights[rank] = accumulator.scores[get_result_position(accumulator, rank)] / TOTAL_SCORE
     accumulator.threshold = threshold

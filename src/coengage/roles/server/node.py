@@ -90,7 +90,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
         host = GraphHost(config.serving, pool, tailer, resources)
         agent = VersionAgent(config, etcd, files, directory, host, serving_state, pacer)
-        retriever = Retriever(config.serving, node_state, host.versions, shards, agent.confirm)
+        retriever = Retriever(config, node_state, host.versions, shards, agent.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
         file_service = FileService(config, directory)
         file_service.application.router.add_get(ACTIVITIES_PATH, activities.handle_subscription)

@@ -101,7 +101,7 @@ class RequestProcess:
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
         metrics.register_process()
         self._shards = ShardClient(config, metrics)
-        retriever = Retriever(config.serving, settings.node_state, self._versions, self._shards, self._confirm_version)
+        retriever = Retriever(config, settings.node_state, self._versions, self._shards, self._confirm_version)
         self._forwarder = ReadForwarder(config)
         self._clients = ConnectionGroup(metrics, config.serving)
         arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")

@@ -3,12 +3,13 @@
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
-from coengage.config.serving import ServingConfig
+from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.messages import PROBE_MESSAGE, Exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
+from coengage.retrieval.options import parse_scenarios
 from coengage.retrieval.requests import Envelope, Request, Responses
 from coengage.roles.server.http.responses import get_json_response_head
 from coengage.roles.server.node_state import NodeState
@@ -22,13 +23,13 @@ Result = TypeVar("Result")
 class Retriever:
     def __init__(
         self,
-        config: ServingConfig,
+        config: Config,
         node_state: NodeState,
         versions: Mapping[int, LoadedVersion],
         shards: ShardClient,
         confirm_version: Callable[[], Awaitable[bool]],
     ) -> None:
-        self.config = config
+        self.config, self.scenarios = config.serving, parse_scenarios(config.scenarios)
         self.clock = node_state.clock
         self.shards = shards
         self.serving_state = SharedServingState(node_state.serving_state_path)
@@ -100,9 +101,11 @@ class ServingSnapshot:
     async def explain(self, request: Request) -> dict[str, Any]:
         return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope))
 
-    async def find_similar(self, namespace: Literal["items", "users"], node_id: bytes, count: int) -> dict[str, Any]:
+    async def find_similar(
+        self, namespace: Literal["items", "users"], node_id: bytes, **options: Any
+    ) -> dict[str, Any]:
         find_neighbors = find_similar_items if namespace == "items" else find_similar_users
-        ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, count))
+        ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, **options))
         # Only the other shards' activities tell which items have left with their deleted users.
         is_degraded = self._is_lagging or (namespace == "items" and self._is_pool_degraded)
         flags = {"stale": self.check_staleness(), "pool_degraded": is_degraded}

@@ -45,7 +45,7 @@ class Router:
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
         route = self.routes.get_route(request)
         if route.runner == "batcher":
-            arguments = route.handler(**route.parse_arguments(request))
+            arguments = route.handler(self.retriever, **route.parse_arguments(request))
             connection.learn_template(request, *arguments)
             self.batcher.submit_request(connection.get_reply_address(sequence), *arguments)
         elif route.runner == "read":

@@ -7,15 +7,15 @@ from msgspec import Meta
 
 from coengage.core.errors import InvalidInputError
 from coengage.core.results import MAX_BATCH_USERS, Recommendations, SimilarItems, SimilarUsers
+from coengage.retrieval.options import NodeId, encode_id
 from coengage.retrieval.requests import Request
 from coengage.roles.server.http.parameters import (
-    NodeId,
     RecommendationBody,
-    RecommendationOptions,
+    RecommendationParameters,
     RecommendationQuery,
+    SimilarItemsBody,
     SimilarItemsQuery,
     SimilarUsersQuery,
-    encode_id,
 )
 from coengage.roles.server.http.responses import Content
 from coengage.roles.server.retriever import Retriever
@@ -24,7 +24,7 @@ MAX_BATCH_RESPONSE_BYTES = 320 << 20  # Only IDs that are mostly escape sequence
 _SLICE_USER_COUNT, _SLICE_ITEM_COUNT = 128, 16_000  # Other requests wait for at most one such slice of a batch.
 
 
-class BatchBody(RecommendationOptions, kw_only=True):
+class BatchBody(RecommendationParameters, kw_only=True):
     user_ids: Annotated[list[NodeId], Meta(min_length=1, max_length=MAX_BATCH_USERS)]
 
 
@@ -34,22 +34,23 @@ class Explanation(Recommendations, frozen=True):
     reasons: Annotated[list[list[str]], Meta(description="For each item, the seeds that contribute most.")]
 
 
-def get_recommendations(query: RecommendationQuery) -> tuple[Request, int | None]:
+def get_recommendations(retriever: Retriever, query: RecommendationQuery) -> tuple[Request, int | None]:
     """Return a user's candidates, best first. An unknown user gets the fallback."""
-    return query.to_request(), query.min_version
+    return query.to_request(retriever.scenarios), query.min_version
 
 
-def query_recommendations(body: RecommendationBody) -> tuple[Request, int | None]:
+def query_recommendations(retriever: Retriever, body: RecommendationBody) -> tuple[Request, int | None]:
     """Return candidates for a user, for seed items or for both, without the excluded items."""
-    return body.to_request(), body.min_version
+    return body.to_request(retriever.scenarios), body.min_version
 
 
 async def recommend_batch(retriever: Retriever, body: BatchBody) -> Content:
     """Return candidates for many users, in order and all from one version. This is meant for offline use."""
-    requests = list(map(body.create_request, body.user_ids))
+    fields = body.create_fields(retriever.scenarios)
+    requests = [Request(encode_id(user_id, "user_id"), **fields) for user_id in body.user_ids]
     snapshot = await retriever.confirm_snapshot(body.min_version)
     chunks: list[bytes] = []
-    step = min(_SLICE_USER_COUNT, _SLICE_ITEM_COUNT // body.count)
+    step = min(_SLICE_USER_COUNT, _SLICE_ITEM_COUNT // requests[0].count)
     for start in range(0, len(requests), step):
         bodies = (await snapshot.recommend(requests[start : start + step])).bodies
         chunks.append((b"," if chunks else b'{"results":[') + b",".join(bodies))
@@ -62,16 +63,21 @@ async def recommend_batch(retriever: Retriever, body: BatchBody) -> Content:
 
 async def get_similar_items(retriever: Retriever, query: SimilarItemsQuery) -> SimilarItems:
     """Return an item's PageRank neighbors. An unknown item has none."""
-    item_id = encode_id(query.item_id, "item_id")
-    snapshot = await retriever.confirm_snapshot(query.min_version)
-    return SimilarItems(**await snapshot.find_similar("items", item_id, query.count))
+    return await query_similar_items(retriever, query)
+
+
+async def query_similar_items(retriever: Retriever, body: SimilarItemsBody) -> SimilarItems:
+    """Return an item's PageRank neighbors, for parameters in a JSON body."""
+    item_id, fields = encode_id(body.item_id, "item_id"), body.create_fields(retriever.scenarios)
+    snapshot = await retriever.confirm_snapshot(body.min_version)
+    return SimilarItems(**await snapshot.find_similar("items", item_id, **fields))
 
 
 async def get_similar_users(retriever: Retriever, query: SimilarUsersQuery) -> SimilarUsers:
     """Return a user's PageRank neighbors. An unknown user has none."""
     user_id = encode_id(query.user_id, "user_id")
     snapshot = await retriever.confirm_snapshot(query.min_version)
-    return SimilarUsers(**await snapshot.find_similar("users", user_id, query.count))
+    return SimilarUsers(**await snapshot.find_similar("users", user_id, count=query.count))
 
 
 async def _explain(retriever: Retriever, request: Request, min_version: int | None) -> Explanation:
@@ -80,9 +86,9 @@ async def _explain(retriever: Retriever, request: Request, min_version: int | No
 
 async def explain_recommendations(retriever: Retriever, query: RecommendationQuery) -> Explanation:
     """Return a user's candidates with the seed items and the cluster behind each."""
-    return await _explain(retriever, *get_recommendations(query))
+    return await _explain(retriever, *get_recommendations(retriever, query))
 
 
 async def explain_query(retriever: Retriever, body: RecommendationBody) -> Explanation:
     """Return the candidates of any recommendation request, with the seed items and the cluster behind each."""
-    return await _explain(retriever, *query_recommendations(body))
+    return await _explain(retriever, *query_recommendations(retriever, body))

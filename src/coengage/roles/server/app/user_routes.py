@@ -10,8 +10,8 @@ from coengage.core.clock import read_clock
 from coengage.events.schema import EVENT_FIELDS, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.log.user_events import read_user_events
+from coengage.retrieval.options import NodeId
 from coengage.roles.server.context import ServerContext
-from coengage.roles.server.http.parameters import NodeId
 
 # A page ends with the first group of segments that reaches either limit.
 _PAGE_SECONDS, _PAGE_EVENT_COUNT = 1.0, 10_000

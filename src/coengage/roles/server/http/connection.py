@@ -12,12 +12,12 @@ from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableE
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
 from coengage.roles.server.http.connection_group import ConnectionGroup, MemoryBudget
-from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT, get_template
+from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.match_kernels import Template
 from coengage.roles.server.http.parser import HttpRequest, RequestParser
-from coengage.roles.server.http.request_pattern import create_pattern
 from coengage.roles.server.http.request_queue import ReplyAddress
 from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
+from coengage.roles.server.http.templates import RequestForm, add_form, get_template
 from coengage.roles.server.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
@@ -57,6 +57,7 @@ class HttpConnection(asyncio.Protocol):
         self._handler = handler
         self._id = next(group.connection_ids)
         self._template: Template | None = None
+        self._forms: tuple[RequestForm, ...] = ()  # Of the latest template, which the next one extends.
         self._is_direct = False
         self._parsed_count = 0  # Recommendation requests parsed in Python since a kernel last matched one.
         self._is_streaming = False
@@ -197,14 +198,12 @@ class HttpConnection(asyncio.Protocol):
         """Expect more requests like this valid one. The attempts back off exponentially while none matches."""
         self._parsed_count += 1
         is_due = self._template is None and self._parsed_count.bit_count() == 1
-        if is_due and (pattern := create_pattern(http_request)):
-            self._template = get_template(
-                pattern, request._replace(user_id=b"", seed_items=(), exclude_items=()), min_version
-            )
+        if is_due and (forms := add_form(self._forms, http_request, request, min_version)):
+            self._template, self._forms = get_template(forms), forms
 
     def forget_template(self) -> None:
         self._leave_direct_mode()
-        self._template = None
+        self._template, self._forms = None, ()
 
     def has_backlog(self) -> bool:
         """Return whether a response would have to wait in memory for earlier ones."""
@@ -292,7 +291,8 @@ class HttpConnection(asyncio.Protocol):
         if not data:
             self._group.defer_handover(self._leave_direct_mode)
             return
-        self.forget_template()
+        self._leave_direct_mode()
+        self._template = None
         self.data_received(data)
 
     def _write_response(self, response: bytes) -> None:

@@ -1,6 +1,5 @@
 """Client sockets that kernels read and write directly, while their requests match a pattern."""
 
-import functools
 import select
 import time
 from collections.abc import Callable
@@ -34,12 +33,6 @@ _EVENT_CAPACITY = 2048
 _EVENT_MASK = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
 
 
-@functools.lru_cache(256)  # Connections share their templates, which then stay in the CPU's cache.
-def get_template(pattern: bytes, options: Request, min_version: int | None) -> Template:
-    """`options` has no IDs."""
-    return Template(pattern=Array(UInt8, pattern), prototype=create_batch([options], min_version).data)
-
-
 class DirectSockets:
     def __init__(self) -> None:
         self.epoll, self.queue = select.epoll(), RequestQueue()
@@ -57,7 +50,7 @@ class DirectSockets:
         self._executor = ThreadPoolExecutor(1)
         self._background_write: Future[bool] | None = None
         # Calls without work compile the kernels before the first request.
-        template = get_template(b"", Request(), None)
+        template = Template()
         set_template(self.poller, 0, template)
         self.match_input(b"", template, 0, 0)
         self.read_requests(0.0)

@@ -2,12 +2,13 @@
 
 from coengage.jit.arrays import as_int64, copy_elements
 from coengage.jit.intrinsics import compile_helper, compile_inline
-from coengage.jit.types import Bytes, Struct
+from coengage.jit.types import Array, Bytes, Struct
 from coengage.retrieval.requests import MAX_COUNT, MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS
-from coengage.retrieval.routing import OPTIONS_SIZE, USER_ID_OFFSET, view_options, view_packed_ids
+from coengage.retrieval.routing import LIST_NAMES, OPTIONS_SIZE, USER_ID_OFFSET, as_spans, view_options, view_packed_ids
 from coengage.roles.server.http.parser import MAX_REQUEST_ID_BYTES
 from coengage.roles.server.http.request_pattern import MARKER_COUNT, MAX_HEAD_BYTES, Marker
 from coengage.roles.server.http.request_queue import RECORD_SIZE, REPLY_OFFSET, QueueMemory, view_reply
+from coengage.roles.server.http.term_kernels import decode_json_terms, decode_query_terms
 from coengage.roles.server.http.value_kernels import (
     decode_id_list,
     decode_json_id,
@@ -17,12 +18,17 @@ from coengage.roles.server.http.value_kernels import (
 )
 
 _LOW_BITS = 0x0101010101010101
-_SPACE = ord(" ")
+_SPACE, _DIGIT_ZERO, _EQUALS_SIGN = b" 0="
+_SEED_ITEMS, _EXCLUDE_ITEMS, _MAX_PER_VALUE = map(LIST_NAMES.index, ("seed_items", "exclude_items", "max_per_value"))
+
+
+class Form(Struct):
+    pattern: Bytes
+    prototype: Bytes  # A queue record without IDs, from which those of the matching requests are copied.
 
 
 class Template(Struct):
-    pattern: Bytes
-    prototype: Bytes  # A queue record without IDs, from which those of the matching requests are copied.
+    forms: Array[Form]
 
 
 class Client(Struct):
@@ -52,6 +58,23 @@ def _take_id_bytes(queue: QueueMemory, size: int) -> Bytes:
 
 
 @compile_helper
+def _decode_list(marker: int, pattern: Bytes, text: Bytes, record: Bytes, queue: QueueMemory) -> tuple[int, Bytes]:
+    """Like `_decode_value`. Also return the `pattern` after the marker's arguments."""
+    index, free_bytes, end = pattern[0] - _DIGIT_ZERO, queue.ids[queue.id_size :], 1
+    if marker == Marker.QUERY_LIST:
+        while pattern[end - 1] != _EQUALS_SIGN:
+            end += 1
+        size, list_size = decode_query_terms(text, pattern[1:end], index == _MAX_PER_VALUE, free_bytes)
+    elif index in (_SEED_ITEMS, _EXCLUDE_ITEMS):
+        max_count = MAX_SEED_ITEMS if index == _SEED_ITEMS else MAX_EXCLUDE_ITEMS
+        size, list_size = decode_id_list(text, max_count, free_bytes)
+    else:
+        size, list_size = decode_json_terms(text, index == _MAX_PER_VALUE, free_bytes)
+    as_spans(record[OPTIONS_SIZE:])[index].data = _take_id_bytes(queue, list_size)
+    return size, pattern[end:]
+
+
+@compile_helper
 def _decode_value(marker: int, text: Bytes, record: Bytes, queue: QueueMemory) -> int:
     """Store the value at the start of `text` in `record`. Return its size in `text`, or 0 if Python must parse it."""
     ids, free_bytes = view_packed_ids(record, OPTIONS_SIZE), queue.ids[queue.id_size :]
@@ -59,13 +82,7 @@ def _decode_value(marker: int, text: Bytes, record: Bytes, queue: QueueMemory) -
         size, count = parse_number(text)
         view_options(record, 0).count = count
         return size * (1 <= count <= MAX_COUNT)
-    if marker == Marker.SEED_ITEMS:
-        size, list_size = decode_id_list(text, MAX_SEED_ITEMS, free_bytes)
-        ids.seed_items = _take_id_bytes(queue, list_size)
-    elif marker == Marker.EXCLUDE_ITEMS:
-        size, list_size = decode_id_list(text, MAX_EXCLUDE_ITEMS, free_bytes)
-        ids.exclude_items = _take_id_bytes(queue, list_size)
-    elif marker == Marker.HEADER_VALUE:
+    if marker == Marker.HEADER_VALUE:
         size = measure_header_value(text)
     elif marker == Marker.REQUEST_ID:
         size = measure_header_value(text)
@@ -101,6 +118,8 @@ def _match_request(pattern: Bytes, data: Bytes, record: Bytes, queue: QueueMemor
             size = int(len(text) > 0 and text[0] == expected)
         elif expected == Marker.CONTENT_LENGTH:
             size, content_length = parse_number(text)
+        elif expected == Marker.JSON_LIST or expected == Marker.QUERY_LIST:
+            size, pattern = _decode_list(expected, pattern, text, record, queue)
         else:
             size = _decode_value(expected, text, record, queue)
         if size == 0:
@@ -113,11 +132,15 @@ def _match_request(pattern: Bytes, data: Bytes, record: Bytes, queue: QueueMemor
 @compile_helper
 def match_requests(client: Client, data: Bytes, queue: QueueMemory, arrival_time: float) -> int:
     """Append the leading requests of `data` that match the client's template to `queue`, and return their size."""
-    start = 0
+    start, forms = 0, client.template.forms
     while start < len(data):
-        record = queue.records[RECORD_SIZE * queue.end_row :]
-        copy_elements(record, client.template.prototype, RECORD_SIZE)
-        size = _match_request(client.template.pattern, data[start:], record, queue)
+        record, id_size, size = queue.records[RECORD_SIZE * queue.end_row :], queue.id_size, 0
+        for index in range(len(forms)):
+            copy_elements(record, forms[index].prototype, RECORD_SIZE)
+            size = _match_request(forms[index].pattern, data[start:], record, queue)
+            if size != 0:
+                break
+            queue.id_size = id_size
         if size == 0:
             break
         reply = view_reply(record, REPLY_OFFSET)

@@ -1,10 +1,12 @@
-"""Byte patterns that match the requests which differ from a validated one only in their IDs and count."""
+"""Byte patterns that match the requests which differ from a validated one only in their IDs, filters and count."""
 
+import itertools
 import re
 from enum import IntEnum
 
 import msgspec
 
+from coengage.retrieval.routing import LIST_NAMES
 from coengage.roles.server.http.parser import MAX_URL_BYTES, HttpRequest
 
 
@@ -13,8 +15,9 @@ class Marker(IntEnum):
 
     QUERY_USER_ID = 0
     JSON_USER_ID = 1
-    SEED_ITEMS = 2
-    EXCLUDE_ITEMS = 3
+    # A digit with the index in LIST_NAMES follows these two. In a query, so does the text between two elements.
+    JSON_LIST = 2
+    QUERY_LIST = 3
     COUNT = 4
     HEADER_VALUE = 5
     REQUEST_ID = 6
@@ -27,12 +30,12 @@ assert ord("\t") >= MARKER_COUNT
 MAX_HEAD_BYTES = MAX_URL_BYTES  # A whole head of this size is within every limit.
 MIN_REQUEST_BYTES = len(b"GET /?user_id=a HTTP/1.1\r\n\r\n")
 
-_QUERY_MARKERS = {b"user_id": Marker.QUERY_USER_ID, b"count": Marker.COUNT}
-_BODY_MARKERS = {
-    "user_id": Marker.JSON_USER_ID,
-    "seed_items": Marker.SEED_ITEMS,
-    "exclude_items": Marker.EXCLUDE_ITEMS,
-    "count": Marker.COUNT,
+_TERM_LISTS = "filter", "exclude_filter", "max_per_value"
+_QUERY_MARKERS = {b"user_id": bytes([Marker.QUERY_USER_ID]), b"count": bytes([Marker.COUNT])} | {
+    name.encode(): b"%c%d&%b=" % (Marker.QUERY_LIST, LIST_NAMES.index(name), name.encode()) for name in _TERM_LISTS
+}
+_BODY_MARKERS = {"user_id": bytes([Marker.JSON_USER_ID]), "count": bytes([Marker.COUNT])} | {
+    name: b"%c%d" % (Marker.JSON_LIST, LIST_NAMES.index(name)) for name in ("seed_items", "exclude_items", *_TERM_LISTS)
 }
 # Tracing and proxy headers, whose values vary between requests and which the server ignores.
 _VARIABLE_HEADER_PATTERN = re.compile(rb"x-.*|.*trace.*|.*-id|b3|baggage|cookie|date|forwarded|referer")
@@ -44,9 +47,9 @@ def create_pattern(request: HttpRequest) -> bytes | None:
         return None
     target, body = request.path.encode(), b""
     if request.method == "GET" and not request.body:
-        target += b"?" + b"&".join(map(_mark_parameter, request.query.split(b"&")))
-        if Marker.QUERY_USER_ID not in target:  # Its name is percent-encoded.
+        if not (query := _mark_query(request.query)):
             return None
+        target += b"?" + query
     elif request.method != "POST" or not (body := _mark_body(bytes(request.body))):
         return None
     lines = [b"%b %b HTTP/1.1" % (request.method.encode(), target)]
@@ -54,9 +57,19 @@ def create_pattern(request: HttpRequest) -> bytes | None:
     return b"\r\n".join([*lines, b"", body])
 
 
-def _mark_parameter(parameter: bytes) -> bytes:
-    name = parameter.partition(b"=")[0]
-    return b"%b=%c" % (name, _QUERY_MARKERS[name]) if name in _QUERY_MARKERS else parameter
+def has_list_marker(pattern: bytes, name: str) -> bool:
+    markers = Marker.JSON_LIST, Marker.QUERY_LIST
+    return any(b"%c%d" % (marker, LIST_NAMES.index(name)) in pattern for marker in markers)
+
+
+def _mark_query(query: bytes) -> bytes:
+    """Return nothing if a name is percent-encoded, or if the values of a repeated one are not adjacent."""
+    parameters = {}
+    for name, group in itertools.groupby(query.split(b"&"), lambda parameter: parameter.partition(b"=")[0]):
+        if name in parameters or b"%" in name:
+            return b""
+        parameters[name] = name + b"=" + _QUERY_MARKERS[name] if name in _QUERY_MARKERS else b"&".join(group)
+    return b"&".join(parameters.values())
 
 
 def _mark_body(body: bytes) -> bytes:
@@ -66,7 +79,7 @@ def _mark_body(body: bytes) -> bytes:
             starts = [match.end() for match in re.finditer(rb'"%b"\s*:\s*' % name.encode(), body)]
             if len(starts) != 1 or not body.startswith(value, starts[0]):
                 return b""
-            body = b"%b%c%b" % (body[: starts[0]], _BODY_MARKERS[name], body[starts[0] + len(value) :])
+            body = b"%b%b%b" % (body[: starts[0]], _BODY_MARKERS[name], body[starts[0] + len(value) :])
     return b"%c%b" % (Marker.BODY_START, body) if b"\\" not in body and len(body) <= MAX_HEAD_BYTES else b""
 
 

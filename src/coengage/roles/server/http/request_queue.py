@@ -9,12 +9,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.events.attributes import MAX_NAME_BYTES
 from coengage.jit.arrays import define_view
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Struct, UInt8, get_dtype, get_field_offset
-from coengage.retrieval.requests import Request
-from coengage.retrieval.routing import PACKED_REQUEST, pack_request
+from coengage.retrieval.requests import MAX_TERM_BYTES, Request
+from coengage.retrieval.routing import LIST_NAMES, PACKED_REQUEST, pack_request
 from coengage.roles.server.http.request_pattern import MIN_REQUEST_BYTES
 from coengage.roles.server.http.value_kernels import DECODED_ID_CAPACITY, ID_HEADER_SIZE
 
@@ -42,9 +43,10 @@ ARRIVAL_TIME_OFFSET = REPLY_OFFSET + get_field_offset(Reply, "arrival_time")
 MAX_QUEUE_LENGTH = 8192
 # A kernel matches one input of up to this size without checking for space, so the queue keeps space for its worst case.
 MAX_INPUT_BYTES = 128 << 10
-MAX_DECODED_INPUT_BYTES = MAX_INPUT_BYTES * (ID_HEADER_SIZE + 1) // len("1,") + DECODED_ID_CAPACITY
+_MAX_EXPANSION = (ID_HEADER_SIZE + MAX_NAME_BYTES + len(":1")) // len("1,")  # Each term repeats its attribute.
+MAX_DECODED_INPUT_BYTES = MAX_INPUT_BYTES * _MAX_EXPANSION + DECODED_ID_CAPACITY + MAX_TERM_BYTES
 _RECORD_CAPACITY = 2 * MAX_QUEUE_LENGTH + MAX_INPUT_BYTES // MIN_REQUEST_BYTES + 1
-_ID_BLOCK_BYTES = 10 * MAX_DECODED_INPUT_BYTES
+_ID_BLOCK_BYTES = MAX_DECODED_INPUT_BYTES + (2 << 20)
 view_reply = define_view(Reply)
 
 
@@ -95,7 +97,7 @@ class Batch:
         for values in self.records.tolist():
             fields = dict(zip(QUEUED_REQUEST.names or (), values, strict=True))
             fields["user_id"] = fields["user_id"].ljust(fields["user_id_length"], b"\0")  # NumPy strips final zeros.
-            fields |= {name: _unpack_ids(ctypes.string_at(*fields[name])) for name in ("seed_items", "exclude_items")}
+            fields |= {name: _unpack_ids(ctypes.string_at(*fields[name])) for name in LIST_NAMES}
             requests.append(Request(*(fields[name] for name in Request._fields)))
         return requests
 

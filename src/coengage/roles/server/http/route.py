@@ -35,7 +35,7 @@ class Route:
     scopes: tuple[Scope, ...]  # An API key needs one of these. Empty for a public route.
     handler: Callable[..., Any]
     # "main": a coroutine in the main process, with a ServerContext. "read": one in a request process, with a
-    # Retriever. "batcher": a function without a context, which returns the arguments of `Batcher.submit_request`.
+    # Retriever. "batcher": a function with a Retriever, which returns the arguments of `Batcher.submit_request`.
     runner: Literal["main", "read", "batcher"] = "main"
     concurrency: int = 1  # How many requests of a "read" route a process runs at once.
     response_limit: int = 0  # The bytes of the memory budget that a "read" with a large response needs free.

@@ -151,7 +151,7 @@ def decode_json_id(text: Bytes, target: Bytes) -> tuple[int, int]:
 
 
 @compile_inline
-def _skip_whitespace(text: Bytes, start: int) -> int:
+def skip_whitespace(text: Bytes, start: int) -> int:
     while start < len(text) and text[start] in _WHITESPACE:
         start += 1
     return start
@@ -166,10 +166,10 @@ def decode_id_list(text: Bytes, max_count: int, target: Bytes) -> tuple[int, int
         return 2, 0
     size = list_size = 0
     for _ in range(max_count):
-        size = _skip_whitespace(text, size + 1)
+        size = skip_whitespace(text, size + 1)
         id_size, length = decode_json_id(text[size:], target[list_size + ID_HEADER_SIZE :])
         as_uint16(target[list_size:])[0] = length
-        size, list_size = _skip_whitespace(text, size + id_size), list_size + ID_HEADER_SIZE + length
+        size, list_size = skip_whitespace(text, size + id_size), list_size + ID_HEADER_SIZE + length
         if id_size == 0 or size == len(text) or text[size] not in (_COMMA, _RIGHT_BRACKET):
             break
         if text[size] == _RIGHT_BRACKET:
