@@ -1,8 +1,11 @@
+import math
+import statistics
 from collections import Counter
 from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -105,3 +108,43 @@ def test_the_highest_value_of_the_latest_epoch_stays(copies, middle):
     ):
         values = np.nan_to_num(decode_values(events.entries.values), nan=-1)
         assert dict(zip(events.users.decode_ids(), values, strict=True)) == {item: value for _, value, item in ordered}
+
+
+FEEDBACK_WEIGHTS = {"click": 1.0, "like": 2.0, "impression": 0.0, "dislike": -1.0, "skip": -0.25}
+FEEDBACK_EVENTS = st.dictionaries(
+    st.tuples(st.sampled_from("uv"), st.sampled_from("abc"), st.integers(1, 9)),
+    st.tuples(st.sampled_from(sorted(FEEDBACK_WEIGHTS)), st.sampled_from([None, 0, 2, 96])),
+    min_size=8,
+)
+
+
+@given(FEEDBACK_EVENTS)
+def test_values_impressions_and_dislikes_agree_with_a_plain_fold(events):
+    expected = {}
+    for (user, item, time), (event_type, value) in sorted(events.items()):
+        (total, _), weight = expected.get((user, item), (0, 0)), FEEDBACK_WEIGHTS[event_type]
+        median = statistics.median([other for name, other in events.values() if name == event_type and other] or [1])
+        factor = 1 if value is None else max(math.log2(1 + value / median), 1 / 64)
+        if weight < 0 or weight == total == 0:
+            expected[user, item] = weight, time
+        elif weight > 0 and weight > -total:
+            expected[user, item] = max(total, 0) + weight * factor, time
+
+    (users, items, times), (types, values) = zip(*events, strict=True), zip(*events.values(), strict=True)
+    table = create_events(users, items, types, times).append_column("value", pa.array(values, pa.float64()))
+    aggregate, actual = aggregate_table(table, FEEDBACK_WEIGHTS), {}
+    for histories in (aggregate.histories, aggregate.unengaged):
+        for user, (start, end) in zip(aggregate.users.decode_ids(), pairwise(histories.offsets), strict=True):
+            entries = list(zip(*(column[start:end].tolist() for column in histories[1:4]), strict=True))
+            assert entries == sorted(entries, key=lambda entry: (entry[1] == 0, -entry[2]))
+            assert all((weight > 0) == (histories is aggregate.histories) for _, weight, _ in entries)
+            actual |= {(user, aggregate.items.decode_ids()[entry[0]]): pytest.approx(entry[1:]) for entry in entries}
+    assert actual == expected
+    assert aggregate.event_gains.gains.sum() == pytest.approx(np.log1p(aggregate.histories.weights).sum(), rel=1e-5)
+
+
+@pytest.mark.parametrize("dislike_type", ["dislike", "skip"])
+def test_a_dislike_wins_over_engagements_of_the_same_time(dislike_type):
+    aggregate = aggregate_table(create_events([0] * 3, [0] * 3, ["click", dislike_type, "like"]), FEEDBACK_WEIGHTS)
+    assert aggregate.unengaged.weights.tolist() == [FEEDBACK_WEIGHTS[dislike_type]]
+    assert not aggregate.event_gains.gains.any()

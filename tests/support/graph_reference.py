@@ -10,7 +10,7 @@ from coengage.build.memory_source import MemoryEventSource
 from coengage.config.events import EventsConfig
 from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
+from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA, concatenate_events
 from coengage.graph.aggregation import aggregate_events
 from coengage.graph.pagerank import CROSS_TYPE_PROBABILITY, NodeType
 
@@ -41,7 +41,7 @@ def create_topic_events(user_count, item_count, event_count, topic_count=10, see
 
 def aggregate_table(events, event_weights=DEFAULT_WEIGHTS):
     tables = MemoryEventSource(events, ACKNOWLEDGED_AT).read_events(range(SLOT_COUNT))
-    return aggregate_events(pa.concat_tables([LOGGED_EVENT_SCHEMA.empty_table(), *tables]), event_weights)
+    return aggregate_events(concatenate_events([LOGGED_EVENT_SCHEMA.empty_table(), *tables]), event_weights)
 
 
 def create_lists(rows):

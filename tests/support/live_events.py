@@ -20,7 +20,9 @@ def create_events(events, **fields):
         "backfill": False,
     }
     rows = [event if isinstance(event, dict) else {"user_id": event[0], "item_id": event[1]} for event in events]
-    return pa.Table.from_pylist([defaults | fields | row for row in rows], LOGGED_EVENT_SCHEMA)
+    rows = [defaults | fields | row for row in rows]
+    value_fields = [("value", pa.float64())] * any("value" in row for row in rows)
+    return pa.Table.from_pylist(rows, pa.schema([*LOGGED_EVENT_SCHEMA, *value_fields]))
 
 
 def create_hides(item_ids, is_hidden=True):

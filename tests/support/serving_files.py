@@ -35,6 +35,7 @@ class Graph:
     hot_items: list[str] = field(default_factory=list)
     cluster_count: int = 6
     branch_count: int = 2
+    event_weights: dict[str, float] = field(default_factory=lambda: EventsConfig().weights)
 
 
 def generate_graph(seed, user_count=60, item_count=700):
@@ -107,20 +108,33 @@ def _convert_lists(lists, keys, indexes):
     )
 
 
-def _encode_users(graph, first_index, users, user_indexes, item_indexes):
-    entries = [entry for user in users for entry in sorted(graph.histories[user], key=lambda entry: -entry[2])]
-    histories = Histories(
-        compute_offsets([len(graph.histories[user]) for user in users]),
+def _convert_histories(rows, item_indexes, event_weights):
+    """An entry has the type click, dislike or impression, by the sign of its weight."""
+    entries = [entry for row in rows for entry in sorted(row, key=lambda entry: (entry[1] == 0, -entry[2]))]
+    types = ["click" if weight > 0 else "dislike" if weight else "impression" for _, weight, _ in entries]
+    return Histories(
+        compute_offsets([len(row) for row in rows]),
         np.array([item_indexes[item] for item, _, _ in entries], np.uint32),
         np.array([weight for _, weight, _ in entries], np.float32),
         np.array([timestamp for _, _, timestamp in entries], np.int64),
-        np.full(len(entries), get_type_mask("click", EventsConfig().weights), np.uint8),
+        np.array([get_type_mask(name, event_weights) for name in types], np.uint8),
     )
+
+
+def _encode_users(graph, first_index, users, user_indexes, item_indexes):
+    histories, unengaged = [
+        _convert_histories(
+            [[entry for entry in graph.histories[user] if (entry[1] > 0) == is_engaged] for user in users],
+            item_indexes,
+            graph.event_weights,
+        )
+        for is_engaged in (True, False)
+    ]
     codes = [(graph.user_codes.get(user, [0]) + [NO_INDEX] * CODE_COUNT)[:CODE_COUNT] for user in users]
     code_array = np.array(codes, np.uint32).reshape(-1, CODE_COUNT)
     neighbors = _convert_lists(graph.user_lists, users, user_indexes)
     lists = encoders.encode_user_lists(
-        first_index, histories, neighbors, max(user_indexes.values(), default=-1) + 1, 1.0
+        first_index, histories, neighbors, max(user_indexes.values(), default=-1) + 1, 1.0, unengaged
     )
     return encoders.encode_user_ids(first_index, encode_ids(users), code_array) | lists
 
@@ -152,7 +166,8 @@ def write_graph(
     boundary_slots = [slots.start for slots in shard_slots] + [256]
 
     item_count = first_index + len(items)
-    degrees = Counter(item for history in graph.histories.values() for item, _, _ in history)
+    exposures = Counter(item for history in graph.histories.values() for item, _, _ in history)
+    degrees = Counter(item for history in graph.histories.values() for item, weight, _ in history if weight > 0)
 
     def write(name, arrays):
         return write_file(directory, f"{build_id}/{name}", arrays)
@@ -187,9 +202,8 @@ def write_graph(
             part_users = users[user_starts[start] : user_starts[stop]]
             first_item, first_user = first_index + item_starts[start], first_index + user_starts[start]
             codes = np.array([graph.item_codes.get(item, NO_INDEX) for item in part_items], np.uint32)
-            ids = encoders.encode_item_ids(
-                first_item, encode_ids(part_items), codes, np.array([degrees[item] for item in part_items], np.uint32)
-            )
+            counts = [np.array([counter[item] for item in part_items], np.uint32) for counter in (degrees, exposures)]
+            ids = encoders.encode_item_ids(first_item, encode_ids(part_items), codes, *counts)
             lists = _convert_lists(graph.item_lists, part_items, item_indexes)
             user_arrays = _encode_users(graph, first_user, part_users, user_indexes, item_indexes)
             (common_files if replicate_ids else files).append(write(f"item-ids-{start}-{stop}", ids))
@@ -201,7 +215,7 @@ def write_graph(
         "cut_time_ms": 0,
         "event_count": sum(map(len, graph.histories.values())),
         "event_checksum": "0",
-        "event_weights": EventsConfig().weights,
+        "event_weights": graph.event_weights,
         "ranking": RankingConfig(),
     }
     return Manifest(

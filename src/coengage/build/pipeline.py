@@ -60,7 +60,7 @@ from coengage.build.stages.replication import (
 )
 from coengage.build.tuning.search import tune_ranking
 from coengage.config import Config
-from coengage.config.events import get_weight_unit
+from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.manifest import Manifest, ModelFiles
@@ -248,6 +248,7 @@ def build_graph(
     aggregates = source if isinstance(source, StoredAggregates) else merge_source(executor, source, config, cut_time_ms)
     event_budget = config.build.event_budget
     events = select_events(aggregates, config, event_budget)
+    events = events._replace(event_types=list_engagement_types(config.events.weights))
     config = config.model_copy(update={"ranking": tune_ranking(executor, events, config, build_graph)})
     if budget_scale < 1 and events.event_count > MIN_SCALED_EVENT_BUDGET:
         event_budget = max(int(budget_scale * events.event_count), MIN_SCALED_EVENT_BUDGET)

@@ -3,10 +3,11 @@
 import tempfile
 import warnings
 from collections.abc import Mapping
-from functools import partial
 from pathlib import Path
 
 import click
+import pyarrow as pa
+import pyarrow.compute as pc
 from click.core import ParameterSource
 
 from coengage.build.local_build import build_locally
@@ -14,6 +15,7 @@ from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
 from coengage.config import Config, load_config
+from coengage.config.events import list_engagement_types
 from coengage.config.ranking import RankingConfig
 from coengage.config.usage import describe_unused_settings
 from coengage.evaluation.fixed_split import Report, Split, evaluate_rankers
@@ -137,7 +139,12 @@ def command(
     if not replay and ParameterSource.COMMANDLINE in map(get_source, ("train_share", "builds", "other_paths")):
         raise click.UsageError("--train-share, --builds and --compare apply only to --replay")
     read_report = ReadReport()
-    read_table = partial(read_event_table, options=read_options, event_types=event_types, report=read_report)
+
+    def read_table(path: str) -> pa.Table:
+        """Leave out impressions and dislikes, which are no targets and which the baselines would count."""
+        events = read_event_table(path, read_options, event_types=event_types, report=read_report)
+        return events.filter(pc.is_in(events["event_type"], pa.array(list_engagement_types(event_types))))
+
     split: Split | ReplaySplit
     if train and test and not replay:
         split = Split(read_table(train), read_table(test))

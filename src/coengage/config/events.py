@@ -13,9 +13,15 @@ _MAX_WEIGHT_IN_UNITS = 16
 _TYPE_BIT_COUNT = 8
 
 
+def list_engagement_types(weights: Mapping[str, float]) -> list[str]:
+    return [name for name, weight in weights.items() if weight > 0]
+
+
 def get_weight_unit(weights: Mapping[str, float]) -> float:
     """Return the weight that counts as 1: the smallest that is not negligible. So only ratios of weights matter."""
-    return max(min(weights.values()), max(weights.values()) / _MAX_WEIGHT_IN_UNITS)
+    return max(
+        min(weights[name] for name in list_engagement_types(weights)), max(weights.values()) / _MAX_WEIGHT_IN_UNITS
+    )
 
 
 def get_type_mask(event_type: str, weights: Mapping[str, float]) -> int:
@@ -24,12 +30,19 @@ def get_type_mask(event_type: str, weights: Mapping[str, float]) -> int:
 
 
 class EventsConfig(Section):
-    weights: dict[str, PositiveFloat] = Field(
+    weights: dict[str, float] = Field(
         default={"click": 1.0, "like": 2.0, "share": 3.0, "purchase": 4.0}, min_length=1, max_length=100
     )
-    """The valid event types and their weights."""
+    """The valid event types and their weights: above 0 for engagements, 0 for impressions, below 0 for dislikes."""
     lifetimes: dict[str, PositiveFloat] = Field(default={"purchase": 4.0})
     """How many times longer the event budget keeps a type's events. 1 for the other types."""
+
+    @field_validator("weights")
+    @classmethod
+    def _check_weights(cls, weights: dict[str, float]) -> dict[str, float]:
+        if not list_engagement_types(weights):
+            raise ValueError("expected at least one weight above 0")
+        return weights
 
     @model_validator(mode="after")
     def _check_lifetimes(self) -> Self:

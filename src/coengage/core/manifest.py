@@ -26,6 +26,7 @@ class RetainedEvents:
     event_count: int
     median_age_seconds: int | None
     max_age_seconds: int | None
+    median_value: float | None = None  # Of the values above 0. An event with this value has its type's weight.
 
 
 @dataclass(frozen=True)

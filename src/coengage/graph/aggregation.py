@@ -1,7 +1,7 @@
 """Aggregates one partition's distinct events into weighted U-I edges."""
 
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -10,10 +10,19 @@ from numpy.typing import NDArray
 from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import compute_offsets
 from coengage.events.checksum import hash_columns
-from coengage.graph.event_sets import EventSet, Vocabulary, create_event_set, remove_future_copies, remove_unused_ids
+from coengage.graph.event_sets import (
+    Entries,
+    EventSet,
+    Vocabulary,
+    create_event_set,
+    remove_future_copies,
+    remove_unused_ids,
+)
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
 from coengage.graph.retention import mark_listed_types
+from coengage.graph.sorting import sort_lexically
+from coengage.graph.values import compute_median_value, compute_value_factors, decode_values
 from coengage.jit.compile import compile_kernel
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
@@ -24,7 +33,7 @@ class Histories(NamedTuple):
 
     offsets: NDArray[np.int64]
     items: NDArray[np.uint32]
-    weights: NDArray[np.float32]  # Summed over the pair's distinct events.
+    weights: NDArray[np.float32]  # Summed over the pair's distinct engagements. Else a dislike's weight, or 0.
     timestamps: NDArray[np.int64]  # Unix milliseconds of the pair's latest event; 0 if unknown.
     # A bit for each type of the pair's events, by position in the sorted configured types. Later types share bit 7.
     event_types: NDArray[np.uint8] = np.empty(0, np.uint8)
@@ -57,36 +66,80 @@ class Aggregate(NamedTuple):
     event_count: int
     event_checksum: int  # The sum of the distinct events' hashes, modulo CHECKSUM_MODULUS.
     event_gains: EventGains
+    unengaged: Histories  # Each user's disliked items, then those with only impressions.
+
+
+class _Pairs(NamedTuple):
+    """By pair of a user and an item."""
+
+    rows: NDArray[np.int64]  # The event that gives the pair its time.
+    weights: NDArray[np.float64]
+    max_weights: NDArray[np.float64]
+    type_masks: NDArray[np.uint8]
 
 
 @compile_kernel()
 def _number_pairs(
     users: NDArray[np.uint32], items: NDArray[np.uint32], item_count: int
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return each event's pair, and each pair's first event. A user's events are consecutive."""
-    pairs, first_rows = np.empty(len(users), np.int64), np.empty(len(users), np.int64)
+) -> tuple[NDArray[np.int64], int]:
+    """Return each event's pair, and the number of pairs. A user's events are consecutive."""
+    pairs = np.empty(len(users), np.int64)
     last_pairs = np.full(item_count, -1)  # By item.
     pair_count = first_user_pair = 0
     for row, item in enumerate(items):
         if row and users[row] != users[row - 1]:
             first_user_pair = pair_count
         if last_pairs[item] < first_user_pair:
-            last_pairs[item], first_rows[pair_count] = pair_count, row
+            last_pairs[item] = pair_count
             pair_count += 1
         pairs[row] = last_pairs[item]
-    return pairs, first_rows[:pair_count]
+    return pairs, pair_count
 
 
 @compile_kernel()
-def _compute_weight_ratios(
-    pairs: NDArray[np.int64], weights: NDArray[np.float64], influence: NDArray[np.float32], weight_unit: float
+def _fold_events(
+    entries: Entries,
+    event_pairs: NDArray[np.int64],
+    weights: NDArray[np.float64],
+    type_weights: NDArray[np.float64],
+    type_masks: NDArray[np.uint8],
+    weight_unit: float,
+    pairs: _Pairs,
 ) -> NDArray[np.float32]:
-    """Return each event's weight over the unit plus its pair's earlier weights. A pair's newest event is its first."""
-    totals, ratios = np.full(len(influence), weight_unit), np.empty(len(pairs), np.float32)
-    for row in range(len(pairs) - 1, -1, -1):
-        ratios[row] = weights[row] / totals[pairs[row]] if influence[pairs[row]] > 0 else 0
-        totals[pairs[row]] += weights[row]
+    """Fill `pairs`. Return each engagement's weight over the unit plus its pair's earlier weights, or -1.
+
+    A dislike cancels the pair's earlier engagements, and later ones until one has a type that outweighs it.
+    """
+    ratios, has_dislike = np.full(len(weights), -1, np.float32), np.zeros(len(pairs.rows), np.bool_)
+    for row in range(len(weights) - 1, -1, -1):
+        pair, type_weight = event_pairs[row], type_weights[entries.types[row]]
+        pairs.type_masks[pair] |= type_masks[entries.types[row]]
+        total = pairs.weights[pair]
+        if type_weight < 0 or type_weight == total == 0:
+            pairs.rows[pair], pairs.weights[pair], pairs.max_weights[pair] = row, type_weight, 0
+        elif type_weight > max(-total, 0) and (total >= 0 or entries.times[row] > entries.times[pairs.rows[pair]]):
+            ratios[row] = weights[row] / (weight_unit + max(total, 0))
+            pairs.rows[pair], pairs.weights[pair] = row, max(total, 0) + weights[row]
+            pairs.max_weights[pair] = max(pairs.max_weights[pair], weights[row])
+    for row in range(len(weights) if (type_weights < 0).any() else 0):
+        has_dislike[event_pairs[row]] |= type_weights[entries.types[row]] < 0
+        ratios[row] = -1 if has_dislike[event_pairs[row]] else ratios[row]
     return ratios
+
+
+def _compute_event_weights(entries: Entries, type_weights: NDArray[np.float64]) -> NDArray[np.float64]:
+    if not entries.values.any():
+        return type_weights[entries.types]
+    medians = [compute_median_value(entries.values[entries.types == index]) or 1 for index in range(len(type_weights))]
+    factors = compute_value_factors(decode_values(entries.values), np.array(medians)[entries.types])
+    return type_weights[entries.types] * factors
+
+
+def _compute_user_influence(degrees: NDArray[np.int64], engagements: Entries) -> NDArray[np.float32]:
+    influence, users = np.zeros(len(degrees), np.float32), np.flatnonzero(degrees)
+    event_offsets = np.searchsorted(engagements.users, np.append(users, len(degrees)).astype(np.uint32))
+    influence[users] = compute_influence(compute_offsets(degrees[users]), event_offsets, engagements.times)
+    return influence
 
 
 def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregate:
@@ -100,30 +153,37 @@ def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregat
     pair_hashes = events.hash_pairs()
     checksum = int(hash_columns(0, pair_hashes, events.types.hashes[types], times + skews).sum())
     names = events.types.decode_ids()
-    weights = np.array([event_weights[name] for name in names], np.float64)[types]
-    type_bits = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
-    pairs, first_rows = _number_pairs(users, items, len(events.items.hashes))
+    type_weights = np.array([event_weights[name] for name in names], np.float64)
+    type_masks = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
+    weights, weight_unit = _compute_event_weights(events.entries, type_weights), float(get_weight_unit(event_weights))
+    event_pairs, pair_count = _number_pairs(users, items, len(events.items.hashes))
+    pairs = _Pairs._make(np.zeros(pair_count, dtype) for dtype in (np.int64, np.float64, np.float64, np.uint8))
+    ratios = _fold_events(events.entries, event_pairs, weights, type_weights, type_masks, weight_unit, pairs)
 
-    def reduce_pairs(function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
-        results = np.zeros(len(first_rows), values.dtype)
-        function.at(results, pairs, values)
-        return results
+    def create_histories(selection: NDArray[np.int64]) -> Histories:
+        rows, weights = pairs.rows[selection], pairs.weights[selection]
+        return Histories(
+            compute_offsets(np.bincount(users[rows], minlength=len(events.users.hashes))),
+            items[rows],
+            (np.sign(weights) * np.abs(weights).clip(_MIN_WEIGHT, _MAX_WEIGHT)).astype(np.float32),
+            times[rows],
+            pairs.type_masks[selection],
+        )
 
-    offsets = compute_offsets(np.bincount(users[first_rows]))
-    influence = repeat_weights(compute_influence(offsets, np.append(first_rows, len(times))[offsets], times), offsets)
-    strengths = (reduce_pairs(np.maximum, weights) / max(event_weights.values())).clip(_MIN_WEIGHT) * influence
-    histories = Histories(
-        offsets,
-        items[first_rows],
-        reduce_pairs(np.add, weights).clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32),
-        times[first_rows],
-        reduce_pairs(np.bitwise_or, type_bits[types]),
-        strengths.astype(np.float32),
-        pair_hashes[first_rows].astype(np.uint32),
+    order = event_pairs[np.sort(pairs.rows, kind="stable")]
+    is_engaged = pairs.weights[order] > 0
+    engaged, unengaged = order[is_engaged], order[~is_engaged]
+    unengaged = unengaged[sort_lexically(users[pairs.rows[unengaged]], (pairs.weights[unengaged] == 0).view(np.uint8))]
+    histories = create_histories(engaged)
+    influence = _compute_user_influence(np.diff(histories.offsets), events.select_entries(ratios >= 0).entries)
+    strengths = (pairs.max_weights[engaged] / max(event_weights.values())).clip(_MIN_WEIGHT, 1)
+    histories = histories._replace(
+        strengths=(strengths * repeat_weights(influence, histories.offsets)).astype(np.float32),
+        hashes=pair_hashes[pairs.rows[engaged]].astype(np.uint32),
     )
-    gains = np.log1p(_compute_weight_ratios(pairs, weights, influence, float(get_weight_unit(event_weights))))
-    event_gains = EventGains(items, times, gains)
-    return Aggregate(events.users, events.items, histories, ignored_event_counts, len(users), checksum, event_gains)
+    gains = EventGains(items, times, np.log1p(np.maximum(ratios, 0) * (influence > 0)[users]))
+    counts = ignored_event_counts, len(users), checksum
+    return Aggregate(events.users, events.items, histories, *counts, gains, create_histories(unengaged))
 
 
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:

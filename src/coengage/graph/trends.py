@@ -36,8 +36,8 @@ def sum_trend_counts(items: Integers, terms: TrendCounts) -> TrendCounts:
 
 
 def count_trends(events: EventGains, last_time: int) -> TrendCounts:
-    """Return the counts at `last_time`, which no event may follow."""
+    """Return the counts at `last_time`, which no engagement may follow."""
     is_counted = (events.times > 0) & (events.gains > 0)
-    terms = compute_trend_decay(last_time - events.times)
+    terms = compute_trend_decay(np.maximum(last_time - events.times, 0))
     terms *= (events.gains * is_counted)[:, None]
     return sum_trend_counts(events.items, TrendCounts(np.where(is_counted, events.times, NO_TIME), terms))

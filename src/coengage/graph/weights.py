@@ -83,24 +83,29 @@ def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -
     return user_factors * np.log1p(_HEAVIEST_TYPE_UNITS * histories.strengths) * decay
 
 
-def sum_item_statistics(items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32]) -> ItemStatistics:
+def sum_item_statistics(
+    items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32], item_count: int = 0
+) -> ItemStatistics:
     """Combine the `terms` of each item. `decay` converts each term to the reference time."""
     indexes, columns = items.astype(np.int64), chain(terms[:3], (column * decay for column in terms[3:]))
-    return ItemStatistics._make(np.bincount(indexes, column).astype(column.dtype) for column in columns)
+    return ItemStatistics._make(np.bincount(indexes, column, item_count).astype(column.dtype) for column in columns)
 
 
-def compute_item_statistics(histories: Histories, newest_time: int, ranking: RankingConfig) -> ItemStatistics:
+def compute_item_statistics(
+    histories: Histories, newest_time: int, ranking: RankingConfig, item_count: int = 0
+) -> ItemStatistics:
     is_paired = repeat_weights(np.diff(histories.offsets) > 1, histories.offsets)
     ones, strengths = np.ones_like(is_paired), histories.strengths
     popularity = compute_popularity_terms(histories, ones)
     counts = ones.astype(np.uint32), is_paired.astype(np.uint32)
     terms = ItemStatistics(*counts, strengths, ones, strengths, popularity, popularity * is_paired)
-    return sum_item_statistics(histories.items, terms, compute_decay(histories.timestamps, newest_time, ranking))
+    decay = compute_decay(histories.timestamps, newest_time, ranking)
+    return sum_item_statistics(histories.items, terms, decay, item_count)
 
 
 def compute_target_factors(statistics: ItemStatistics, pair_count: int, ranking: RankingConfig) -> NDArray[np.float32]:
     """Return the factor in (0, 1] of every edge into an item: popularity correction, recency and hub damping."""
-    degrees = statistics.degrees
+    degrees = np.maximum(statistics.degrees, 1)
     recency = np.sqrt(np.maximum(statistics.decayed_degrees / degrees, DECAY_FLOOR))
     damping = np.minimum(max(MIN_HUB_DEGREE, HUB_SHARE * pair_count) / degrees, 1)
     return (_raise_degrees(degrees, ranking.popularity_exponent) * recency * damping).astype(np.float32)

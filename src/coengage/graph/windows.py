@@ -26,7 +26,7 @@ def get_pool_sizes(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArr
 
 
 def count_windows(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
-    return (get_pool_sizes(degrees, budget) - 1) // budget.window_length + 1
+    return (get_pool_sizes(degrees, budget) + budget.window_length - 1) // budget.window_length
 
 
 def assign_windows(hashes: NDArray[np.uint32], window_counts: NDArray[np.uint32]) -> NDArray[np.int64]:

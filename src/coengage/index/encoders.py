@@ -20,7 +20,7 @@ from coengage.index.formats import (
     ROW_PADDING,
     ItemCounts,
 )
-from coengage.index.histories import encode_histories
+from coengage.index.histories import create_history_entries, encode_histories
 from coengage.index.lists import choose_index_bits, encode_lists
 from coengage.jit.arrays import as_int64
 from coengage.jit.intrinsics import compile_entry
@@ -31,14 +31,21 @@ _INLINE_ID_SHARE = 0.95
 _IDS_PER_BUCKET = 2
 
 
-def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> Arrays:
-    columns = np.stack([np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes), degrees], axis=1)
+def encode_item_ids(
+    first_index: int,
+    ids: Rows,
+    codes: NDArray[np.uint32],
+    degrees: NDArray[np.uint32],
+    exposures: NDArray[np.uint32] | None = None,
+) -> Arrays:
+    exposures = degrees if exposures is None else exposures
+    columns = np.stack([np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes), degrees, exposures], axis=1)
     return _name_tables(first_index, ids.row_count, item_ids=_encode_id_table(ids, columns))
 
 
 def estimate_item_id_size(ids: Rows) -> int:
     """Return the bytes of the cells, codes and directory that `encode_item_ids` writes."""
-    return _choose_cell_size(ids)[1] + (8 + 4 // _IDS_PER_BUCKET) * ids.row_count if ids.row_count else 0
+    return _choose_cell_size(ids)[1] + (12 + 4 // _IDS_PER_BUCKET) * ids.row_count if ids.row_count else 0
 
 
 def encode_item_lists(first_index: int, neighbors: NeighborLists, item_count: int) -> Arrays:
@@ -64,15 +71,21 @@ def encode_user_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32]) -> A
 
 
 def encode_user_lists(
-    first_index: int, histories: Histories, user_neighbors: NeighborLists, user_count: int, weight_unit: float
+    first_index: int,
+    histories: Histories,
+    user_neighbors: NeighborLists,
+    user_count: int,
+    weight_unit: float,
+    unengaged: Histories | None = None,
 ) -> Arrays:
-    strengths = np.log1p(histories.weights / weight_unit)
+    entries = [
+        create_history_entries(offsets, items, np.log1p(np.abs(weights) / weight_unit), times_ms, type_masks)
+        for offsets, items, weights, times_ms, type_masks, *_ in filter(None, (histories, unengaged))
+    ]
     return _name_tables(
         first_index,
         len(histories.offsets) - 1,
-        histories=encode_histories(
-            histories.offsets, histories.items, strengths, histories.timestamps, histories.event_types
-        ),
+        histories=encode_histories(*entries),
         user_lists=encode_lists(user_neighbors, user_count),
     )
 

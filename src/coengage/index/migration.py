@@ -9,7 +9,7 @@ from coengage.core.array_file import Arrays
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.encoders import encode_hot_lists
 from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
-from coengage.index.histories import encode_histories
+from coengage.index.histories import create_history_entries, encode_histories
 from coengage.index.lists import LIST_HEADER_SIZE, WIDE_INDEX_BITS, decode_list
 
 _ENTRY = np.dtype([("item", "<u4"), ("level", "u1")])
@@ -25,7 +25,8 @@ def _convert_histories(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> A
     starts, time_steps = compute_offsets(lengths), compute_offsets(entries["level"] < _TIE_FLAG)
     times_ms = 999 + np.repeat(time_steps[starts[:-1]], lengths) - time_steps[:-1]
     strengths = entries["level"] % _TIE_FLAG / np.float32(_LEVELS_PER_STRENGTH)
-    return encode_histories(starts, entries["item"], strengths, times_ms, np.full(len(entries), 0xFF, np.uint8))
+    engaged = create_history_entries(starts, entries["item"], strengths, times_ms, np.full(len(entries), 0xFF))
+    return encode_histories(engaged)
 
 
 def convert_version_2(arrays: dict[str, NDArray[Any]]) -> None:

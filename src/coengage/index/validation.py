@@ -129,9 +129,10 @@ def _find_invalid_list(offsets: Array[int], data: Bytes, index_limit: int, index
 @compile_entry
 def _find_invalid_history(offsets: Array[int], data: Bytes, index_limit: int) -> int:
     for row in range(len(offsets) - 1):
-        length, items = view_history_header(data, offsets[row]).length, get_history_items(data[offsets[row] :])
+        header, items = view_history_header(data, offsets[row]), get_history_items(data[offsets[row] :])
+        length = header.total_length
         if (
-            length > HISTORY_LIMIT
+            not header.length <= header.dislike_end <= length <= header.length + HISTORY_LIMIT <= 2 * HISTORY_LIMIT
             or HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * length != offsets[row + 1] - offsets[row]
         ):
             return row

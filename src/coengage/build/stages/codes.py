@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import RowFiles, Store
 from coengage.build.stages.edges import read_histories
-from coengage.build.stages.indexes import Nodes
+from coengage.build.stages.indexes import ItemNodes, Nodes
 from coengage.build.stages.lists import ListInputs, ShardFile, split_shards
 from coengage.build.stages.models import (
     Models,
@@ -130,16 +130,20 @@ def _embed_partition(
 
 
 def _write_id_files(
-    store: Store, graph: ListInputs, node_type: NodeType, first_partition: int, nodes: Nodes, codes: NDArray[np.uint32]
+    store: Store, graph: ListInputs, node_type: NodeType, partitions: range, nodes: Nodes, codes: NDArray[np.uint32]
 ) -> list[ShardFile]:
-    (ids, degrees), files = nodes, []
+    (ids, degrees), first_partition, files = nodes, partitions[0], []
+    codes[degrees == 0] = NO_CODE
+    item_files = [graph.nodes[node_type][partition] for partition in partitions if node_type == NodeType.ITEM]
+    exposures = np.concatenate([degrees[:0], *(read_columns(store, file, ItemNodes).exposures for file in item_files)])
     for shard, start, end in split_shards(ids, graph.shard_count):
         part = (
             graph.plan.get_first_index(node_type, first_partition) + start,
             slice_ids(ids, start, end),
             codes[start:end],
         )
-        arrays = encode_user_ids(*part) if node_type == NodeType.USER else encode_item_ids(*part, degrees[start:end])
+        counts = degrees[start:end], exposures[start:end]
+        arrays = encode_user_ids(*part) if node_type == NodeType.USER else encode_item_ids(*part, *counts)
         name = f"{node_type.name.lower()}-ids/{first_partition}-{shard}"
         files.append(ShardFile(shard, end - start, store.write_arrays(name, arrays)))
     return files
@@ -169,7 +173,7 @@ def encode_slots(store: Store, inputs: EncodeInputs, task: int) -> EncodeResult:
                 write_columns(store, f"{node_type.name.lower()}-embeddings", partition, embeddings)
             )
         nodes = Nodes(concatenate_rows([part.ids for part in parts]), np.concatenate([part.degrees for part in parts]))
-        result.ids.append(_write_id_files(store, inputs.graph, node_type, partitions[0], nodes, np.concatenate(codes)))
+        result.ids.append(_write_id_files(store, inputs.graph, node_type, partitions, nodes, np.concatenate(codes)))
     return result
 
 

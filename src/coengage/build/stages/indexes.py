@@ -36,6 +36,7 @@ from coengage.graph.trends import (
     count_trends,
     sum_trend_counts,
 )
+from coengage.graph.values import compute_median_value
 from coengage.graph.weights import (
     ItemStatistics,
     compute_decay,
@@ -57,6 +58,14 @@ class Nodes(NamedTuple):
     degrees: NDArray[np.uint32]
 
 
+class ItemNodes(NamedTuple):
+    """Its file can also be read as Nodes."""
+
+    ids: Rows
+    degrees: NDArray[np.uint32]
+    exposures: NDArray[np.uint32]  # The users with an event of any type.
+
+
 class ScoredItems(NamedTuple):
     items: NDArray[np.uint32]  # Relative to the partition's first item.
     scores: NDArray[np.float32]
@@ -76,6 +85,7 @@ class _ItemReport(NamedTuple):
     id_bytes: NDArray[np.uint8]
     statistics: ItemStatistics  # Decayed to the sender's `newest_time`.
     trends: TrendCounts  # Decayed to the sender's `last_time`.
+    unengaged_counts: NDArray[np.uint32]
 
 
 class AggregateInputs(NamedTuple):
@@ -87,9 +97,10 @@ class AggregateInputs(NamedTuple):
 
 class AggregateResult(NamedTuple):
     nodes: FileReference
-    histories: FileReference  # Its items are positions in the concatenated reports.
+    histories: FileReference  # The engaged, then the unengaged ones. Items are positions in the concatenated reports.
     reports: FileReference
     user_count: int
+    engaged_user_count: int
     single_item_user_count: int
     pair_count: int
     ignored_event_counts: dict[str, int]
@@ -103,43 +114,52 @@ class AggregateResult(NamedTuple):
 def _describe_types(events: EventSet, inputs: AggregateInputs) -> dict[str, RetainedEvents]:
     descriptions = {}
     for index, name in enumerate(events.types.decode_ids()):
-        if name in inputs.event_weights and len(times := events.entries.times[events.entries.types == index]):
+        is_selected = events.entries.types == index
+        if name in inputs.event_weights and len(times := events.entries.times[is_selected]):
             ages = np.maximum(inputs.events.rule.cut_time_ms - times[times > 0], 0) // 1000
             median_age, max_age = (int(np.median(ages)), int(ages.max())) if len(ages) else (None, None)
-            descriptions[name] = RetainedEvents(len(times), median_age, max_age)
+            median_value = compute_median_value(events.entries.values * is_selected)
+            descriptions[name] = RetainedEvents(len(times), median_age, max_age, median_value)
     return descriptions
 
 
 def combine_retained_events(results: Sequence[AggregateResult]) -> dict[str, RetainedEvents]:
-    """Partitions are random samples of the users, so the median of their median ages estimates that of all."""
+    """Partitions are random samples of the users, so the median of their medians estimates that of all."""
     descriptions = {}
     for name in sorted({name for result in results for name in result.retained_events}):
         parts = [result.retained_events[name] for result in results if name in result.retained_events]
         medians = [part.median_age_seconds for part in parts if part.median_age_seconds is not None]
         max_age = max((part.max_age_seconds for part in parts if part.max_age_seconds is not None), default=None)
-        event_count = sum(part.event_count for part in parts)
-        descriptions[name] = RetainedEvents(event_count, int(np.median(medians)) if medians else None, max_age)
+        values = [part.median_value for part in parts if part.median_value]
+        descriptions[name] = RetainedEvents(
+            sum(part.event_count for part in parts),
+            int(np.median(medians)) if medians else None,
+            max_age,
+            float(np.median(values)) if values else None,
+        )
     return descriptions
 
 
 def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -> AggregateResult:
     events = remove_future_copies(inputs.events.read_partition(store, partition, inputs.partition_count))
     retained_events = _describe_types(events, inputs)
-    users, items, histories, ignored_event_counts, event_count, event_checksum, event_gains = fold_pairs(
+    users, items, histories, ignored_event_counts, event_count, event_checksum, event_gains, unengaged = fold_pairs(
         events, inputs.event_weights
     )
     del events
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
-    statistics = compute_item_statistics(histories, newest_time, inputs.ranking)
+    statistics = compute_item_statistics(histories, newest_time, inputs.ranking, len(items.hashes))
     last_time = int(histories.timestamps.max(initial=0))
     trends = count_trends(event_gains, last_time)
-    report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
+    unengaged_counts = np.bincount(unengaged.items, minlength=len(items.hashes)).astype(np.uint32)
+    report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends, unengaged_counts)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)
     return AggregateResult(
         write_columns(store, "user-nodes", partition, Nodes(users.ids, np.diff(histories.offsets).astype(np.uint32))),
-        write_messages(store, "histories", partition, [histories]),
+        write_messages(store, "histories", partition, [histories, unengaged]),
         write_shuffle(store, "item-reports", partition, report, offsets, id_bytes=items.ids.offsets[offsets]),
         len(users.hashes),
+        int(np.count_nonzero(np.diff(histories.offsets))),
         int(np.sum(np.diff(histories.offsets) == 1)),
         len(histories.items),
         ignored_event_counts,
@@ -220,8 +240,9 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     features, window_count = create_item_features(statistics, pair_count, inputs.ranking, inputs.sampling)
     replies = select_columns(features, indexes.astype(np.int64))
     popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(inputs.aggregates))
+    exposures = degrees + np.bincount(indexes, reports.unengaged_counts).astype(np.uint32)
     return IndexResult(
-        write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
+        write_columns(store, "item-nodes", partition, ItemNodes(items.ids, degrees, exposures)),
         write_shuffle(store, "item-features", partition, replies, report_offsets),
         write_columns(store, "item-statistics", partition, statistics),
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),

@@ -22,6 +22,7 @@ from coengage.core.files import FileReference
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
+from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import get_lengths
 from coengage.graph.lists import (
     slice_rows,
@@ -69,20 +70,26 @@ def split_shards(ids: Rows, shard_count: int) -> Iterator[tuple[int, int, int]]:
     return ((shard, start, end) for shard, (start, end) in ranges if end > start)
 
 
+def _slice_histories(histories: Histories, start: int, end: int) -> Histories:
+    offsets = histories.offsets[start : end + 1]
+    return select_columns(histories, slice(offsets[0], offsets[-1]))._replace(offsets=offsets - offsets[0])
+
+
 def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[ShardFile]:
     plan, nodes = inputs.plan, read_columns(store, inputs.nodes[NodeType.USER][partition], Nodes)
     neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.USER][NodeType.USER])
     neighbors = truncate_rows(neighbors, get_lengths(nodes.degrees, plan.lists.min_served_users, plan.lists.neighbors))
     histories = read_histories(store, inputs.histories[partition])
+    unengaged = read_histories(store, inputs.histories[partition], unengaged=True)
     files = []
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
-        offsets = histories.offsets[start : end + 1]
         arrays = encode_user_lists(
             plan.get_first_index(NodeType.USER, partition) + start,
-            select_columns(histories, slice(offsets[0], offsets[-1]))._replace(offsets=offsets - offsets[0]),
+            _slice_histories(histories, start, end),
             slice_rows(neighbors, start, end),
             plan.get_node_count(NodeType.USER),
             inputs.weight_unit,
+            _slice_histories(unengaged, start, end),
         )
         files.append(ShardFile(shard, end - start, store.write_arrays(f"user-lists/{partition}-{shard}", arrays)))
     return files

@@ -9,6 +9,7 @@ from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
 NO_POSITION = 0
 _ALIGNMENT = 16  # A position is a 32-bit multiple of this many bytes.
 MAX_ARENA_SIZE = _ALIGNMENT << 32
+_FIRST_POSITION = 4  # So any struct of up to 64 bytes at NO_POSITION is all zeros.
 _PADDING = 256  # Vector loads may pass the end of the last allocation.
 
 
@@ -42,7 +43,7 @@ _view_node = define_view(MapNode)
 def allocate_bytes(arena: Arena, size: int) -> int:
     """Return the position of `size` zero bytes, or NO_POSITION if the arena is full."""
     usage = arena.usage
-    position = usage.size // _ALIGNMENT + 1
+    position = usage.size // _ALIGNMENT + _FIRST_POSITION
     usage.is_full |= _ALIGNMENT * position + size + _PADDING > len(arena.data)
     if usage.is_full:
         return NO_POSITION

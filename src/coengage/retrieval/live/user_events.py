@@ -1,13 +1,14 @@
-"""Each user's events since the log cut, as a linked list of blocks from the newest to the oldest.
+"""Each user's events since the log cut, as linked lists of blocks from the newest to the oldest.
 
-A block is an EventBlock, `capacity` item keys, and as many LiveEvent records, in the order of their arrival.
+Engagements, dislikes and impressions have a list each, so that none evicts the others. A block is an EventBlock,
+`capacity` item keys, as many type masks and, except for impressions, as many LiveEvent records, in order of arrival.
 """
 
 from coengage.index.formats import NO_INDEX
 from coengage.index.tables import Lookup
-from coengage.jit.arrays import as_uint32, copy_elements, define_cast, define_view, order_memory
+from coengage.jit.arrays import as_bytes, as_uint32, copy_elements, define_cast, define_view, order_memory
 from coengage.jit.intrinsics import compile_helper, compile_inline
-from coengage.jit.types import Array, Struct, UInt8, UInt16, UInt32, get_size
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import LANE_COUNT, find_first_lane, load_vector
 from coengage.retrieval.live.id_map import (
     NO_POSITION,
@@ -37,6 +38,9 @@ class EventBlock(Struct):
     inferred_code: UInt32  # The cluster of the user's first item that has one.
     activity: UInt32
     activity_period: UInt32
+    # The newest block of engagements has the positions of the other lists' newest blocks.
+    dislike_position: UInt32
+    impression_position: UInt32
 
 
 class LiveEvent(Struct):
@@ -44,12 +48,14 @@ class LiveEvent(Struct):
     # The time of the user's newest engagement with the item.
     seconds: UInt32
     milliseconds: UInt16
-    level: UInt8  # Of all the user's engagements with the item, or 0 if a later event has the same item.
+    # Of all the user's engagements with the item, or of a dislike. 0 if a later engagement or dislike supersedes it.
+    level: UInt8
     count_level: UInt8  # What the event added to the item's counters.
 
 
 _HEADER_SIZE = get_size(EventBlock)
-_EVENT_SIZE = 4 + get_size(LiveEvent)
+IMPRESSION_SIZE = get_size(UInt32) + get_size(UInt8)
+EVENT_SIZE = IMPRESSION_SIZE + get_size(LiveEvent)
 _view_block, _as_events = define_view(EventBlock), define_cast(Array[LiveEvent])
 
 
@@ -77,8 +83,13 @@ def get_block_keys(arena: Arena, position: int) -> Array[UInt32]:
 
 
 @compile_inline
+def get_block_masks(arena: Arena, position: int) -> Bytes:
+    return as_bytes(get_block_keys(arena, position)[get_block(arena, position).capacity :])
+
+
+@compile_inline
 def get_block_events(arena: Arena, position: int) -> Array[LiveEvent]:
-    return _as_events(get_block_keys(arena, position)[get_block(arena, position).capacity :])
+    return _as_events(get_block_masks(arena, position)[get_block(arena, position).capacity :])
 
 
 @compile_inline
@@ -92,16 +103,44 @@ def find_key(keys: Array[UInt32], start: int, end: int, key: int) -> int:
 
 
 @compile_helper
-def reserve_event(users: IdMap, user: Lookup, position: int) -> int:
-    """Return the user's newest block at `position` if it has room, else a new one, or NO_POSITION if memory is full."""
-    arena, old_block = users.arena, get_block(users.arena, position)
+def find_live_event(arena: Arena, position: int, key: int) -> tuple[int, int]:
+    """Return the block and the row of a list's newest event with `key`, or NO_POSITION."""
+    for _ in range(MAX_BLOCK_COUNT):
+        if position == NO_POSITION:
+            break
+        length, keys, newest_row = get_block(arena, position).length, get_block_keys(arena, position), -1
+        order_memory()
+        row = find_key(keys, 0, length, key)
+        while row < length:
+            newest_row, row = row, find_key(keys, row + 1, length, key)
+        if newest_row >= 0:
+            return position, newest_row
+        position = get_block(arena, position).previous_position
+    return NO_POSITION, 0
+
+
+@compile_helper
+def copy_live_keys(arena: Arena, position: int, target: Array[UInt32]) -> int:
+    """Copy the keys of a list, and return their number."""
+    count = 0
+    for _ in range(MAX_BLOCK_COUNT):
+        if position == NO_POSITION:
+            break
+        length = get_block(arena, position).length
+        order_memory()
+        copy_elements(target[count:], get_block_keys(arena, position), length)
+        count, position = count + length, get_block(arena, position).previous_position
+    return count
+
+
+@compile_helper
+def reserve_row(arena: Arena, position: int, row_size: int) -> int:
+    """Return a list's newest block at `position` if it has room, else a new one, or NO_POSITION if memory is full."""
+    old_block = get_block(arena, position)
     if position != NO_POSITION and old_block.length < old_block.capacity:
         return position
-    node_position = find_position(users, user.encoded_id, user.id_hash)
-    if node_position == NO_POSITION:
-        node_position = add_node(users, user.encoded_id, user.id_hash, NO_POSITION)
     capacity = _MIN_BLOCK_CAPACITY if position == NO_POSITION else min(2 * old_block.capacity, _MAX_BLOCK_CAPACITY)
-    new_position = allocate_bytes(arena, _HEADER_SIZE + _EVENT_SIZE * capacity)
+    new_position = allocate_bytes(arena, _HEADER_SIZE + row_size * capacity)
     if new_position != NO_POSITION:
         block = get_block(arena, new_position)
         block.inferred_code = NO_INDEX
@@ -109,5 +148,26 @@ def reserve_event(users: IdMap, user: Lookup, position: int) -> int:
             copy_elements(get_bytes(arena, new_position), get_bytes(arena, position), _HEADER_SIZE)
         block.previous_position, block.capacity, block.length = position, capacity, 0
         order_memory()
-        get_node(users, node_position).value = new_position
     return new_position
+
+
+@compile_helper
+def reserve_event(users: IdMap, user: Lookup, position: int) -> int:
+    """Like `reserve_row`, for the user's engagements."""
+    new_position = reserve_row(users.arena, position, EVENT_SIZE)
+    if new_position not in (position, NO_POSITION):
+        node_position = find_position(users, user.encoded_id, user.id_hash)
+        if node_position != NO_POSITION:
+            get_node(users, node_position).value = new_position
+        elif add_node(users, user.encoded_id, user.id_hash, new_position) == NO_POSITION:
+            return NO_POSITION
+    return new_position
+
+
+@compile_inline
+def append_row(arena: Arena, position: int, key: int, type_mask: int) -> None:
+    """Make the reserved row visible, after its LiveEvent is written."""
+    block = get_block(arena, position)
+    get_block_keys(arena, position)[block.length], get_block_masks(arena, position)[block.length] = key, type_mask
+    order_memory()
+    block.length += 1

@@ -36,15 +36,21 @@ from coengage.retrieval.live.items import intern_new_item, set_bit
 from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK, get_uncoded_cluster
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
+    EVENT_SIZE,
+    IMPRESSION_SIZE,
     MAX_BLOCK_COUNT,
     MAX_LIVE_EVENTS,
+    LiveEvent,
+    append_row,
     find_key,
+    find_live_event,
     find_newest_block,
     get_block,
     get_block_events,
     get_block_keys,
     get_event_time_ms,
     reserve_event,
+    reserve_row,
 )
 from coengage.retrieval.messages import Node
 from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
@@ -57,11 +63,11 @@ MAX_REMOVALS_PER_USER = HISTORY_LIMIT + MAX_LIVE_EVENTS + 2
 _MIN_EARNED_FACTOR = 1 / 8  # A new account weighs at least the square of this.
 _MAX_SEARCHED_ITEMS = 32  # Of the live events, and of the history, for an event's previous items.
 _WEIGHTS = np.expm1(STRENGTHS)  # By level.
-_RETRY = -1
+_RETRY, _SEEN, _ENGAGED = range(3)  # The effects of an event.
 
 
 class EventType(Struct):
-    weight: Float32  # In units of `get_weight_unit`. Events of weight 0 are ignored.
+    weight: Float32  # In units of `get_weight_unit`. Events whose weight is NaN are ignored.
     fingerprint: UInt32
     mask: UInt8  # The type's bit in a history.
 
@@ -74,7 +80,16 @@ class EventColumns(Struct):
     acknowledged_at: Array[int]
     type_indexes: Array[UInt32]
     types: Array[EventType]
+    value_factors: Array[float]  # Empty if no event has a value.
     first_unread_row: int  # The version has read the earlier rows.
+
+
+class Event(Struct):
+    key: int
+    event_type: EventType
+    weight: float  # With the factor of its value.
+    time_ms: int
+    fingerprint: UInt32  # Distinct for one type within 49 days.
 
 
 class UserWriter(Struct):
@@ -83,6 +98,7 @@ class UserWriter(Struct):
     established_degree: int
     lookups: Array[Lookup]
     profiles: Array[Profile]
+    event: Event  # The one that is being applied.
     # The output.
     activities: Array[Activity]
     keys: Array[UInt32]  # KEYS_PER_ACTIVITY for each activity, initially NO_INDEX.
@@ -99,71 +115,114 @@ def _add_activity(writer: UserWriter, profile: Profile, key: int, flags: int) ->
 
 
 @compile_helper
-def _find_live_event(arena: Arena, position: int, key: int, fingerprint: int) -> tuple[int, int]:
-    """Return the block and the row of the newest event with `key`, else NO_POSITION, or _RETRY for an equal event."""
-    newest_position, newest_row = NO_POSITION, 0
+def _has_live_copy(arena: Arena, position: int, event: Event) -> bool:
     for _ in range(MAX_BLOCK_COUNT):
         if position == NO_POSITION:
             break
-        block, keys, events = (
-            get_block(arena, position),
-            get_block_keys(arena, position),
-            get_block_events(arena, position),
-        )
-        row = find_key(keys, 0, block.length, key)
+        block, keys = get_block(arena, position), get_block_keys(arena, position)
+        row = find_key(keys, 0, block.length, event.key)
         while row < block.length:
-            if events[row].fingerprint == fingerprint:
-                return _RETRY, 0
-            if events[row].level != 0:
-                newest_position, newest_row = position, row
-            row = find_key(keys, row + 1, block.length, key)
+            if get_block_events(arena, position)[row].fingerprint == event.fingerprint:
+                return True
+            row = find_key(keys, row + 1, block.length, event.key)
         position = block.previous_position
-    return newest_position, newest_row
+    return False
+
+
+@compile_inline
+def _has_stored_copy(history: Bytes, row: int, event: Event) -> bool:
+    """Return whether the version has read this engagement or dislike, or a later one of its type."""
+    if row == view_history_header(history, 0).dislike_end:
+        return False
+    detail = get_detail(history, row)
+    has_type = (detail >> TYPES_SHIFT) & event.event_type.mask != 0
+    return has_type and event.time_ms // 1000 <= get_entry_time(history, detail)
+
+
+@compile_inline
+def _read_stored_entry(history: Bytes, row: int) -> tuple[int, int]:
+    """Return the level, which is negative for a dislike, and the time in milliseconds."""
+    header = view_history_header(history, 0)
+    if row == header.dislike_end:
+        return 0, 0
+    detail = get_detail(history, row)
+    return (detail & LEVEL_MASK) * (1 if row < header.length else -1), 1000 * get_entry_time(history, detail)
+
+
+@compile_inline
+def _append_live_event(arena: Arena, position: int, event: Event, time_ms: int, level: int) -> LiveEvent:
+    block = get_block(arena, position)
+    record = get_block_events(arena, position)[block.length]
+    record.seconds, record.milliseconds = divmod(time_ms, 1000)
+    record.fingerprint, record.level = event.fingerprint, level
+    block.max_time_ms, block.max_level = max(block.max_time_ms, time_ms), max(block.max_level, level)
+    append_row(arena, position, event.key, event.event_type.mask)
+    return record
 
 
 @compile_helper
-def _append_event(
-    writer: UserWriter,
-    profile: Profile,
-    activity: Activity,
-    key: int,
-    event_type: EventType,
-    timestamp: int,
-    time_ms: int,
-) -> bool:
-    """Append the event to the user's newest block, and fill the activity's counts. Return false for a retry."""
+def _append_impression(writer: UserWriter, profile: Profile) -> None:
     arena = writer.live.users.arena
-    fingerprint = (timestamp + event_type.fingerprint) & 0xFFFFFFFF  # Distinct for one type within 49 days.
-    earlier_position, earlier_row = _find_live_event(arena, profile.block_position, key, fingerprint)
-    if earlier_position == _RETRY:
-        return False
-    history, earlier_level = profile.history, 0
-    length = view_history_header(history, 0).length
-    history_position = find_key(get_history_items(history), 0, length, key)
-    if history_position < length:
-        detail = get_detail(history, history_position)
-        if time_ms // 1000 <= get_entry_time(history, detail) and (detail >> TYPES_SHIFT) & event_type.mask:
-            return False  # The version has read this event, or a later one of its type.
-        earlier_level, time_ms = detail & LEVEL_MASK, max(time_ms, 1000 * get_entry_time(history, detail))
-    if earlier_position != NO_POSITION:
-        earlier = get_block_events(arena, earlier_position)[earlier_row]
-        earlier_level, time_ms = earlier.level, max(time_ms, get_event_time_ms(earlier))
-
     block = get_block(arena, profile.block_position)
-    event, earlier_weight = get_block_events(arena, profile.block_position)[block.length], _WEIGHTS[earlier_level]
-    gain = math.log1p(event_type.weight / (1 + earlier_weight))
-    event.seconds, event.milliseconds = divmod(time_ms, 1000)
-    event.fingerprint, event.level = fingerprint, quantize_strength(STRENGTHS[earlier_level] + gain)
-    event.count_level = activity.count_level = quantize_strength(gain * _get_level_factor(writer, profile) ** 2)
-    activity.flags = FIRST_OF_PAIR if earlier_level == 0 else 0
-    get_block_keys(arena, profile.block_position)[block.length] = key
-    block.max_time_ms, block.max_level = max(block.max_time_ms, time_ms), max(block.max_level, event.level)
-    order_memory()
-    block.length += 1
-    if earlier_position != NO_POSITION:
+    position = reserve_row(arena, block.impression_position, IMPRESSION_SIZE)
+    if position == NO_POSITION:
+        writer.live.status.has_dropped_events = True
+    else:
+        append_row(arena, position, writer.event.key, writer.event.event_type.mask)
+        block.impression_position = position
+
+
+@compile_helper
+def _append_dislike(writer: UserWriter, profile: Profile, level: int) -> None:
+    arena = writer.live.users.arena
+    block = get_block(arena, profile.block_position)
+    position = reserve_row(arena, block.dislike_position, EVENT_SIZE)
+    if position == NO_POSITION:
+        writer.live.status.has_dropped_events = True
+    else:
+        _append_live_event(arena, position, writer.event, writer.event.time_ms, level)
+        block.dislike_position = position
+
+
+@compile_inline
+def _get_type_level(event: Event) -> int:
+    return quantize_strength(math.log1p(abs(event.event_type.weight)))
+
+
+@compile_helper
+def _append_event(writer: UserWriter, profile: Profile, activity: Activity) -> int:
+    """Append an engagement or a dislike, by the rules of graph/aggregation.py, and fill the activity's counts."""
+    arena, history, event = writer.live.users.arena, profile.history, writer.event
+    header, dislike_list = view_history_header(history, 0), get_block(arena, profile.block_position).dislike_position
+    engagement_position, engagement_row = find_live_event(arena, profile.block_position, event.key)
+    dislike_position, dislike_row = find_live_event(arena, dislike_list, event.key)
+    history_row = find_key(get_history_items(history), 0, header.dislike_end, event.key)
+    copy_position = engagement_position if event.weight > 0 else dislike_position
+    if _has_live_copy(arena, copy_position, event) or _has_stored_copy(history, history_row, event):
+        return _RETRY
+    # The record at NO_POSITION has level 0.
+    engagement = get_block_events(arena, engagement_position)[engagement_row]
+    earlier = engagement if engagement.level != 0 else get_block_events(arena, dislike_position)[dislike_row]
+    level, time_ms = _read_stored_entry(history, history_row)
+    if earlier.level != 0:
+        level, time_ms = earlier.level * (1 if engagement.level != 0 else -1), get_event_time_ms(earlier)
+
+    if event.weight < 0:
+        _append_dislike(writer, profile, _get_type_level(event))
+    elif level < 0 and (_get_type_level(event) <= -level or event.time_ms <= time_ms):
+        _append_impression(writer, profile)
+        return _SEEN
+    else:
+        gain = math.log1p(event.weight / (1 + _WEIGHTS[max(level, 0)]))
+        level = quantize_strength(STRENGTHS[max(level, 0)] + gain)
+        record = _append_live_event(arena, profile.block_position, event, max(time_ms, event.time_ms), level)
+        record.count_level = activity.count_level = quantize_strength(gain * _get_level_factor(writer, profile) ** 2)
+        if engagement_position == NO_POSITION and history_row >= header.length:
+            activity.flags |= FIRST_OF_PAIR
+    if earlier.level != 0:
         order_memory()
-        get_block_events(arena, earlier_position)[earlier_row].level = 0
-    return True
+        earlier.level = 0
+    return _ENGAGED if event.weight > 0 else _SEEN
 
 
 @compile_inline
@@ -206,7 +265,8 @@ def _find_previous_items(arena: Arena, profile: Profile, keys: Array[UInt32], ti
 def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: EventColumns, row: int, key: int) -> None:
     live, event_type, timestamp = writer.live, events.types[events.type_indexes[row]], events.timestamps[row]
     activity, time_ms = _add_activity(writer, profile, key, 0), max(min(timestamp, events.acknowledged_at[row]), 0)
-    if event_type.weight == 0:
+    is_read = row < events.first_unread_row
+    if math.isnan(event_type.weight) or (is_read and event_type.weight <= 0):
         return
     # An earlier event among the same lookups may have added a block.
     profile.block_position = reserve_event(live.users, user, find_newest_block(live.users, user))
@@ -215,13 +275,20 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
         return
     activity.acknowledged_at, activity.event_time = events.acknowledged_at[row] // 1000, time_ms // 1000
     block = get_block(live.users.arena, profile.block_position)
+    event = writer.event
+    event.key, event.event_type, event.time_ms = key, event_type, time_ms
+    event.weight = event_type.weight * (events.value_factors[row] if len(events.value_factors) else 1.0)
+    event.fingerprint = (timestamp + event_type.fingerprint) & 0xFFFFFFFF
+    if event.weight == 0:
+        _append_impression(writer, profile)
+        return
     period = max(block.activity_period, activity.acknowledged_at // ACTIVITY_PERIOD)
     block.activity, block.activity_period = (block.activity >> min(31, period - block.activity_period)) + 1, period
-    if row >= events.first_unread_row and not _append_event(
-        writer, profile, activity, key, event_type, timestamp, time_ms
-    ):
-        block.activity -= 1
-    if row < events.first_unread_row or activity.flags & FIRST_OF_PAIR:
+    effect = _ENGAGED if is_read else _append_event(writer, profile, activity)
+    block.activity -= effect != _ENGAGED
+    if effect == _SEEN or event.weight < 0:
+        return
+    if is_read or activity.flags & FIRST_OF_PAIR:
         keys = writer.keys[KEYS_PER_ACTIVITY * (writer.activity_count - 1) :]
         _find_previous_items(live.users.arena, profile, keys, time_ms)
     if block.inferred_code == NO_INDEX:
@@ -250,6 +317,7 @@ def apply_user_events(writer: UserWriter, events: EventColumns) -> None:
 def _add_removals(writer: UserWriter, profile: Profile) -> None:
     live, position, history = writer.live, profile.block_position, profile.history
     arena = live.users.arena
+    has_dislikes = get_block(arena, position).dislike_position != NO_POSITION
     home_cluster = get_home_cluster(live, profile)
     for cluster in (home_cluster, get_uncoded_cluster(live.pool, profile.id_hash)):
         if cluster != NO_INDEX:
@@ -267,7 +335,10 @@ def _add_removals(writer: UserWriter, profile: Profile) -> None:
             break
         for row in range(get_block(arena, position).length):
             key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]
-            is_pair = event.level != 0 and find_key(get_history_items(history), 0, length, key) == length
+            is_newest = event.level != 0 or (
+                has_dislikes and find_live_event(arena, profile.block_position, key) == (position, row)
+            )
+            is_pair = is_newest and find_key(get_history_items(history), 0, length, key) == length
             activity = _add_activity(writer, profile, key, REMOVAL | FIRST_OF_PAIR if is_pair else REMOVAL)
             activity.event_time, activity.count_level = event.seconds, event.count_level
         position = get_block(arena, position).previous_position

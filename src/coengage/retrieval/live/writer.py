@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import Rows
+from coengage.events.schema import list_sparse_columns
+from coengage.graph.values import compute_value_factors
 from coengage.index.encoded_ids import encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
@@ -28,6 +30,7 @@ from coengage.retrieval.live.counters import load_item_counts
 from coengage.retrieval.live.items import LiveItems, find_new_key, intern_new_item, set_blocking_bit
 from coengage.retrieval.live.user_updates import (
     MAX_REMOVALS_PER_USER,
+    Event,
     EventColumns,
     EventType,
     UserWriter,
@@ -37,6 +40,8 @@ from coengage.retrieval.live.user_updates import (
 from coengage.retrieval.messages import Exchange, Node
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.shard import Shard
+
+_NO_VALUE_FACTORS = Array[float](float, np.empty(0))
 
 
 @compile_entry
@@ -64,6 +69,7 @@ class LiveWriter:
             established_degree=shard.manifest.established_degree,
             lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
             profiles=allocate_array(Profile, LOOKUP_BLOCK_LENGTH),
+            event=Event(),
         )
         version_weights = shard.manifest.event_weights
         self._event_types = {
@@ -106,8 +112,9 @@ class LiveWriter:
             acknowledged_at=Array(int, events["acknowledged_at"].to_numpy().clip(not_before_ms, now_ms)),
             type_indexes=Array.convert(UInt32, types.indices.to_numpy()),
             types=Array.convert(
-                EventType, [self._event_types.get(name, (0, 0, 0)) for name in types.dictionary.to_pylist()]
+                EventType, [self._event_types.get(name, (np.nan, 0, 0)) for name in types.dictionary.to_pylist()]
             ),
+            value_factors=self._compute_value_factors(events, types),
             first_unread_row=offsets.searchsorted(self._shard.manifest.log_offset, "right"),
         )
 
@@ -180,6 +187,14 @@ class LiveWriter:
             clock_difference,
             self._deleted_counts,
         )
+
+    def _compute_value_factors(self, events: pa.Table, types: pa.DictionaryArray) -> Array[float]:
+        """A type without values in the version has the median 1."""
+        if "value" not in list_sparse_columns(events):
+            return _NO_VALUE_FACTORS
+        medians = {name: retained.median_value for name, retained in self._shard.manifest.retained_events.items()}
+        row_medians = np.array([medians.get(name) or 1 for name in types.dictionary.to_pylist()])[types.indices]
+        return Array(float, compute_value_factors(events["value"].to_numpy(), row_medians))
 
     def _reserve_activities(self, count: int) -> None:
         self._users.activities = Array(Activity, np.zeros(count, get_dtype(Activity)))
