@@ -74,7 +74,8 @@ CPU-µs of one request process per response, at under 625 requests/s. Each row's
 
 So the low latency about doubles the CPU time of a mostly idle process. Before the second change, `perf` gave Python 63% of a
 wake-up, Linux 16% and the kernels 10%. One kernel from `epoll_wait` to `send` would remove most of the first. It would repeat the
-lease, lag and staleness checks in a second place, and the other processes would still use most of the budget. Not built.
+lease, lag and staleness checks in a second place, and the other processes would still use most of the budget. It was
+[built later](direct-responses.md).
 
 **A busy process still waits.** Without any interval, it stays near 100% CPU from a moderate load on, in small batches. The existing
 controller now has three limits: 2 ms for local batches, 8 ms if over a quarter of the requests go to other shards, and

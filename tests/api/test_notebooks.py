@@ -104,6 +104,7 @@ def test_fit_prints_progress_only_if_interactive(capsys, monkeypatch):
 def test_library_runs_without_linux_only_names(tmp_path):
     script = f"""
 import mmap, os, select, socket, time
+import psutil  # It has a module for each system.
 for module, prefixes in (
     (mmap, ("MADV_HUGEPAGE", "MADV_NOHUGEPAGE", "MADV_REMOVE", "MAP_POPULATE")),
     (os, ("sched_", "posix_fa", "memfd_", "eventfd", "pidfd_", "fdatasync", "splice", "O_TMPFILE")),

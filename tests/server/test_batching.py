@@ -48,7 +48,7 @@ def test_the_interval_lasts_only_while_requests_arrive_throughout_it():
     for _ in range(10):
         interval.observe_interval(50, 25, late_share=0.5, is_full=False)
     assert interval.seconds == 0.01
-    for _ in range(4):
+    for _ in range(12):
         interval.observe_interval(16, 0, late_share=0.5, is_full=False)
     assert interval.seconds == 0
 
@@ -60,7 +60,8 @@ def test_only_stable_intervals_of_small_batches_go_unobserved(count, expected):
     for _ in range(10):
         interval.observe_interval(count, count // 2, late_share=0.5, is_full=False)
     assert [interval.start_interval() for _ in expected] == expected
-    interval.observe_interval(count, 0, late_share=0.5, is_full=False)
+    for _ in range(3):
+        interval.observe_interval(count, 0, late_share=0.5, is_full=False)
     assert interval.start_interval()
 
 

@@ -7,8 +7,8 @@ from collections.abc import Callable
 _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers.
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
-# A client that reuses its most recently released connection sends to a server's processes in turns. So each of
-# several processes judges the arrivals at all of them, over some intervals. See journal/process-scaling.md.
+# One interval has few arrivals, and a client that reuses its newest idle connection sends to a server's processes in
+# turns. So a process judges the arrivals at all processes, over several intervals. See journal/process-scaling.md.
 _DECAY = 0.8
 ARRIVAL_SUMS_BYTES = 16  # Per process.
 # Observing an interval takes a second wakeup, which is a large part of a small batch's cost.
@@ -34,7 +34,6 @@ class BatchInterval:
     ) -> None:
         """`arrival_sums` is shared, and has each process's observed and expected number of late arrivals."""
         self._sums, self._column = arrival_sums or [0.0, 0.0], 2 * process_index
-        self._decay = _DECAY if len(self._sums) > 2 else 0.0
         self._set_target(0.0)
         self._max_interval = self._configured_max_interval = max_interval
         self._read_cpu_time = read_cpu_time
@@ -59,8 +58,8 @@ class BatchInterval:
         `is_full` means that a longer interval could not have given a more efficient batch.
         """
         sums, column = self._sums, self._column
-        sums[column] = self._decay * sums[column] + late_count
-        sums[column + 1] = self._decay * sums[column + 1] + count * late_share
+        sums[column] = _DECAY * sums[column] + late_count
+        sums[column + 1] = _DECAY * sums[column + 1] + count * late_share
         late_sum, expected_sum = sum(sums[::2]), sum(sums[1::2])
         if (count == 0 and sums[column + 1] < 1) or late_sum < expected_sum / 4 - 0.1:
             factor = 0.5
