@@ -24,15 +24,15 @@ def run_plan(options):
 @given(st.floats(1, 1e9), st.floats(1, 2e9), st.floats(0, 4e10), st.floats(0, 1e6))
 def test_plan_has_the_fewest_workers_that_meet_its_constraints(user_count, item_count, event_count, request_rate):
     workload = Workload(user_count, item_count, event_count, event_count / 86_400, request_rate)
-    plan = plan_capacity(workload, MACHINE, 2, 1200)
+    plan = plan_capacity(workload, MACHINE, 2, 1500)
     worker_count, server_count = plan.roles["worker"].machine_count, plan.roles["server"].machine_count
-    assert plan.build_seconds <= 1200
+    assert plan.build_seconds <= 1500
     assert max(plan.server_memory_bytes, plan.worker_memory_bytes) < MACHINE.memory_bytes
     assert (server_count - plan.shard_count) * MACHINE.core_count > plan.serving_cores
     min_budget = min(EVENTS_PER_USER * user_count, plan.history_event_count)
     smaller_count = max((count for count in WORKER_COUNTS if count < worker_count), default=1)
     smaller_plan = plan_capacity(workload, MACHINE, 2, 1, worker_count=smaller_count, shard_count=plan.shard_count)
-    assert worker_count == 2 or smaller_plan.build_seconds >= 1200 or smaller_plan.event_budget < min_budget
+    assert worker_count == 2 or smaller_plan.build_seconds >= 1500 or smaller_plan.event_budget < min_budget
 
 
 def test_coefficients_are_the_fit_of_the_recorded_runs():
