@@ -61,6 +61,9 @@ ignore epochs, and repartitioning that forgets the unread offset. Another 300 se
 [The benchmarks](../docs/quality.md#history) have the 90-day run and the recall. For release 0.4.0 we ran only its aggregation
 function, on 4 of that log's 256 slots (23M rows): 0.34 to 0.64 µs per row, or 500 to 920 s for the log. That is a lower
 bound without decoding and all later stages. Its graph would have about 550M pairs, for which the machine had no disk.
+A later whole build (`experiments/full_log_build.py`) took 1,234 s, on a machine where day 30 took 139 s and day 90 took 173 s.
+That ratio of 1.25 misses the target of 1.2. Day 90 has 28% more items, but `merge`, whose input grew by 3%, also took 19% longer,
+so most of it is probably the virtual machine's speed.
 
 **Deadline control.** The stages after the merge, on day 10 of that log:
 
@@ -77,8 +80,22 @@ assumes a fixed share of a half, because a log of one day has no events to evict
 for its timeout: 389 s for a build of 3 s. Two workers can't outvote each other, but a worker can probe its own disk. With
 `fsfreeze` on one of two workers just before the build, it now takes 8 s, of which 5 are the detection.
 
+## The checkpoint
+
+Without one, the loss of both copies of one part rereads that part's whole history. `experiments/lost_aggregates.py`, with 36M
+events in 90 days, a budget of 1.5M, two local workers and SeaweedFS: an incremental build takes 7.2 and 8.2 s, one from the
+checkpoint 7.8 and 8.0 s, and one from the log 15.8 s.
+
+- **It replaces all parts, not only the lost ones.** It is then just an older build's aggregates, so deletions, retractions and
+  changed settings need no new rule. The property test now also continues from random earlier aggregates. Restoring single parts
+  would need a second offset and a limit per part.
+- **Transfers are requests to the workers' file services, not a build stage.** A stage would hold threads and delay the next build
+  while S3 stalls. The controller could copy the files itself, but at full size they have 1.7 TB.
+- **etcd names it.** After `coengage recover`, the archive may hold a checkpoint of offsets that the log reuses. The sweep deletes it.
+- **An erasure pass deletes an older checkpoint, without waiting for its replacement.** A failing upload then can't delay a deletion.
+  In the same run, with `erasure_period = "120s"`, 100 users left the 211 MB archive and the checkpoint 114 s after their deletion.
+
 ## Not done
 
-- No checkpoint goes to the archive, so the loss of all aggregates rereads the whole log. At most 256 tasks read it.
-- Every build rewrites all aggregates. They are 12% of a worker's planned writes at full size; most of the rest is the two
-  copies of intermediate files.
+- Every build rewrites all aggregates. They are 12% of a worker's planned writes at full size: see [worker-writes.md](worker-writes.md).
+- A checkpoint with a damaged byte is found only when a build loads it. The hourly sweep compares sizes.

@@ -54,3 +54,15 @@ async def test_rows_of_interleaved_local_and_remote_files_keep_their_order(tmp_p
         selection = [(index, 3 - row) for index, count in enumerate(row_counts) for row in range(count)]
         ranges = await asyncio.to_thread(store.read_rows, RowFiles(files), row_counts, np.array(selection)[:, 1])
     assert copy_rows(ranges).to_arrow().to_pylist() == [f"{index}-{row}".encode() for index, row in selection]
+
+
+async def test_worker_caches_the_files_that_fit(tmp_path, first_port):
+    config, files = parse_config({"node": {"port": first_port}}), []
+    async with FileClient(Config()) as client, FileService(config, tmp_path / "holder"):
+        for index in range(5):
+            file, chunks = encode_output("build", f"rows/{index}", Rows.from_buffers([b"row"])._asdict())
+            await client.put(config.node.address, file, chunks, sync=False)
+            files.append(replace(file, addresses=(config.node.address,)))
+        exchange = FileExchange(client, FileStore(tmp_path / "reader", 0, {}), None, 4 * file.size - 1)
+        await asyncio.to_thread(RemoteStore(exchange, "build").cache_files, files)
+    assert len(exchange.cached_names) == 3 and exchange.disk.list_files().keys() == exchange.cached_names

@@ -17,7 +17,7 @@ class BuildConfig(Section):
     history_window: Duration | None = None
     """How far back a build reads, in acknowledgement time. Unlimited if unset."""
     event_budget: int | None = Field(default=None, ge=1)
-    """Most distinct events in a graph. If unset, it follows the cluster's cores, disks and memory. See history.md."""
+    """Most distinct events in a graph. If unset, it follows the users and the cluster's resources. See history.md."""
     seed: int = Field(default=0, ge=0, lt=1 << 63)
     """Seed of all sampling and training."""
     encoder: str = _DEFAULT_ENCODER
