@@ -25,7 +25,18 @@ path at these counts. The service now notices a file that changes in place withi
 
 4,096 partitions should cost at most 1.5 times as much as 256. They cost 4.6 times as much above, and 2.6 times on 4M nodes and
 64M events (474 against 184 s). A partition has a fixed cost of 50 to 75 ms: eight tasks, and over 30 files, whose writing is
-a quarter of it. By extrapolation the ratio reaches 1.5 at about 200M events. Without forcing, 4,096 partitions start at 14B.
+a quarter of it. Without forcing, 4,096 partitions start at 14B events.
+
+**Wrong guess:** that the ratio reaches 1.5 at about 200M events.
+
+| Run, one each | 256 | 4,096 | Ratio |
+| --- | --: | --: | --: |
+| 10M nodes and 160M events, 4 threads, on a virtual machine | 776 | 2,018 | 2.6 |
+| 1M nodes and 192M events, 1 thread, after the fix below. The machine was busier during the run with 4,096. | 402 | 758 | 1.9 |
+
+The first run showed that `encode` and `records` still cost partitions squared: each partition listed and described all
+partitions' files. They took 794 s, against 120 s. A stage's tasks now share those tables. The remaining 87 ms per partition has a
+flat profile, in which no function has over 4%. At that cost the ratio is 1.5 at 340M events, which we did not run.
 
 ## Not built
 
