@@ -1,6 +1,6 @@
 """Activities: what a user's shard derives from the log, and every server applies to its pool, queues and counters."""
 
-from coengage.index.encoded_ids import measure_ids
+from coengage.index.encoded_ids import get_encoded_size, measure_ids
 from coengage.index.formats import NO_INDEX
 from coengage.index.strengths import LEVELS_PER_OCTAVE
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
@@ -16,7 +16,7 @@ from coengage.retrieval.live.item_queues import (
     prefetch_cell,
     remove_from_queue,
 )
-from coengage.retrieval.live.items import intern_new_item, is_bit_set, set_blocking_bit
+from coengage.retrieval.live.items import intern_new_item, is_bit_set, prefetch_new_items, set_blocking_bit
 from coengage.retrieval.live.pool import (
     OWNER_MASK,
     STRIPE_COUNT,
@@ -89,7 +89,7 @@ def _prefetch_activity(live: LiveState, activity: Activity, keys: Array[UInt32])
     if activity.pool_level != 0:
         if STRIPE_COUNT * activity.cluster >= live.pool.queue_count or activity.stripe >= STRIPE_COUNT:
             raise ValueError("an activity's cluster or stripe is out of range")
-        prefetch_queue(live.pool, activity.cluster, activity.stripe)
+        prefetch_queue(live.pool, activity.cluster, activity.stripe, activity.owner, activity.acknowledged_at)
         if keys[1] != NO_INDEX:
             for column, role in enumerate((PREVIOUS, NEXT, AFTER_NEXT)):
                 prefetch_cell(live.item_queues, keys[column], activity.owner, role)
@@ -116,12 +116,20 @@ def _apply_engagement(live: LiveState, activity: Activity, key: int, time: int, 
 @compile_helper
 def _translate_keys(live: LiveState, keys: Array[UInt32], new_ids: Bytes) -> None:
     """Replace the sender's keys of new items with this server's."""
+    known_count, new_count = live.items.known_count, 0
     for row in range(len(keys)):
-        if live.items.known_count <= keys[row] < NO_INDEX:
-            size = measure_ids(new_ids, 1)
-            keys[row], new_ids = intern_new_item(live.items, new_ids), new_ids[size:]
-            if keys[row] == NO_INDEX:
-                live.status.has_dropped_events = True
+        new_count += (known_count <= keys[row]) & (keys[row] < NO_INDEX)
+    measure_ids(new_ids, new_count)
+    row = 0
+    for number in range(new_count):
+        if number % _GROUP_LENGTH == 0:
+            prefetch_new_items(live.items, new_ids, min(new_count - number, _GROUP_LENGTH))
+        while not known_count <= keys[row] < NO_INDEX:
+            row += 1
+        keys[row], new_ids = intern_new_item(live.items, new_ids), new_ids[get_encoded_size(new_ids) :]
+        if keys[row] == NO_INDEX:
+            live.status.has_dropped_events = True
+        row += 1
 
 
 @compile_entry

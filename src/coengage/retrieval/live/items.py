@@ -1,11 +1,11 @@
 """The keys of items that the version does not know, and which items no response may show."""
 
-from coengage.index.encoded_ids import copy_id, hash_id
+from coengage.index.encoded_ids import copy_id, get_encoded_size, hash_id
 from coengage.index.formats import MAX_ITEM_COUNT, NO_INDEX
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt32
-from coengage.retrieval.live.id_map import NO_POSITION, IdMap, add_node, find_position, get_node, get_node_id
+from coengage.retrieval.live.id_map import NO_POSITION, IdMap, add_node, find_position, get_node, get_node_id, prefetch_bucket, prefetch_first_node
 
 MAX_NEW_ITEM_COUNT = NO_INDEX - MAX_ITEM_COUNT
 
@@ -43,6 +43,19 @@ def set_bit(bitmap: Bytes, index: int, value: bool) -> None:
 def find_new_key(items: LiveItems, encoded_id: Bytes) -> int:
     position = find_position(items.new_keys, encoded_id, hash_id(encoded_id))
     return NO_INDEX if position == NO_POSITION else get_node(items.new_keys, position).value
+
+
+@compile_helper
+def prefetch_new_items(items: LiveItems, encoded_ids: Bytes, count: int) -> None:
+    """Prefetch what `find_new_key` reads for `count` consecutive IDs."""
+    for are_buckets_cached in (False, True):
+        encoded_id = encoded_ids
+        for _ in range(count):
+            if are_buckets_cached:
+                prefetch_first_node(items.new_keys, hash_id(encoded_id))
+            else:
+                prefetch_bucket(items.new_keys, hash_id(encoded_id))
+            encoded_id = encoded_id[get_encoded_size(encoded_id) :]
 
 
 @compile_helper

@@ -108,10 +108,10 @@ def prefetch_block(block: Array[int]) -> None:
 
 
 @compile_inline
-def prefetch_queue(pool: Pool, cluster: int, stripe: int) -> None:
+def prefetch_queue(pool: Pool, cluster: int, stripe: int, owner: int, now: int) -> None:
     prefetch_block(pool.words[get_word_index(pool, cluster, stripe, 0) :])
     prefetch_element(pool.owners, get_word_index(pool, cluster, stripe, 0))
-    prefetch_block(get_first_level_block(pool, cluster, stripe))
+    prefetch_element(get_first_level_block(pool, cluster, stripe), _get_first_level_position(owner, now))
 
 
 @compile_inline
