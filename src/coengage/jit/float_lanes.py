@@ -17,15 +17,21 @@ OCTAVE = 1 << 23
 _INTEGERS, _FLOATS = (ir.VectorType(lane, LANE_COUNT) for lane in (ir.IntType(32), ir.FloatType()))
 
 
-def _emit_multiply_add(builder: Any, vector: Any, factor: Any, addends: Any) -> Any:
+def _emit_multiply_add(builder: Any, *vectors: Any) -> Any:
     name, function_type = f"llvm.fmuladd.v{LANE_COUNT}f32", ir.FunctionType(_FLOATS, [_FLOATS] * 3)
-    operands = [builder.bitcast(vector, _FLOATS), emit_broadcast(builder, factor), builder.bitcast(addends, _FLOATS)]
+    operands = [builder.bitcast(vector, _FLOATS) for vector in vectors]
     result = builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), operands)
     return builder.bitcast(result, _INTEGERS)
 
 
-# multiply_add(floats, factor, addends) takes a scalar `factor`.
-multiply_add = define_intrinsic(VECTOR(VECTOR, types.float32, VECTOR), _emit_multiply_add)
+# multiply_add(floats, factor, addends) takes a scalar `factor`, and multiply_lanes_add a vector.
+multiply_add = define_intrinsic(
+    VECTOR(VECTOR, types.float32, VECTOR),
+    lambda builder, vector, factor, addends: _emit_multiply_add(
+        builder, vector, emit_broadcast(builder, factor), addends
+    ),
+)
+multiply_lanes_add = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR), _emit_multiply_add)
 fill_floats = define_intrinsic(
     VECTOR(types.float32), lambda builder, value: builder.bitcast(emit_broadcast(builder, value), _INTEGERS)
 )

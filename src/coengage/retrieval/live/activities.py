@@ -9,12 +9,14 @@ from coengage.retrieval.live.counters import count_engagement, get_counter, pref
 from coengage.retrieval.live.item_queues import (
     AFTER_NEXT,
     MAX_QUEUE_LEVEL,
+    MAX_STAGED_COUNT,
     NEXT,
     PREVIOUS,
-    add_to_queue,
+    ROLE_COUNT,
     get_queue_id,
-    prefetch_cell,
     remove_from_queue,
+    stage_queue_entry,
+    write_staged_entries,
 )
 from coengage.retrieval.live.items import intern_new_item, is_bit_set, prefetch_new_items, set_blocking_bit
 from coengage.retrieval.live.pool import (
@@ -40,7 +42,7 @@ KEYS_PER_ACTIVITY = 3  # The item's key, then those of the user's two previous i
 KNOWN_LEVEL_DIVISOR = 4
 _SAMPLING_BITS = 4
 SAMPLING_STEP = 1 << _SAMPLING_BITS
-_GROUP_LENGTH = 64  # Activities whose cache misses overlap.
+_GROUP_LENGTH = MAX_STAGED_COUNT // ROLE_COUNT  # Activities whose cache misses overlap.
 _ALL_USERS = 0xFFFFFFFF
 
 
@@ -74,25 +76,24 @@ def _apply_removal(live: LiveState, activity: Activity, key: int, time: int, del
 
 
 @compile_inline
-def _add_item_pairs(live: LiveState, activity: Activity, keys: Array[UInt32]) -> None:
+def _stage_item_pairs(live: LiveState, activity: Activity, keys: Array[UInt32]) -> None:
     queues, items, owner, time = live.item_queues, live.items, activity.owner, activity.event_time
     level = min(activity.pool_level * (KNOWN_LEVEL_DIVISOR if keys[0] < items.known_count else 1), MAX_QUEUE_LEVEL)
     if level != 0 and keys[1] != NO_INDEX:
-        add_to_queue(queues, get_queue_id(items, keys[0]), owner, PREVIOUS, keys[1], level, time)
-        add_to_queue(queues, get_queue_id(items, keys[1]), owner, NEXT, keys[0], level, time)
+        stage_queue_entry(queues, get_queue_id(items, keys[0]), owner, PREVIOUS, keys[1], level, time)
+        stage_queue_entry(queues, get_queue_id(items, keys[1]), owner, NEXT, keys[0], level, time)
         if keys[2] != NO_INDEX:
-            add_to_queue(queues, get_queue_id(items, keys[2]), owner, AFTER_NEXT, keys[0], level, time)
+            stage_queue_entry(queues, get_queue_id(items, keys[2]), owner, AFTER_NEXT, keys[0], level, time)
 
 
 @compile_inline
-def _prefetch_activity(live: LiveState, activity: Activity, keys: Array[UInt32]) -> None:
+def _prepare_activity(live: LiveState, activity: Activity, keys: Array[UInt32]) -> None:
     if activity.pool_level != 0:
         if STRIPE_COUNT * activity.cluster >= live.pool.queue_count or activity.stripe >= STRIPE_COUNT:
             raise ValueError("an activity's cluster or stripe is out of range")
         prefetch_queue(live.pool, activity.cluster, activity.stripe, activity.owner, activity.acknowledged_at)
-        if keys[1] != NO_INDEX:
-            for column, role in enumerate((PREVIOUS, NEXT, AFTER_NEXT)):
-                prefetch_cell(live.item_queues, keys[column], activity.owner, role)
+        if keys[0] != NO_INDEX:
+            _stage_item_pairs(live, activity, keys)
     prefetch_counter(live.counters, keys[0])
 
 
@@ -144,13 +145,18 @@ def apply_activities(
     """`clock_difference` is this server's time minus the sender's. `deleted_counts` has deleted users by item index."""
     _translate_keys(live, keys, new_ids)
     now, count = live.clock.now_ms // 1000, min(len(activities), len(keys) // KEYS_PER_ACTIVITY)
-    for start in range(0, count, _GROUP_LENGTH):
-        end = min(start + _GROUP_LENGTH, count)
-        for row in range(start, end):
-            _prefetch_activity(live, activities[row], keys[KEYS_PER_ACTIVITY * row :])
+    end = 0
+    while end < count:
+        # Queue entries are written first, so a removal ends its group: the user may return in a later activity.
+        start, is_last = end, False
+        while not is_last:
+            _prepare_activity(live, activities[end], keys[KEYS_PER_ACTIVITY * end :])
+            end += 1
+            is_last = end == min(start + _GROUP_LENGTH, count) or activities[end - 1].flags & REMOVAL != 0
         for row in range(start, end):
             if activities[row].pool_level != 0:
                 prefetch_overflow(live.pool, activities[row].cluster, activities[row].stripe)
+        write_staged_entries(live.item_queues)
         for row in range(start, end):
             activity, key = activities[row], keys[KEYS_PER_ACTIVITY * row]
             time = min(max(activity.event_time + clock_difference, 0), now)
@@ -159,7 +165,6 @@ def apply_activities(
                 _apply_removal(live, activity, key, time, deleted_counts)
             elif key != NO_INDEX:
                 _apply_engagement(live, activity, key, time, min(activity.acknowledged_at + clock_difference, now))
-                _add_item_pairs(live, activity, keys[KEYS_PER_ACTIVITY * row :])
 
 
 @compile_helper

@@ -6,15 +6,33 @@ a counter over with a probability that falls with that counter's value.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
 from coengage.index.formats import COUNT_HALF_LIVES
 from coengage.index.strengths import LEVELS_PER_OCTAVE, UNIT_LEVEL
 from coengage.jit.arrays import as_int32, prefetch_element
+from coengage.jit.float_lanes import (
+    OCTAVE,
+    convert_to_floats,
+    convert_to_integers,
+    fill_floats,
+    multiply_add,
+    multiply_lanes_add,
+)
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.quarter_vectors import load_quarter, store_quarter
 from coengage.jit.types import Array, Float32, Int32, Struct, UInt32, get_field_offset
-from coengage.jit.vectors import LANE_COUNT, find_first_lane, find_maximum, load_halves
+from coengage.jit.vectors import (
+    LANE_COUNT,
+    fill_lanes,
+    find_first_lane,
+    find_maximum,
+    limit_lanes,
+    load_halves,
+    order_vectors,
+)
 
 SCALE_COUNT = len(COUNT_HALF_LIVES)
 LOG_UNIT = 1 << 14
@@ -22,12 +40,12 @@ LEADER_BUCKET_COUNT = 256
 LEADER_COUNT = LANE_COUNT * LEADER_BUCKET_COUNT  # Per half-life.
 _LOG_OF_ONE = 1 << 30  # Zero, the value of an unused counter, is then negligible.
 _RATES = LOG_UNIT / np.array(COUNT_HALF_LIVES)
-_STEP_BITS = 9
 _MAX_DISTANCE = 32 * LOG_UNIT
-# By the distance of two logarithms, what the smaller adds to the larger, in 1 / 65,536 units.
-_INCREMENTS = (
-    65536 * LOG_UNIT * np.logaddexp2(0, -np.arange(0, _MAX_DISTANCE + 1024, 1 << _STEP_BITS) / LOG_UNIT)
-).astype(np.int32)
+# Polynomials for 2**x and log2(1 + x) / x on [0, 1], highest power first. Their relative errors are below 1e-4.
+_POWER_TERMS, _LOGARITHM_TERMS = (
+    tuple(np.polynomial.Chebyshev.interpolate(function, 4, [0, 1]).convert(kind=np.polynomial.Polynomial).coef[::-1])
+    for function in (lambda x: 2**x, lambda x: np.log2(1 + x) / x)
+)
 
 
 class ItemCounter(Struct):
@@ -50,7 +68,9 @@ class Counters(Struct):
     clock: LiveClock
     items: Array[ItemCounter]  # A power of two, indexed by the low bits of the key.
     leaders: Array[int]  # By half-life and bucket, the 16 highest values of `log count << 32 | key`.
-    floors: Array[Int32]  # A lower bound on each bucket's log counts.
+    floors: Array[Int32]  # By bucket and half-life, a lower bound on the leaders' log counts.
+    unit_counts: Array[Int32]  # The writer's cache: by half-life, the stored value of a count of 1 at `unit_time`.
+    unit_time: int
 
 
 _FIRST_LOG_COUNT = get_field_offset(ItemCounter, "first_log_count") // 4
@@ -80,61 +100,73 @@ def encode_count(counters: Counters, scale: int, time: int, octaves: float) -> i
 
 
 @compile_inline
-def _add_counts(left: int, right: int, dither: int) -> int:
-    """Add two stored counts. The 16 random bits of `dither` keep increments below one unit from being lost."""
-    distance = min(abs(left - right), _MAX_DISTANCE)
-    step, fraction = np.uint64(distance >> _STEP_BITS), distance & ((1 << _STEP_BITS) - 1)
-    increment = _INCREMENTS[step] + ((_INCREMENTS[step + np.uint64(1)] - _INCREMENTS[step]) * fraction >> _STEP_BITS)
-    return max(left, right) + ((increment + dither) >> 16)
+def _evaluate_polynomial(terms: Any, floats: Any, factor: float) -> Any:
+    """Return `factor` times the polynomial's value in each lane."""
+    result = fill_floats(factor * terms[0])
+    for term in terms[1:]:
+        result = multiply_lanes_add(result, floats, fill_floats(factor * term))
+    return result
 
 
 @compile_inline
-def _get_bucket(scale: int, key: int) -> int:
-    return LEADER_BUCKET_COUNT * scale + key % LEADER_BUCKET_COUNT
+def _sum_counts(left: Any, right: Any, dither: int) -> Any:
+    """Add vectors of stored counts. The 16 random bits of `dither` keep increments below one unit from being lost."""
+    larger, smaller = order_vectors(left, right)
+    exponents = 0 - limit_lanes(larger - smaller, _MAX_DISTANCE)
+    fractions = multiply_add(convert_to_floats(exponents & (LOG_UNIT - 1)), 1 / LOG_UNIT, fill_lanes(0))
+    ratios = _evaluate_polynomial(_POWER_TERMS, fractions, 1) + (exponents & -LOG_UNIT) * (OCTAVE // LOG_UNIT)
+    slopes = _evaluate_polynomial(_LOGARITHM_TERMS, ratios, 65536 * LOG_UNIT)
+    return larger + (convert_to_integers(multiply_lanes_add(slopes, ratios, fill_floats(dither))) >> 16)
 
 
 @compile_inline
-def _set_leader(counters: Counters, bucket: int, key: int, log_count: int) -> None:
-    keys, log_counts = load_halves(counters.leaders, LANE_COUNT * bucket)
+def _get_floors(counters: Counters, key: int) -> Array[Int32]:
+    return counters.floors[SCALE_COUNT * (key % LEADER_BUCKET_COUNT) :]
+
+
+@compile_inline
+def _set_leader(counters: Counters, scale: int, key: int, log_count: int) -> None:
+    bucket = counters.leaders[LEADER_COUNT * scale + LANE_COUNT * (key % LEADER_BUCKET_COUNT) :]
+    keys, log_counts = load_halves(bucket, 0)
     lanes = keys == key
     if lanes == 0:
-        counters.floors[bucket] = floor = -find_maximum(0 - log_counts)
+        _get_floors(counters, key)[scale] = floor = -find_maximum(0 - log_counts)
         lanes = log_counts == floor if log_count > floor else 0
     if lanes != 0:
-        counters.leaders[LANE_COUNT * bucket + find_first_lane(lanes)] = log_count << 32 | key
+        bucket[find_first_lane(lanes)] = log_count << 32 | key
 
 
 @compile_inline
-def _add_count(counters: Counters, key: int, scale: int, value: int, dither: int) -> None:
-    log_counts, bucket = get_log_counts(counters, key), _get_bucket(scale, key)
-    log_counts[scale] = log_count = _add_counts(log_counts[scale], value, dither)
-    if log_count > counters.floors[bucket]:
-        _set_leader(counters, bucket, key, log_count)
-
-
-@compile_inline
-def _claim_counter(counters: Counters, key: int, time: int, value: int, dither: int) -> bool:
-    """Return whether the item has its counter. `value` is what it would add at the second half-life."""
+def _add_counts(counters: Counters, key: int, time: int, difference: int, dither: int) -> bool:
+    """Add the stored counts `unit_counts + difference`. Return false if another item keeps the counter."""
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
-    if counter.key != key or log_counts[SCALE_COUNT - 1] == 0:
-        if dither >= 65536 >> min(max(log_counts[1] - value, 0) // LOG_UNIT, 17):
-            return False
-        counter.key, counter.user_count, counter.live_user_count, counter.first_time = key, 0, 0, time
-        for scale in range(SCALE_COUNT):
-            log_counts[scale] = 0
+    # Whether the item has its counter is unpredictable, so a mask replaces the branch.
+    mask = -int((counter.key == key) & (log_counts[SCALE_COUNT - 1] != 0))
+    if dither & ~mask >= 65536 >> min(max(log_counts[1] - counters.unit_counts[1] - difference, 0) // LOG_UNIT, 17):
+        return False
+    addends, _ = order_vectors(load_quarter(counters.unit_counts, 0) + difference, fill_lanes(1))
+    sums = _sum_counts(load_quarter(log_counts, 0) & mask, addends, dither)
+    counter.key, counter.first_time = key, min((counter.first_time | ~mask) & 0xFFFFFFFF, time)
+    counter.user_count, counter.live_user_count = counter.user_count & mask, counter.live_user_count & mask
+    store_quarter(log_counts, 0, sums)
+    scales = (sums - 1 >= load_quarter(_get_floors(counters, key), 0)) & ((1 << SCALE_COUNT) - 1)
+    while scales != 0:
+        _set_leader(counters, find_first_lane(scales), key, log_counts[find_first_lane(scales)])
+        scales &= scales - 1
     return True
 
 
 @compile_inline
 def count_engagement(counters: Counters, key: int, time: int, level: int, new_user_count: int, dither: int) -> None:
     """Add the strength of `level` at Unix second `time`."""
-    counter, octaves = get_counter(counters, key), (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
-    if _claim_counter(counters, key, time, encode_count(counters, 1, time, octaves), dither):
-        counter.first_time = min(counter.first_time, time)
+    if time != counters.unit_time:
+        counters.unit_time = time
+        for scale in range(SCALE_COUNT):
+            counters.unit_counts[scale] = encode_count(counters, scale, time, 0)
+    if _add_counts(counters, key, time, int((level - UNIT_LEVEL) * (LOG_UNIT / LEVELS_PER_OCTAVE)), dither):
+        counter = get_counter(counters, key)
         counter.user_count += new_user_count
         counter.live_user_count += new_user_count
-        for scale in range(SCALE_COUNT):
-            _add_count(counters, key, scale, encode_count(counters, scale, time, octaves), dither)
 
 
 @compile_helper
@@ -147,9 +179,9 @@ def remove_engagement(counters: Counters, key: int, time: int, level: int, user_
     for scale in range(SCALE_COUNT):
         distance = log_counts[scale] - encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
         log_counts[scale] += round(LOG_UNIT * math.log2(max(1 - 2 ** (-distance / LOG_UNIT), 1e-3)))
-        log_counts[scale], bucket = max(log_counts[scale], 0) if counter.user_count else 0, _get_bucket(scale, key)
-        _set_leader(counters, bucket, key, log_counts[scale])
-        counters.floors[bucket] = 0
+        log_counts[scale] = max(log_counts[scale], 0) if counter.user_count else 0
+        _set_leader(counters, scale, key, log_counts[scale])
+        _get_floors(counters, key)[scale] = 0
 
 
 @compile_entry
@@ -162,9 +194,9 @@ def load_item_counts(
     cut_time: int,
 ) -> None:
     """Start the counters from the columns of a version's ItemCounts."""
+    counters.unit_time = -1
     for row in range(len(keys)):
-        key, octaves = keys[row], log_counts[SCALE_COUNT * row :]
-        if _claim_counter(counters, key, first_times[row], encode_count(counters, 1, cut_time, octaves[1]), 65535):
-            get_counter(counters, key).user_count = user_counts[row]
-            for scale in range(SCALE_COUNT):
-                _add_count(counters, key, scale, encode_count(counters, scale, cut_time, octaves[scale]), 0)
+        for scale in range(SCALE_COUNT):
+            counters.unit_counts[scale] = encode_count(counters, scale, cut_time, log_counts[SCALE_COUNT * row + scale])
+        if _add_counts(counters, keys[row], first_times[row], 0, 32768):
+            get_counter(counters, keys[row]).user_count = user_counts[row]

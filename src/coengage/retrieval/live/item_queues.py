@@ -16,15 +16,24 @@ MAX_QUEUE_COUNT = 1 << 16
 # An entry's item followed the queue's item directly, followed it after one other, or preceded it directly.
 NEXT, AFTER_NEXT, PREVIOUS = range(3)
 ROLE_COUNT = 3
+MAX_STAGED_COUNT = 64 * ROLE_COUNT
 MAX_QUEUE_LEVEL = 255  # An entry weighs the square of its level.
 _ROLE_FACTORS = 256, 208, 128  # Of the level, in 256ths.
 NEW_ITEM_FLAG = 1 << 39
+
+
+class QueueEntry(Struct):
+    cell: int
+    word: int
+    stamp: int
 
 
 class ItemQueues(Struct):
     queue_count: int  # A power of two.
     words: Array[int]  # `tag << 40 | level << 32 | key`. An empty cell has level 0.
     stamps: Array[int]  # Per word, for the writer: `Unix seconds << 31 | owner >> 1`.
+    staged: Array[QueueEntry]  # The writer's entries whose cells are being prefetched.
+    staged_count: int
 
 
 @compile_inline
@@ -54,17 +63,26 @@ def _get_cell(queues: ItemQueues, queue_id: int, owner: int, role: int) -> int:
 
 
 @compile_inline
-def prefetch_cell(queues: ItemQueues, queue_id: int, owner: int, role: int) -> None:
-    prefetch_element(queues.words, _get_cell(queues, queue_id, owner, role))
-    prefetch_element(queues.stamps, _get_cell(queues, queue_id, owner, role))
+def stage_queue_entry(
+    queues: ItemQueues, queue_id: int, owner: int, role: int, key: int, level: int, time: int
+) -> None:
+    """The entry takes effect in `write_staged_entries`."""
+    cell, entry = _get_cell(queues, queue_id, owner, role), queues.staged[queues.staged_count]
+    prefetch_element(queues.words, cell)
+    prefetch_element(queues.stamps, cell)
+    entry.cell, entry.stamp = cell, time << 31 | owner >> 1
+    entry.word = get_queue_tag(queue_id) << 40 | (level * _ROLE_FACTORS[role] + 255) >> 8 << 32 | key
+    queues.staged_count += 1
 
 
 @compile_inline
-def add_to_queue(queues: ItemQueues, queue_id: int, owner: int, role: int, key: int, level: int, time: int) -> None:
-    cell, stamp = _get_cell(queues, queue_id, owner, role), time << 31 | owner >> 1
-    if stamp >= queues.stamps[cell]:
-        level = (level * _ROLE_FACTORS[role] + 255) >> 8
-        queues.words[cell], queues.stamps[cell] = get_queue_tag(queue_id) << 40 | level << 32 | key, stamp
+def write_staged_entries(queues: ItemQueues) -> None:
+    words, stamps, staged = queues.words, queues.stamps, queues.staged
+    for row in range(queues.staged_count):
+        entry = staged[row]
+        if entry.stamp >= stamps[entry.cell]:
+            words[entry.cell], stamps[entry.cell] = entry.word, entry.stamp
+    queues.staged_count = 0
 
 
 @compile_inline

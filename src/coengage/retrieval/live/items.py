@@ -5,7 +5,16 @@ from coengage.index.formats import MAX_ITEM_COUNT, NO_INDEX
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt32
-from coengage.retrieval.live.id_map import NO_POSITION, IdMap, add_node, find_position, get_node, get_node_id, prefetch_bucket, prefetch_first_node
+from coengage.retrieval.live.id_map import (
+    NO_POSITION,
+    IdMap,
+    add_node,
+    find_position,
+    get_node,
+    get_node_id,
+    prefetch_bucket,
+    prefetch_first_node,
+)
 
 MAX_NEW_ITEM_COUNT = NO_INDEX - MAX_ITEM_COUNT
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from coengage.index.shard_files import ShardFiles
 from coengage.jit.memory import (
     HUGE_PAGE_SIZE,
+    allocate_array,
     allocate_huge_pages,
     map_aligned_file,
     map_private_memory,
@@ -26,7 +27,7 @@ from coengage.retrieval.live.counters import (
     LiveClock,
 )
 from coengage.retrieval.live.id_map import MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap
-from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, QUEUE_LENGTH, ItemQueues
+from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, MAX_STAGED_COUNT, QUEUE_LENGTH, ItemQueues, QueueEntry
 from coengage.retrieval.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
 from coengage.retrieval.live.pool import BLOCK_LENGTH, MAX_WINDOW, STRIPE_COUNT, Pool
 
@@ -110,8 +111,20 @@ def map_live_state(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
         pool=pool,
-        counters=Counters(clock=clock, items=arrays["counters"], leaders=arrays["leaders"], floors=arrays["floors"]),
-        item_queues=ItemQueues(queue_count=queue_count, words=arrays["queue_words"], stamps=arrays["queue_stamps"]),
+        counters=Counters(
+            clock=clock,
+            items=arrays["counters"],
+            leaders=arrays["leaders"],
+            floors=arrays["floors"],
+            unit_counts=allocate_array(Int32, SCALE_COUNT),
+            unit_time=-1,
+        ),
+        item_queues=ItemQueues(
+            queue_count=queue_count,
+            words=arrays["queue_words"],
+            stamps=arrays["queue_stamps"],
+            staged=allocate_array(QueueEntry, MAX_STAGED_COUNT),
+        ),
         items=LiveItems(
             known_count=item_count,
             totals=ItemTotals(regions["ItemTotals"]),
