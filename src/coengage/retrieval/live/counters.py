@@ -142,7 +142,7 @@ def _add_counts(counters: Counters, key: int, time: int, difference: int, dither
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
     # Whether the item has its counter is unpredictable, so a mask replaces the branch.
     mask = -int((counter.key == key) & (log_counts[SCALE_COUNT - 1] != 0))
-    if dither & ~mask >= 65536 >> min(max(log_counts[1] - counters.unit_counts[1] - difference, 0) // LOG_UNIT, 17):
+    if dither | mask >= 65536 >> min(max(log_counts[1] - counters.unit_counts[1] - difference, 0) // LOG_UNIT, 17):
         return False
     addends, _ = order_vectors(load_quarter(counters.unit_counts, 0) + difference, fill_lanes(1))
     sums = _sum_counts(load_quarter(log_counts, 0) & mask, addends, dither)

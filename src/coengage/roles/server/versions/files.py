@@ -24,6 +24,7 @@ from coengage.transport.files.client import FileClient
 
 CONCURRENT_DOWNLOADS = 8
 MODIFICATION_CHECK_INTERVAL = 2.0
+_FILES_PER_INTERVAL = 50  # A version with more files is checked less often.
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 logger = structlog.get_logger(__name__)
@@ -78,7 +79,7 @@ class VersionFiles:
                     modification_times[file] = modification_time
 
         while True:
-            await asyncio.sleep(MODIFICATION_CHECK_INTERVAL)
+            await asyncio.sleep(MODIFICATION_CHECK_INTERVAL * max(len(files) / _FILES_PER_INTERVAL, 1))
             with contextlib.suppress(OSError):  # A full disk must not stop serving.
                 await asyncio.to_thread(restore_modified_files)
 
