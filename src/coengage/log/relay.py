@@ -8,8 +8,6 @@ import contextlib
 from collections import deque
 from collections.abc import Sequence
 
-import pyarrow as pa
-
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError
@@ -45,8 +43,6 @@ class AppendRelay:
         self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
         self._awaited_ids: set[int] = set()  # Of the requests whose senders are still connected.
         self._pacer = CommitPacer(self._interval)
-        # PyArrow's first conversion imports pandas if it is installed, which takes longer than a server waits.
-        asyncio.get_running_loop().run_in_executor(None, pa.array, [0])
 
     async def handle_request(self, request: AppendRequest) -> AppendResponse:
         now = read_clock()

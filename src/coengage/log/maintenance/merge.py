@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
+from coengage.events.schema import EVENT_SCHEMA
 from coengage.log.archive.store import Archive
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, MAX_OLD_SEGMENT_BYTES
 from coengage.log.reader import SegmentReader, Window
@@ -93,6 +94,12 @@ def _remove_keys(attributes: pa.Table, keys: pa.Table) -> pa.Table:
     return attributes.take(
         keys.join(indexed_keys, ATTRIBUTE_KEY, join_type="right anti", use_threads=False)["index"].sort()
     )
+
+
+def load_merge_kernels() -> None:
+    """This and PyArrow's first conversion each hold the GIL for about 0.5 s, which would later delay commits."""
+    event = {"user_id": "user", "item_id": "item", "event_type": "click", "timestamp": 0}
+    hash_events(pa.Table.from_pylist([event], EVENT_SCHEMA))
 
 
 def _sum_new_hashes(events: pa.Table, inputs: Sequence[Segment]) -> int:

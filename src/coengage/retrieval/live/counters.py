@@ -32,6 +32,7 @@ from coengage.jit.vectors import (
     limit_lanes,
     load_halves,
     order_vectors,
+    replace_lanes,
 )
 
 SCALE_COUNT = len(COUNT_HALF_LIVES)
@@ -69,8 +70,6 @@ class Counters(Struct):
     items: Array[ItemCounter]  # A power of two, indexed by the low bits of the key.
     leaders: Array[int]  # By half-life and bucket, the 16 highest values of `log count << 32 | key`.
     floors: Array[Int32]  # By bucket and half-life, a lower bound on the leaders' log counts.
-    unit_counts: Array[Int32]  # The writer's cache: by half-life, the stored value of a count of 1 at `unit_time`.
-    unit_time: int
 
 
 _FIRST_LOG_COUNT = get_field_offset(ItemCounter, "first_log_count") // 4
@@ -97,6 +96,17 @@ def encode_count(counters: Counters, scale: int, time: int, octaves: float) -> i
     """Return the stored value of a count of `2**octaves` at Unix second `time`."""
     value = _LOG_OF_ONE + 0.5 + (time - counters.clock.epoch) * _RATES[scale] + octaves * LOG_UNIT
     return int(min(max(value, 1.0), 2.0**31 - 2 * _MAX_DISTANCE))
+
+
+@compile_inline
+def _encode_counts(counters: Counters, time: int, octaves: Any) -> tuple[int, ...]:
+    """`octaves` has an element per half-life."""
+    return (
+        encode_count(counters, 0, time, octaves[0]),
+        encode_count(counters, 1, time, octaves[1]),
+        encode_count(counters, 2, time, octaves[2]),
+        encode_count(counters, 3, time, octaves[3]),
+    )
 
 
 @compile_inline
@@ -137,14 +147,16 @@ def _set_leader(counters: Counters, scale: int, key: int, log_count: int) -> Non
 
 
 @compile_inline
-def _add_counts(counters: Counters, key: int, time: int, difference: int, dither: int) -> bool:
-    """Add the stored counts `unit_counts + difference`. Return false if another item keeps the counter."""
+def _add_counts(counters: Counters, key: int, time: int, counts: tuple[int, ...], dither: int) -> bool:
+    """Add a stored count per half-life. Return false if another item keeps the counter."""
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
     # Whether the item has its counter is unpredictable, so a mask replaces the branch.
     mask = -int((counter.key == key) & (log_counts[SCALE_COUNT - 1] != 0))
-    if dither | mask >= 65536 >> min(max(log_counts[1] - counters.unit_counts[1] - difference, 0) // LOG_UNIT, 17):
+    if dither | mask >= 65536 >> min(max(log_counts[1] - counts[1], 0) // LOG_UNIT, 17):
         return False
-    addends, _ = order_vectors(load_quarter(counters.unit_counts, 0) + difference, fill_lanes(1))
+    addends = fill_lanes(0)
+    for scale, count in enumerate(counts):
+        addends = replace_lanes(addends, 1 << scale, count)
     sums = _sum_counts(load_quarter(log_counts, 0) & mask, addends, dither)
     counter.key, counter.first_time = key, min((counter.first_time | ~mask) & 0xFFFFFFFF, time)
     counter.user_count, counter.live_user_count = counter.user_count & mask, counter.live_user_count & mask
@@ -159,11 +171,8 @@ def _add_counts(counters: Counters, key: int, time: int, difference: int, dither
 @compile_inline
 def count_engagement(counters: Counters, key: int, time: int, level: int, new_user_count: int, dither: int) -> None:
     """Add the strength of `level` at Unix second `time`."""
-    if time != counters.unit_time:
-        counters.unit_time = time
-        for scale in range(SCALE_COUNT):
-            counters.unit_counts[scale] = encode_count(counters, scale, time, 0)
-    if _add_counts(counters, key, time, int((level - UNIT_LEVEL) * (LOG_UNIT / LEVELS_PER_OCTAVE)), dither):
+    octaves = (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
+    if _add_counts(counters, key, time, _encode_counts(counters, time, (octaves, octaves, octaves, octaves)), dither):
         counter = get_counter(counters, key)
         counter.user_count += new_user_count
         counter.live_user_count += new_user_count
@@ -194,9 +203,7 @@ def load_item_counts(
     cut_time: int,
 ) -> None:
     """Start the counters from the columns of a version's ItemCounts."""
-    counters.unit_time = -1
     for row in range(len(keys)):
-        for scale in range(SCALE_COUNT):
-            counters.unit_counts[scale] = encode_count(counters, scale, cut_time, log_counts[SCALE_COUNT * row + scale])
-        if _add_counts(counters, keys[row], first_times[row], 0, 32768):
+        counts = _encode_counts(counters, cut_time, log_counts[SCALE_COUNT * row :])
+        if _add_counts(counters, keys[row], first_times[row], counts, 32768):
             get_counter(counters, keys[row]).user_count = user_counts[row]

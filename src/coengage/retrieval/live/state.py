@@ -111,14 +111,7 @@ def map_live_state(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
         pool=pool,
-        counters=Counters(
-            clock=clock,
-            items=arrays["counters"],
-            leaders=arrays["leaders"],
-            floors=arrays["floors"],
-            unit_counts=allocate_array(Int32, SCALE_COUNT),
-            unit_time=-1,
-        ),
+        counters=Counters(clock=clock, items=arrays["counters"], leaders=arrays["leaders"], floors=arrays["floors"]),
         item_queues=ItemQueues(
             queue_count=queue_count,
             words=arrays["queue_words"],

@@ -13,7 +13,7 @@ from coengage.core.errors import CoengageError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive.store import Archive
-from coengage.log.maintenance.merge import MergeRequest, is_merge_needed, merge_segments
+from coengage.log.maintenance.merge import MergeRequest, is_merge_needed, load_merge_kernels, merge_segments
 from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH
 from coengage.log.relay import AppendRelay, TailRelay
 from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
@@ -56,6 +56,7 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
             await response.write(msgspec.msgpack.encode(result))
         return response
 
+    asyncio.get_running_loop().run_in_executor(None, load_merge_kernels)
     poller = EtcdPoller(config, etcd)
     append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files), poller)
     tail_relay = TailRelay(poller, service.store)
