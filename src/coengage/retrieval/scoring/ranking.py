@@ -180,7 +180,7 @@ def _append_tiers(context: Context, request: RequestState) -> None:
 
 @compile_helper
 def rank_request(context: Context, request: RequestState) -> None:
-    conditions, is_ranked = context.conditions, False
+    conditions, is_ranked, request.is_degraded = context.conditions, False, False
     while not is_ranked:
         request.entry_budget, request.result_count = context.ranking.entry_budget, 0
         resolve_conditions(conditions, request.filter, request.exclude_filter, request.max_per_value)
@@ -188,4 +188,4 @@ def rank_request(context: Context, request: RequestState) -> None:
             prepare_value_lists(context)
             _append_tiers(context, request)
         is_ranked = are_conditions_current(conditions, request.exclude_filter)
-    request.is_degraded = context.live.status.has_dropped_events or names_incomplete_attribute(conditions)
+    request.is_degraded |= context.live.status.has_dropped_events or names_incomplete_attribute(conditions)
