@@ -1,7 +1,6 @@
-"""Time builds that tune, on a warm cluster with the defaults of `coengage up`, until the version is served."""
+"""Time builds that tune, on a new cluster with the defaults of `coengage up`, until the version is served."""
 
 import os
-import signal
 import tempfile
 import time
 from pathlib import Path
@@ -10,23 +9,9 @@ import click
 
 from coengage import Client
 from tests.support.cluster import LocalCluster, run_cli
-from tests.support.waiting import wait_until
 
 WORKER_COUNT = 2
-CONTROLLER = "controller-0"
 NODES_PER_MILLION_EVENTS = 62_500
-
-
-def count_worker_connections(cluster):
-    paths = (cluster.data_directory / "logs").glob("worker-*")
-    return sum(path.read_text().count("connected to scheduler") for path in paths)
-
-
-def clear_tuning_cache(cluster):
-    """End the controller, which holds the cache in memory. `up` restarts it."""
-    expected_count = count_worker_connections(cluster) + WORKER_COUNT
-    cluster.signal_node(CONTROLLER, signal.SIGTERM)
-    wait_until(lambda: count_worker_connections(cluster) >= expected_count, "the workers to reconnect", 120)
 
 
 def measure_build(cluster):
@@ -45,16 +30,16 @@ def measure_build(cluster):
 @click.option("--runs", default=3)
 def main(log, seed, runs):
     config = {"node": {"threads": max(len(os.sched_getaffinity(0)) // WORKER_COUNT, 1)}}
-    with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory), config) as cluster:
+    with tempfile.TemporaryDirectory() as directory:
         if log is None:
             log = Path(directory) / "log"
             options = f"--nodes={NODES_PER_MILLION_EVENTS}", f"--seed={seed}"
             run_cli("generate", "--output-directory", log, *options).check_returncode()
-        cluster.run_command("import", log)
-        cluster.run_command("build")
-        for _ in range(runs):
-            clear_tuning_cache(cluster)
-            measure_build(cluster)
+        for run in range(runs):
+            (cluster_directory := Path(directory) / f"cluster-{run}").mkdir()
+            with LocalCluster(cluster_directory, config) as cluster:
+                cluster.run_command("import", log)
+                measure_build(cluster)
 
 
 if __name__ == "__main__":

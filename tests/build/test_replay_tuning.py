@@ -1,13 +1,18 @@
 import json
+from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from coengage import Recommender
+from coengage.build.executors.local_executor import LocalStore
+from coengage.build.local_build import build_locally
 from coengage.build.tuning.feedback import find_feedback_start
 from coengage.build.tuning.source_weights import fit_mixture
+from coengage.config import parse_config
 from coengage.config.ranking import RankingConfig
+from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.events.tables import read_event_table
 from tests.support.graph_reference import aggregate_table, create_events
@@ -79,6 +84,31 @@ def test_sparse_sample_tunes_the_live_sources_but_not_the_graph(monkeypatch):
     ranking = recommender.manifest.ranking
     assert ranking.half_life is None and ranking.fusion.sample_share == pytest.approx(0.75, rel=0.01)
     assert measure_current_share(recommender) > 0.97
+
+
+def test_large_log_is_tuned_on_the_served_version_with_all_users_events(tmp_path, monkeypatch):
+    monkeypatch.setattr("coengage.build.tuning.sample.MAX_SAMPLE_EVENTS", 1000)  # Too few for a replay of the sample.
+    monkeypatch.setattr("coengage.build.tuning.served_version.MIN_LATER_EVENTS", 5000)
+    monkeypatch.setattr("coengage.build.tuning.served_version._MAX_LATER_EVENTS", 7000)
+    log = read_event_table(generate_log(choose_news))
+
+    def build_version(event_count, previous=None, **ranking):
+        options = {"shard_count": 3, "cut_time_ms": log["timestamp"][event_count - 1].as_py(), "previous": previous}
+        return build_locally(log[:event_count], parse_config({"ranking": ranking}), tmp_path, **options)
+
+    first = build_version(31_000)
+    assert (first.tuning.data, first.ranking.fusion) == ("sample", None)
+    assert build_version(32_000, first).tuning == first.tuning
+    assert build_version(EVENT_COUNT, first, entry_budget=512).tuning.data == "sample"
+
+    second = build_version(EVENT_COUNT, first)
+    assert (second.tuning.data, second.ranking.fusion.sample_share) == ("version", 1)
+    assert second.ranking.trending_weight > 3 and not second.ranking.fusion.protects_new_items
+    assert build_version(EVENT_COUNT, second).ranking == second.ranking
+
+    monkeypatch.setattr(LocalStore, "download_files", Mock(side_effect=UnavailableError("the files are lost")))
+    without_files = build_version(EVENT_COUNT, first)
+    assert (without_files.ranking, without_files.tuning) == (first.ranking, first.tuning)
 
 
 def test_stable_interests_keep_the_graph_first_and_still_show_a_sudden_trend():

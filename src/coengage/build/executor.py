@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Protocol, TypeVar
 
 from coengage.core.array_file import Arrays, encode_arrays
@@ -36,6 +37,9 @@ class Store(Protocol):
 
     def read_arrays(self, file: FileReference) -> Arrays:
         """Map a whole file. A worker downloads it once, and its tasks share the copy."""
+
+    def download_files(self, files: Sequence[FileReference]) -> Path:
+        """Return a directory that has `files`. Raise UnavailableError if they need over half of its free space."""
 
     def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
         """Fetch `rows` concurrently, and return them in order. The next `row_counts[i]` are in file `i`."""

@@ -29,7 +29,7 @@ def build_locally(
 ) -> Manifest:
     """Build the graph of validated `events` (EVENT_SCHEMA). Each file is at `directory / file.name`.
 
-    Training starts from the models of `previous`, an earlier build in `directory`.
+    Tuning and training start from `previous`, an earlier build in `directory`.
     """
     cut_time_ms = time.time_ns() // 1_000_000 if cut_time_ms is None else cut_time_ms
     executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or read_core_count(), on_progress)
@@ -42,5 +42,5 @@ def build_locally(
         log_offset=0,
         cut_time_ms=cut_time_ms,
         shard_count=shard_count,
-        previous_models=previous.models if previous else None,
+        previous=previous,
     )

@@ -58,7 +58,7 @@ from coengage.build.stages.replication import (
     sum_graph_sizes,
     write_hot_lists,
 )
-from coengage.build.tuning.search import tune_ranking
+from coengage.build.tuning.planning import plan_tuning
 from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
@@ -192,7 +192,7 @@ def _write_outputs(
     graphs, histories = _build_edges(executor, inputs)
     all_graphs = [graph for typed_graphs in graphs for graph in typed_graphs]
     parts.export_files += [file for graph in all_graphs for file in (graph.nodes, *graph.edges)]
-    with threadpool_limits(1), ThreadPoolExecutor(2) as pool:  # A stage that ends must not lift the BLAS limit.
+    with ThreadPoolExecutor(2) as pool:
         training = None
         if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES:
             training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None), previous_models)
@@ -235,11 +235,12 @@ def build_graph(
     budget_scale: float = 1.0,
     version_memory: int | None = None,
     attribute_count: int = 0,
-    previous_models: ModelFiles | None = None,
+    previous: Manifest | None = None,
     on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
     """Build the graph of the events in `source`. A `budget_scale` below 1 lowers the event, sampling and list budgets.
 
+    `previous` is the served version, from which tuning and training start.
     `version_memory` is what a server has for the graph and its live state, if `serving.replicated_memory` is unset.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
@@ -249,12 +250,11 @@ def build_graph(
     event_budget = config.build.event_budget
     events = select_events(aggregates, config, event_budget)
     events = events._replace(event_types=list_engagement_types(config.events.weights))
-    config = config.model_copy(update={"ranking": tune_ranking(executor, events, config, build_graph)})
+    tuning_plan = plan_tuning(executor, events, config, previous, build_graph)
+    config = config.model_copy(update={"ranking": tuning_plan.ranking})
     if budget_scale < 1 and events.event_count > MIN_SCALED_EVENT_BUDGET:
         event_budget = max(int(budget_scale * events.event_count), MIN_SCALED_EVENT_BUDGET)
     indexed, event_budget = assign_bounded_indexes(executor, aggregates, config, event_budget, budget_scale)
-    if aggregates is not source:
-        executor.store.delete_files(aggregates.files)
     plan = indexed.plan
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
     header = Manifest(
@@ -280,5 +280,10 @@ def build_graph(
         export_files=[],
     )
     parts = ManifestParts(header, version_memory, attribute_count, on_partial_manifest)
-    _write_outputs(executor, indexed, parts, previous_models)
-    return parts.merge_parts()
+    with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.
+        replay = pool.submit(tuning_plan.finish)
+        _write_outputs(executor, indexed, parts, previous.models if previous else None)
+        ranking, tuning = replay.result()
+    if aggregates is not source:
+        executor.store.delete_files(aggregates.files)
+    return parts.merge_parts().model_copy(update={"ranking": StoredRanking.model_validate(ranking), "tuning": tuning})

@@ -50,6 +50,16 @@ class ModelFiles:
     list_sample: FileReference | None = None
 
 
+@dataclass(frozen=True)
+class Tuning:
+    """The build that tuned a version's ranking. Later builds of a similar log reuse its result."""
+
+    data: Literal["log", "sample", "version"]  # The whole log, a sample of its users, or a served version.
+    fingerprint: str  # A checksum of the configured ranking values and the event weights.
+    event_count: int
+    cut_time_ms: int
+
+
 class Manifest(BaseModel, frozen=True):
     """A graph's files and provenance. A version number is assigned only at publication."""
 
@@ -65,6 +75,7 @@ class Manifest(BaseModel, frozen=True):
     event_weights: dict[str, float]
     ranking: StoredRanking
     scenarios: dict[str, ScenarioConfig] = {}  # Only of a Recommender. Servers read their own configuration.
+    tuning: Tuning | None = None
     established_degree: int = 1  # The history length from which a user has full influence.
     budget_scale: float = 1.0  # Below 1 if deadline control lowered the sampling and PageRank budgets.
     replicated_memory: int | None = None  # The budget for `common_files`, if the build had one.

@@ -11,8 +11,10 @@ from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
+from coengage.core.rows import Rows
 from coengage.events.replay_log import NO_ITEM, Indexes, ReplayLog
 from coengage.events.schema import add_log_columns
+from coengage.index.formats import ITEM_IDS
 from coengage.jit.types import Bytes
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.engine import Engine
@@ -29,20 +31,35 @@ class Variant(NamedTuple):
 class ReplayResult(NamedTuple):
     """One variant's responses, by query and rank."""
 
-    items: NDArray[np.int32]  # As the log numbers them, padded with NO_ITEM.
+    items: NDArray[np.int32]  # As the log numbers them, padded with NO_ITEM. Those that it lacks share one number.
     scores: NDArray[np.float32]
+    is_new_item: NDArray[np.bool_]  # The version lacks it.
     # If requested, by rescored query. The `items` of those queries are then in the order of the inputs.
     fusion_inputs: dict[int, FusionInputs]
 
 
+def _find_item_keys(engine: LocalEngine, item_ids: pa.Array) -> pa.Array:
+    """Return each item's key in the version or in the live state, or else NO_INDEX."""
+    shard = engine.engines[0].shard
+    keys = engine.run(shard.find_nodes(ITEM_IDS, Rows.from_arrow(item_ids)))["index"].astype(np.int64)
+    new_keys = shard.manifest.item_count + np.arange(shard.live.items.totals.new_count, dtype=np.uint32)
+    new_ids = pa.array(engine.run(shard.read_item_ids(new_keys)), item_ids.type)
+    keys[pc.index_in(new_ids, item_ids).to_numpy()] = new_keys
+    return pa.array(keys)
+
+
 class Replay(NamedTuple):
-    """A version with one shard, built from the first `cut` events of `log`."""
+    """A version with one shard, which has read the first `cut` events of `log`, and any events before those."""
 
     log: ReplayLog
     cut: int
     manifest: Manifest
     directory: Path
     pool_window: float
+
+    @property
+    def event_count(self) -> int:
+        return self.manifest.event_count + len(self.log.times) - self.cut
 
     def rank_queries(
         self, rows: Indexes, variants: Sequence[Variant], count: int, keep_fusion_inputs: bool = False
@@ -53,7 +70,10 @@ class Replay(NamedTuple):
         engines = [Engine(shard) for _ in variants]
         for engine, variant in zip(engines, variants, strict=True):
             engine.set_ranking(variant.ranking)
-        results = [ReplayResult(np.full(shape, NO_ITEM, np.int32), np.zeros(shape, np.float32), {}) for _ in variants]
+        results = [
+            ReplayResult(np.full(shape, NO_ITEM, np.int32), np.zeros(shape, np.float32), np.zeros(shape, np.bool_), {})
+            for _ in variants
+        ]
 
         # Like a server, start with the events of the last pool window, which the version has read.
         window_start = np.searchsorted(log.times, self.manifest.cut_time_ms - 1000 * self.pool_window)
@@ -76,11 +96,11 @@ class Replay(NamedTuple):
                     keys, result.fusion_inputs[query] = rescored
                 result.items[query, : len(keys)], result.scores[query, : len(scores)] = keys, scores
 
-        all_keys = np.arange(self.manifest.item_count + shard.live.items.totals.new_count, dtype=np.uint32)
-        item_ids = pa.array(local_engine.run(shard.read_item_ids(all_keys)), log.item_ids.type)
-        items_by_key = np.append(pc.index_in(item_ids, log.item_ids).to_numpy(), NO_ITEM)
+        item_keys = _find_item_keys(local_engine, log.item_ids)
         for result in results:
-            result.items[:] = items_by_key[result.items]
+            result.is_new_item[:] = result.items >= self.manifest.item_count
+            numbers = pc.index_in(result.items.ravel(), item_keys).fill_null(len(item_keys)).to_numpy()
+            np.copyto(result.items, numbers.reshape(shape), where=result.items != NO_ITEM)
         return results
 
     def _read_events(self, start: int, end: int, offset: int) -> pa.Table:

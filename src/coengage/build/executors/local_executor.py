@@ -35,6 +35,9 @@ class LocalStore:
     def read_arrays(self, file: FileReference) -> Arrays:
         return map_arrays(self.directory / file.name)
 
+    def download_files(self, files: Sequence[FileReference]) -> Path:
+        return self.directory
+
     def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
         if (tables := self._tables.get(table)) is None:
             tables = self._tables[table] = describe_tables([self._map_rows(file.name) for file in table.files])

@@ -6,6 +6,7 @@ from collections.abc import Coroutine, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field, replace
 from itertools import accumulate, compress
+from pathlib import Path
 from typing import Any
 
 import xxhash
@@ -61,6 +62,14 @@ class RemoteStore:
             self._run(self.exchange.download_file(file))
         self.network_bytes += file.size
         return self.exchange.disk.open_arrays(file.name, file.checksum)
+
+    def download_files(self, files: Sequence[FileReference]) -> Path:
+        size, free_bytes = sum(file.size for file in files), self.exchange.disk.get_free_bytes()
+        if size > _MAX_CACHE_DISK_SHARE * free_bytes:
+            raise UnavailableError(f"files of {size=} need more than half of {free_bytes=}")
+        for file in files:
+            self.read_arrays(file)
+        return self.exchange.disk.get_path(self.build_id).parent
 
     def cache_files(self, files: Sequence[FileReference]) -> None:
         """Download as many of `files` as fit. Those with the same holders are adjacent, since reads group them."""

@@ -64,6 +64,11 @@ class _PartFile(NamedTuple):
     entries: Entries
 
 
+def write_part(store: Store, name: str, part: int, events: EventSet) -> FileReference:
+    users, items, types, entries = remove_unused_ids(events)
+    return write_messages(store, name, part, [_PartFile(users.ids, items.ids, types.ids, entries)])
+
+
 def _read_parts(store: Store, files: Sequence[FileReference | None], index: int, count: int) -> Iterator[EventSet]:
     """Yield the stored events of hash range `index` of `count`."""
     for file in filter(None, (files[part] for part in find_overlapping_parts(index, count, len(files)))):
@@ -227,7 +232,6 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     events = merge_sets(list(stored), events)
     levels = compute_levels(events, rule)
     level_counts = np.bincount(levels[mark_listed_types(events, inputs.event_types)], minlength=MAX_LEVEL + 1)
-    events = remove_unused_ids(events.select_entries(levels <= inputs.max_level))
-    content = _PartFile(events.users.ids, events.items.ids, events.types.ids, events.entries)
-    file = write_messages(store, inputs.name, part, [content])
+    events = events.select_entries(levels <= inputs.max_level)
+    file = write_part(store, inputs.name, part, events)
     return MergeResult(file, len(events.entries.users), level_counts, totals)

@@ -6,13 +6,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.build.executor import Store
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.stages.aggregates import GraphEvents
-from coengage.build.tuning.sample import MIN_VALIDATION_USERS, read_user_sample
+from coengage.build.tuning.sample import MIN_VALIDATION_USERS, get_sample_share
 from coengage.build.tuning.source_weights import TARGET_COUNT, choose_live_parameters, label_items, score_labels
 from coengage.build.tuning.trials import THREADS_PER_TASK
 from coengage.config import Config
@@ -48,12 +49,9 @@ class ReplayInputs(NamedTuple):
     build_graph: Callable[..., Manifest]  # Of build/pipeline.py, which imports this module.
 
 
-def _read_log(store: Store, inputs: ReplayInputs) -> tuple[ReplayLog, float]:
-    events, share = read_user_sample(store, inputs.source)
-    if inputs.end_time_ms:
-        events = events.filter(pc.field("acknowledged_at") < inputs.end_time_ms)
+def convert_to_replay_log(events: pa.Table) -> ReplayLog:
     times = events["acknowledged_at"]  # The earlier of the timestamp and the acknowledgement.
-    return create_replay_log(events.drop_columns("timestamp").append_column("timestamp", times)), share
+    return create_replay_log(events.drop_columns("timestamp").append_column("timestamp", times))
 
 
 def _build_version(inputs: ReplayInputs, log: ReplayLog, cut: int, directory: Path) -> Replay:
@@ -75,7 +73,7 @@ def _build_version(inputs: ReplayInputs, log: ReplayLog, cut: int, directory: Pa
     return Replay(log, cut, manifest, directory, config.serving.pool_window)
 
 
-def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> FusionNetwork | None:
+def _fit_validated_network(replay: Replay, rows: Indexes, ranking: RankingConfig) -> FusionNetwork | None:
     """Return a network for all queries, if one for the earlier queries beats the weighted sum on the later ones."""
     variant = Variant(ranking.model_copy(update={"fusion": FusionNetwork()}))
     [result] = replay.rank_queries(rows, [variant], CANDIDATE_COUNT, keep_fusion_inputs=True)
@@ -85,7 +83,7 @@ def _fit_fusion(replay: Replay, rows: Indexes, ranking: RankingConfig) -> Fusion
     if np.count_nonzero(labels[:training_count].any(axis=1)) < _MIN_QUERY_COUNT:
         return None
     inputs = FusionInputs._make(map(np.stack, zip(*result.fusion_inputs.values(), strict=True)))
-    new_item_share = labels[result.items[queries] >= replay.manifest.item_count].sum() / labels.sum()
+    new_item_share = labels[result.is_new_item[queries]].sum() / labels.sum()
     del result
     network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
     later_inputs, later_labels = inputs.select_queries(slice(training_count, None)), labels[training_count:]
@@ -103,27 +101,51 @@ def _estimate_count_ratio(log: ReplayLog, user_share: float) -> float:
     return float(user_share ** np.mean(np.bincount(items)[items] > 1))
 
 
+def _sample_weight_queries(log: ReplayLog, cut: int, event_count: int) -> Indexes | None:
+    """Return None if too few users return after the first `cut` events."""
+    rows = log.sample_queries(cut, len(log.times), min(event_count // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)
+    has_enough = len(rows) >= _MIN_QUERY_COUNT and len(np.unique(log.users[rows])) >= MIN_VALIDATION_USERS // 2
+    return rows if has_enough else None
+
+
+def fit_live_weights(
+    replay: Replay, ranking: RankingConfig, configured: RankingConfig, user_share: float = 1.0
+) -> RankingConfig | None:
+    """Return `ranking` with the live parameters that `configured` leaves unset, or None without enough queries."""
+    if (rows := _sample_weight_queries(replay.log, replay.cut, replay.event_count)) is None:
+        return None
+    values = choose_live_parameters(replay, rows, ranking.model_copy(update={"fusion": None})) | {"fusion": None}
+    values["trending_weight"] = round(values["trending_weight"] * user_share**_SAMPLE_TRENDING_EXPONENT, 3)
+    return ranking.model_copy(update={name: values[name] for name in values.keys() - configured.model_fields_set})
+
+
+def fit_fusion(
+    replay: Replay, ranking: RankingConfig, configured: RankingConfig, user_share: float = 1.0
+) -> RankingConfig:
+    """Return `ranking` with a network, if `configured` allows one and it beats the weighted sum."""
+    if not ranking.learn_fusion or configured.model_fields_set & {"fusion", *_FUSION_WEIGHTS}:
+        return ranking
+    log, query_count = replay.log, min(replay.event_count // _EVENTS_PER_QUERY, _MAX_NETWORK_QUERIES)
+    rows = log.sample_queries(replay.cut, len(log.times), query_count, int(_NEW_USER_SHARE * query_count))
+    if network := _fit_validated_network(replay, rows, ranking):
+        network = network.model_copy(update={"sample_share": _estimate_count_ratio(log, user_share)})
+    return ranking.model_copy(update={"fusion": network})
+
+
 def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:
     """Return `inputs.ranking` with the live parameters, or unchanged if the log's times allow no replay."""
-    ranking, configured_names = inputs.ranking, inputs.config.ranking.model_fields_set
-    log, sample_share = _read_log(store, inputs)
-    end = len(log.times)
-    cut_time_ms = log.times[-min(int(_REPLAYED_SHARE * end), _MAX_REPLAYED_EVENTS)]
-    cut = int(
-        np.searchsorted(log.times, max(cut_time_ms, log.times[0] + 1))
-    )  # Most times may be unknown, and so equal.
-    rows = log.sample_queries(cut, end, min(end // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)
-    if len(rows) < _MIN_QUERY_COUNT or len(np.unique(log.users[rows])) < MIN_VALIDATION_USERS // 2:
-        return ranking
+    configured, user_share = inputs.config.ranking, get_sample_share(inputs.source)
+    events = inputs.source.read_events(store, user_share)
+    if inputs.end_time_ms:
+        events = events.filter(pc.field("acknowledged_at") < inputs.end_time_ms)
+    log = convert_to_replay_log(events)
+    del events
+    cut_time_ms = log.times[-min(int(_REPLAYED_SHARE * len(log.times)), _MAX_REPLAYED_EVENTS)]
+    # Most times may be unknown, and so equal to the first.
+    cut = int(np.searchsorted(log.times, max(cut_time_ms, log.times[0] + 1)))
+    if _sample_weight_queries(log, cut, len(log.times)) is None:
+        return inputs.ranking
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
         replay = _build_version(inputs, log, cut, Path(directory))
-        values = choose_live_parameters(replay, rows, ranking)
-        values["trending_weight"] = round(values["trending_weight"] * sample_share**_SAMPLE_TRENDING_EXPONENT, 3)
-        ranking = ranking.model_copy(update={name: values[name] for name in values.keys() - configured_names})
-        if not ranking.learn_fusion or configured_names & {"fusion", *_FUSION_WEIGHTS}:
-            return ranking
-        query_count = min(end // _EVENTS_PER_QUERY, _MAX_NETWORK_QUERIES)
-        rows = log.sample_queries(cut, end, query_count, int(_NEW_USER_SHARE * query_count))
-        network = _fit_fusion(replay, rows, ranking)
-    count_ratio = _estimate_count_ratio(log, sample_share)
-    return ranking.model_copy(update={"fusion": network and network.model_copy(update={"sample_share": count_ratio})})
+        ranking = fit_live_weights(replay, inputs.ranking, configured, user_share)
+        return fit_fusion(replay, ranking, configured, user_share) if ranking else inputs.ranking

@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
@@ -73,10 +72,24 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
     )
 
 
-def read_user_sample(store: Store, source: GraphEvents) -> tuple[pa.Table, float]:
-    """Return the events of as many users as MAX_SAMPLE_EVENTS allows, and those users' share of all."""
-    share = min(MAX_SAMPLE_EVENTS / source.event_count, 1.0)
-    return source.read_events(store, share), share
+def get_sample_share(source: GraphEvents) -> float:
+    """Return the share of the users whose events tuning reads."""
+    return min(MAX_SAMPLE_EVENTS / source.event_count, 1.0)
+
+
+class OrganicSample(NamedTuple):
+    aggregate: Aggregate
+    feedback_start_ms: int | None  # The sample ends before this time.
+
+
+def read_organic_sample(store: Store, source: GraphEvents, config: Config) -> OrganicSample:
+    """Return the sampled users' events, without those that follow our recommendations."""
+    events = source.read_events(store, get_sample_share(source))
+    aggregate = aggregate_events(events, config.events.weights)
+    if feedback_start_ms := find_feedback_start(aggregate.histories):
+        events = events.filter(pc.field("acknowledged_at") < feedback_start_ms)
+        aggregate = aggregate_events(events, config.events.weights)
+    return OrganicSample(aggregate, feedback_start_ms)
 
 
 class SampleProperties(NamedTuple):
@@ -89,17 +102,13 @@ def read_validation_sample(
     store: Store, source: GraphEvents, config: Config
 ) -> tuple[ValidationSample, SampleProperties] | None:
     """Return None if the log is too small to tell parameter values apart."""
-    events, share = read_user_sample(store, source)
-    aggregate = aggregate_events(events, config.events.weights)
-    if feedback_start_ms := find_feedback_start(aggregate.histories):
-        events = events.filter(pc.field("acknowledged_at") < feedback_start_ms)
-        aggregate = aggregate_events(events, config.events.weights)
+    aggregate, feedback_start_ms = read_organic_sample(store, source, config)
     aggregate.histories.weights[:] /= np.float64(get_weight_unit(config.events.weights))
     sample = hold_out_items(aggregate)
     if len(sample.users) < MIN_VALIDATION_USERS:
         return None
     items = sample.histories.items
-    degree = float(np.median(np.bincount(items)[items])) if share < 1 else np.inf
+    degree = float(np.median(np.bincount(items)[items])) if get_sample_share(source) < 1 else np.inf
     return sample, SampleProperties(compute_time_span(sample.histories), feedback_start_ms, degree >= MIN_GRAPH_DEGREE)
 
 

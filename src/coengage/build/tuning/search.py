@@ -1,4 +1,4 @@
-"""Chooses the ranking parameters that the configuration leaves unset. See journal/self-tuning.md."""
+"""Searches the unset parameters of the graph and its seeds, on held-out items. See journal/self-tuning.md."""
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -8,14 +8,9 @@ from operator import itemgetter
 from typing import Any
 
 from coengage.build.executor import Executor
-from coengage.build.stages.aggregates import GraphEvents
-from coengage.build.tuning.replay import ReplayInputs, tune_on_replay
-from coengage.build.tuning.sample import SampleProperties
-from coengage.build.tuning.trials import TrialInputs, finalize_ranking, score_rankings, write_trial_data
-from coengage.config import Config
+from coengage.build.tuning.trials import SampleSummary, TrialInputs, finalize_ranking, score_rankings
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
-from coengage.core.manifest import Manifest
 
 Grids = Mapping[str, Sequence[Any]]
 
@@ -25,7 +20,7 @@ _GRIDS: Grids = {
     "user_exponent": (0.5, 0.75, 1.0, 1.5),
     "edge_exponent": (0.75, 1.0, 1.4, 2.0),
     "cluster_weight": (0.05, 0.15, 0.3, 0.6, 1.2),
-    "popular_weight": (0.0, 0.05, 0.15, 0.4, 1.0),
+    "popular_weight": (0.0, 0.05, 0.15, 0.4),  # Short histories without their held-out items overrate it.
     "entry_budget": (1024, 2048, 4096, 8192, 16384),
 }
 _TIME_GRIDS: Grids = {
@@ -38,7 +33,6 @@ _TIME_GRIDS: Grids = {
 _FEEDBACK_POPULARITY_EXPONENTS = 0.4, 0.5, 0.6
 _HALF_LIVES_PER_SPAN = 1 / 1024, 1 / 256, 1 / 64, 1 / 16, 1 / 4
 _JOIN_PARAMETERS = {"popularity_exponent", "user_exponent", "proximity_exponent", "backward_weight", "half_life"}
-_MIN_EVENT_COUNT = 30_000
 _MAX_SMALL_EVENT_COUNT = 300_000
 _ROUND_COUNT, _SMALL_ROUND_COUNT = 3, 8
 _MIN_GAIN = 0.001
@@ -100,9 +94,13 @@ def _run_trials(
     return dict(zip(chain(*inputs.groups), chain(*results), strict=True))
 
 
-def _tune_on_holdout(
-    executor: Executor, file: FileReference, properties: SampleProperties, ranking: RankingConfig, round_count: int
+def tune_on_holdout(
+    executor: Executor, sample: SampleSummary, ranking: RankingConfig, event_count: int
 ) -> RankingConfig:
+    properties, file = sample
+    if file is None:
+        return ranking
+    round_count = _SMALL_ROUND_COUNT if event_count <= _MAX_SMALL_EVENT_COUNT else _ROUND_COUNT
     grids = dict(_GRIDS)
     if properties.time_span:
         half_lives = [max(round(properties.time_span * share), 1) for share in _HALF_LIVES_PER_SPAN]
@@ -114,24 +112,5 @@ def _tune_on_holdout(
         rankings = search_grids(ranking, free_grids, partial(_run_trials, executor, file), round_count)
         results = executor.run_stage("tune-final", finalize_ranking, (file, rankings), len(rankings))
         _, ranking = max(results, key=itemgetter(0))
-    return ranking
-
-
-def tune_ranking(
-    executor: Executor, source: GraphEvents, config: Config, build_graph: Callable[..., Manifest]
-) -> RankingConfig:
-    """Tune the graph on held-out items, and then the live sources and the fusion on a replay."""
-    ranking = config.ranking
-    if not ranking.tune or source.event_count < _MIN_EVENT_COUNT:
-        return ranking
-    [sample] = executor.run_stage("tune-sample", write_trial_data, (source, config), 1)
-    if sample is None:
-        return ranking
-    if sample.file:
-        round_count = _SMALL_ROUND_COUNT if source.event_count <= _MAX_SMALL_EVENT_COUNT else _ROUND_COUNT
-        ranking = _tune_on_holdout(executor, sample.file, sample.properties, ranking, round_count)
-        executor.store.delete_files([sample.file])
-    if sample.properties.time_span:
-        inputs = ReplayInputs(source, config, ranking, sample.properties.feedback_start_ms, build_graph)
-        [ranking] = executor.run_stage("tune-replay", tune_on_replay, inputs, 1)
+    executor.store.delete_files([file])
     return ranking

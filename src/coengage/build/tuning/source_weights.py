@@ -73,7 +73,7 @@ def choose_live_parameters(replay: Replay, rows: Indexes, ranking: RankingConfig
     best = np.argmax([score_labels(label_items(result.items, targets)) for result in graph_results])
 
     target_scores, total_scores = [], []
-    for items, scores, _ in (graph_results[best], *live_results):
+    for items, scores, *_ in (graph_results[best], *live_results):
         scores = np.where(scores > 1.5e-6, scores, 0)  # The lowest score marks what only fills a response.
         target_scores.append((scores * (items == targets[:, :1])).sum(axis=1, dtype=np.float64))
         total_scores.append(scores.sum(axis=1, dtype=np.float64))

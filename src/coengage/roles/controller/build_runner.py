@@ -18,7 +18,7 @@ from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.manifest import Manifest, ModelFiles
+from coengage.core.manifest import Manifest
 from coengage.etcd.membership import list_nodes, read_members
 from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
@@ -45,7 +45,6 @@ from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.roles.controller.quality_gate import QualityGate
 from coengage.roles.controller.server_memory import estimate_version_memory
-from coengage.roles.controller.tuning_cache import CachedTuning
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
 from coengage.roles.controller.worker_disks import WorkerDisks
 
@@ -86,7 +85,6 @@ class BuildRunner:
     ) -> None:
         self.status = BuildStatus()
         self._progress_time = 0.0
-        self._tuning: CachedTuning | None = None
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -166,8 +164,6 @@ class BuildRunner:
         async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
             if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
                 raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
-            if cut.retractions and cut.retractions[-1].offset > published_offset:
-                self._tuning = None
             await self._disks.prepare_build(build_id, aggregates_id, has_failed=self.status.failure_count > 0)
             members = await read_members(self._etcd)
             default_budget = choose_default_budget(
@@ -251,11 +247,11 @@ class BuildRunner:
         logger.info("loading the checkpoint", directory=checkpoint.directory)
         return await load_checkpoint(self._config, checkpoint, sorted(self._scheduler.get_free_threads()), directory)
 
-    async def _read_served_models(self, cut: LogCut) -> ModelFiles | None:
+    async def _read_served_manifest(self, cut: LogCut) -> Manifest | None:
         current = self._publication_loop.publication.current
         if current is None or cut.is_changed_by_retraction(current.graph.log_offset):
             return None
-        return (await read_manifest(self._etcd, current.graph.build_id, with_export_files=False)).models
+        return await read_manifest(self._etcd, current.graph.build_id, with_export_files=False)
 
     async def _build_graph(
         self,
@@ -275,13 +271,12 @@ class BuildRunner:
                 raise _LateBuildError
 
         self.status = replace(self.status, budget_scale=budget.scale)
-        ranking = self._tuning.get_ranking(cut.row_count, cut.cut_time_ms) if self._tuning else None
         build_config = self._config.build.model_copy(update={"event_budget": event_budget})
         loop = asyncio.get_running_loop()
         build = partial(
             build_graph,
             source=aggregates,
-            config=self._config.model_copy(update={"build": build_config, "ranking": ranking or self._config.ranking}),
+            config=self._config.model_copy(update={"build": build_config}),
             build_id=attempt_id,
             log_offset=cut.log_offset,
             cut_time_ms=cut.cut_time_ms,
@@ -289,12 +284,10 @@ class BuildRunner:
             budget_scale=budget.scale,
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
             attribute_count=await count_names(self._etcd),
-            previous_models=await self._read_served_models(cut),
+            previous=await self._read_served_manifest(cut),
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
         manifest = await self._run_stages(attempt_id, build, aggregates, check_deadline)
-        if ranking is None:
-            self._tuning = CachedTuning(manifest.ranking, cut.row_count, cut.cut_time_ms)
         return manifest.model_copy(update={"rows_read": sum_read_rows(cut, aggregates)})
 
     async def _run_stages(

@@ -1,14 +1,14 @@
 from coengage import Client
-from coengage.config.ranking import RankingConfig
+from coengage.build.tuning.planning import MAX_AGE_MS, is_current
+from coengage.core.manifest import Tuning
 from coengage.evaluation.synthetic import Population
-from coengage.roles.controller.tuning_cache import MAX_AGE_MS, CachedTuning
 from tests.support.cluster import LocalCluster
 
 
 def test_tuning_expires_with_growth_and_with_age():
-    tuning = CachedTuning(RankingConfig(user_exponent=1.5), row_count=1000, cut_time_ms=0)
-    assert tuning.get_ranking(1100, MAX_AGE_MS - 1) == RankingConfig(user_exponent=1.5, tune=False)
-    assert tuning.get_ranking(1101, 0) is tuning.get_ranking(899, 0) is tuning.get_ranking(1000, MAX_AGE_MS) is None
+    tuning = Tuning("log", fingerprint="", event_count=1000, cut_time_ms=0)
+    assert is_current(tuning, 1100, MAX_AGE_MS - 1)
+    assert not any([is_current(tuning, 1101, 0), is_current(tuning, 899, 0), is_current(tuning, 1000, MAX_AGE_MS)])
 
 
 def test_rebuild_skips_tuning_and_serves_the_same_candidates(tmp_path):
