@@ -36,6 +36,14 @@ def test_new_item_reaches_mainly_the_users_of_its_engagers_topic(recommender, to
     assert member_reach > 3 * compute_reach(users[~is_member][::9])
 
 
+def test_one_user_with_a_short_history_shows_a_new_item_to_a_similar_user():
+    log = POPULATION.generate_chunk(0, 1_700_000_000_000).select(["user_id", "item_id"])
+    twins = pa.table({"user_id": [-1, -1, -2, -2], "item_id": log["item_id"][:2].to_pylist() * 2})
+    recommender = Recommender.fit(pa.concat_tables([log, twins]), {"ranking": {"tune": False}})
+    recommender.send_events([{"user_id": -1, "item_id": "new"}])
+    assert recommender.manifest.established_degree > 8 and "new" in recommender.recommend(-2).items
+
+
 def test_each_cluster_of_identical_users_draws_all_active_ones_or_is_degraded(tmp_path):
     now, user_ids = 1_700_000_000, [f"identical-{number}" for number in range(150_000)]
     events = [{"user_id": user_id, "item_id": item_id} for user_id in user_ids for item_id in "ab"]

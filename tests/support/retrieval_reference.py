@@ -196,15 +196,16 @@ class ReferenceEngine:
             return
         user.activity += effect == "engaged"
         user.inferred_codes = user.inferred_codes or self.graph.find_node(formats.ITEM_IDS, item_id)[1]
-        factor = self._get_level_factor(event["user_id"], user.activity) * math.sqrt(min(weight, 1))
+        is_earned = bool(history) and not self.graph.is_known(item_id)
+        factor = self._get_level_factor(event["user_id"], user.activity, is_earned) * math.sqrt(min(weight, 1))
         divisor = 4 if self.graph.is_known(item_id) else 1
         level, cluster = math.ceil(255 * factor / divisor), self._get_codes(event["user_id"])[0]
         self.pool.add_entry(cluster, hash_id(event["user_id"]), item_id, level, acknowledged_at // 1000)
         if is_read or is_first:
             self._add_item_pairs(event["user_id"], item_id, min(level * divisor, 255), time_ms)
 
-    def _get_level_factor(self, user_id, activity):
-        earned_factor = max(len(self.graph.read_history(user_id)), 1) / self.manifest.established_degree
+    def _get_level_factor(self, user_id, activity, is_earned=False):
+        earned_factor = is_earned or max(len(self.graph.read_history(user_id)), 1) / self.manifest.established_degree
         return np.clip(earned_factor, 1 / 8, 1) * (64 / max(64, activity))
 
     def _get_queue(self, item_id):

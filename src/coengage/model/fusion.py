@@ -10,8 +10,10 @@ from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, M
 
 Floats = NDArray[np.float32]
 
-_BATCH_SIZE = 48
-_EPOCH_COUNT = 8
+_BATCH_SIZE = 64
+_TRAINING_CANDIDATE_COUNT = 64  # Per query.
+_CERTAIN_CANDIDATE_COUNT = 20
+_EPOCH_COUNT = 5
 _MIN_STEP_COUNT = 300
 _LEARNING_RATE = 0.02
 _WEIGHT_DECAY = 0.05
@@ -97,17 +99,30 @@ def _train_layers(inputs: FusionInputs, labels: Floats) -> _Layers:
     return layers
 
 
+def _sample_candidates(inputs: FusionInputs, labels: Floats) -> tuple[FusionInputs, Floats]:
+    """Return the queries with a target: their targets, their first candidates, and a sample of the others.
+
+    A sampled candidate's total grows by the inverse of its probability, which preserves the softmax's denominator.
+    """
+    queries = np.flatnonzero(labels.any(axis=1))
+    is_certain = (labels[queries] > 0) | (np.arange(labels.shape[1]) < _CERTAIN_CANDIDATE_COUNT)
+    priorities = np.random.default_rng(0).random(is_certain.shape, np.float32) - is_certain
+    columns = np.argsort(priorities, axis=1)[:, :_TRAINING_CANDIDATE_COUNT]
+    is_sampled, selection = ~np.take_along_axis(is_certain, columns, axis=1), (queries[:, None], columns)
+    factors = np.sum(~is_certain, axis=1, keepdims=True) / np.maximum(is_sampled.sum(axis=1, keepdims=True), 1)
+    totals = (inputs.totals[selection] * np.where(is_sampled, factors, 1)).astype(np.int32)
+    return FusionInputs(inputs.features[selection], totals, inputs.contexts[queries]), labels[selection]
+
+
 def fit_network(inputs: FusionInputs, labels: Floats) -> FusionNetwork:
     """`labels` has each candidate's weight as a target of its query. At least one is positive."""
-    labels = labels * (inputs.totals > 0)
-    queries = np.flatnonzero(labels.any(axis=1))
-    inputs = inputs.select_queries(queries)
-    sample = inputs.select_queries(slice(None, None, len(queries) // 500 + 1))
+    inputs, labels = _sample_candidates(inputs, labels * (inputs.totals > 0))
+    sample = inputs.select_queries(slice(None, None, len(labels) // 500 + 1))
     sampled_features = sample.features[sample.totals > 0].astype(np.float64)
     means, deviations = sampled_features.mean(0), sampled_features.std(0) + 0.5
     inputs.features[:] -= means.astype(np.float32)
     inputs.features[:] /= deviations.astype(np.float32)
-    context, hidden, output = (layer.astype(np.float64) for layer in _train_layers(inputs, labels[queries]))
+    context, hidden, output = (layer.astype(np.float64) for layer in _train_layers(inputs, labels))
     # Undo the standardization. A constant in the linear part doesn't change a softmax.
     hidden /= deviations[:, None]
     context[:, :FEATURE_COUNT] /= deviations

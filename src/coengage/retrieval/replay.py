@@ -1,6 +1,6 @@
 """Replays the events after a version's log cut through the engine, and ranks before each query's event."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,12 +15,21 @@ from coengage.core.rows import Rows
 from coengage.events.replay_log import NO_ITEM, Indexes, ReplayLog
 from coengage.events.schema import add_log_columns
 from coengage.index.formats import ITEM_IDS
-from coengage.jit.types import Bytes
+from coengage.jit.types import Array, UInt8
 from coengage.model.fusion import FusionInputs
+from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.engine import Engine
+from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import ALL_SOURCES, Request
-from coengage.retrieval.routing import pack_requests
+from coengage.retrieval.planning import open_batch, plan_list_reads
+from coengage.retrieval.requests import ALL_SOURCES
+from coengage.retrieval.routing import pack_requests, route_requests
+from coengage.retrieval.scoring.fusion import create_fusion_inputs, move_fusion_inputs
+from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
+from coengage.retrieval.shard import Shard
+
+# Computing the trending list costs as much as five queries, so the network's training queries share it for this long.
+_TRENDING_STEP_MS = 30_000
 
 
 class Variant(NamedTuple):
@@ -32,10 +41,43 @@ class ReplayResult(NamedTuple):
     """One variant's responses, by query and rank."""
 
     items: NDArray[np.int32]  # As the log numbers them, padded with NO_ITEM. Those that it lacks share one number.
-    scores: NDArray[np.float32]
+    scores: NDArray[np.float32]  # In millionths.
     is_new_item: NDArray[np.bool_]  # The version lacks it.
-    # If requested, by rescored query. The `items` of those queries are then in the order of the inputs.
-    fusion_inputs: dict[int, FusionInputs]
+    # Empty unless requested. A rescored query's `items` are then in the order of its inputs. Other totals are 0.
+    fusion_inputs: FusionInputs
+
+
+def _create_result(query_count: int, count: int, keep_fusion_inputs: bool) -> ReplayResult:
+    shape, inputs = (query_count, count), create_fusion_inputs(query_count * keep_fusion_inputs)
+    return ReplayResult(np.full(shape, NO_ITEM, np.int32), np.zeros(shape, np.float32), np.zeros(shape, bool), inputs)
+
+
+def _create_ranker(
+    shard: Shard, variant: Variant, requests: NDArray[np.void], result: ReplayResult
+) -> Callable[[int, bool], None]:
+    """Return a function that fills one query's row of `result`. `Engine.rank` has four times its overhead."""
+    engine, requests = Engine(shard), requests.copy()
+    engine.set_ranking(variant.ranking)
+    requests["count"], requests["sources"] = result.items.shape[1], variant.sources
+    steps, records = engine.local_steps, requests[:, None].view(np.uint8)
+    context, batch = steps.context, steps.batch
+    counts, keys, values = batch.requests.values["result_count"], batch.result_keys.values, batch.result_values.values
+
+    def rank_query(query: int, keeps_trending: bool) -> None:
+        if keeps_trending:
+            context.trending_time_ms = shard.live.clock.now_ms
+        route_requests(steps.router, Array(UInt8, records[query].data), requests.itemsize, 0)
+        open_batch(context, batch, steps.message)
+        plan_list_reads(context, batch)
+        rank_requests(context, batch)
+        count, ranked_keys = counts[0], keys
+        result.scores[query, :count] = values[:count] >> SOURCE_BIT_COUNT
+        if len(result.fusion_inputs.totals) and context.fusion.candidate_count:
+            ranked_keys = move_fusion_inputs(context.fusion, result.fusion_inputs, query)
+            count = len(ranked_keys)
+        result.items[query, :count] = ranked_keys[:count]
+
+    return rank_query
 
 
 def _find_item_keys(engine: LocalEngine, item_ids: pa.Array) -> pa.Array:
@@ -65,42 +107,31 @@ class Replay(NamedTuple):
         self, rows: Indexes, variants: Sequence[Variant], count: int, keep_fusion_inputs: bool = False
     ) -> list[ReplayResult]:
         """Return each variant's best `count` items for the ascending `rows`, none of which precedes the cut."""
-        log, local_engine = self.log, LocalEngine(self.manifest, self.directory, pool_window=self.pool_window)
-        shard, shape = local_engine.engines[0].shard, (len(rows), count)
-        engines = [Engine(shard) for _ in variants]
-        for engine, variant in zip(engines, variants, strict=True):
-            engine.set_ranking(variant.ranking)
-        results = [
-            ReplayResult(np.full(shape, NO_ITEM, np.int32), np.zeros(shape, np.float32), np.zeros(shape, np.bool_), {})
-            for _ in variants
+        results = [_create_result(len(rows), count, keep_fusion_inputs) for _ in variants]
+        log, engine = self.log, LocalEngine(self.manifest, self.directory, pool_window=self.pool_window)
+        shard, cut_time_ms = engine.engines[0].shard, self.manifest.cut_time_ms
+        requests = pack_requests(log.events["user_id"].take(rows).cast(pa.binary()).to_pylist(), [])
+        rankers = [
+            _create_ranker(shard, variant, requests, result) for variant, result in zip(variants, results, strict=True)
         ]
-
         # Like a server, start with the events of the last pool window, which the version has read.
-        window_start = np.searchsorted(log.times, self.manifest.cut_time_ms - 1000 * self.pool_window)
-        local_engine.apply_events(self._read_events(int(window_start), self.cut, 0), self.manifest.cut_time_ms)
-        live_events, applied_count = self._read_events(self.cut, len(log.times), 1), 0
-        user_ids = log.events["user_id"].take(rows).cast(pa.binary()).to_pylist()
+        window_start = np.searchsorted(log.times, cut_time_ms - 1000 * self.pool_window)
+        engine.apply_events(self._read_events(int(window_start), self.cut, 0), cut_time_ms)
+        writer = LiveWriter(shard, self.manifest.event_weights)
+        apply_events = engine.run(writer.prepare_replay(self._read_events(self.cut, len(log.times), 1)))
         live_counts, times = (log.count_earlier_events(rows) - self.cut).tolist(), log.times[rows].tolist()
-        for query, (user_id, live_count, now_ms) in enumerate(zip(user_ids, live_counts, times, strict=True)):
-            if applied_count < live_count:
-                local_engine.apply_events(live_events[applied_count:live_count], now_ms)
-            applied_count, groups = live_count, {}
-            for engine, (_, sources), result in zip(engines, variants, results, strict=True):
-                if sources not in groups:
-                    buffers: list[Bytes] = []
-                    [groups[sources]] = engine.group_requests(
-                        pack_requests([Request(user_id, count, sources)], buffers)
-                    )
-                _, keys, scores, _ = local_engine.run(engine.rank(groups[sources]))
-                if keep_fusion_inputs and (rescored := engine.take_fusion_inputs()):
-                    keys, result.fusion_inputs[query] = rescored
-                result.items[query, : len(keys)], result.scores[query, : len(scores)] = keys, scores
+        for query, (live_count, now_ms) in enumerate(zip(live_counts, times, strict=True)):
+            writer.set_clock(now_ms)
+            apply_events(live_count)
+            is_same_step = query > 0 and now_ms // _TRENDING_STEP_MS == times[query - 1] // _TRENDING_STEP_MS
+            for rank_query in rankers:
+                rank_query(query, keep_fusion_inputs and is_same_step)
 
-        item_keys = _find_item_keys(local_engine, log.item_ids)
+        item_keys = _find_item_keys(engine, log.item_ids)
         for result in results:
-            result.is_new_item[:] = result.items >= self.manifest.item_count
             numbers = pc.index_in(result.items.ravel(), item_keys).fill_null(len(item_keys)).to_numpy()
-            np.copyto(result.items, numbers.reshape(shape), where=result.items != NO_ITEM)
+            result.is_new_item[:] = result.items >= self.manifest.item_count
+            np.copyto(result.items, numbers.reshape(result.items.shape), where=result.items != NO_ITEM)
         return results
 
     def _read_events(self, start: int, end: int, offset: int) -> pa.Table:

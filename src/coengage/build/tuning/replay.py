@@ -2,6 +2,7 @@
 
 import tempfile
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,7 +23,7 @@ from coengage.config.fusion import FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.events.replay_log import Indexes, ReplayLog, create_replay_log
-from coengage.model.fusion import FusionInputs, compute_scores, fit_network
+from coengage.model.fusion import compute_scores, fit_network
 from coengage.retrieval.replay import Replay, Variant
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 
@@ -77,22 +78,21 @@ def _fit_validated_network(replay: Replay, rows: Indexes, ranking: RankingConfig
     """Return a network for all queries, if one for the earlier queries beats the weighted sum on the later ones."""
     variant = Variant(ranking.model_copy(update={"fusion": FusionNetwork()}))
     [result] = replay.rank_queries(rows, [variant], CANDIDATE_COUNT, keep_fusion_inputs=True)
-    queries = list(result.fusion_inputs)
-    labels = label_items(result.items, replay.log.find_next_items(rows, TARGET_COUNT))[queries]
-    training_count = int(_TRAINING_SHARE * len(queries))
+    inputs, labels = result.fusion_inputs, label_items(result.items, replay.log.find_next_items(rows, TARGET_COUNT))
+    labels[inputs.totals[:, 0] == 0] = 0  # Those queries were not rescored.
+    training_count = int(_TRAINING_SHARE * len(rows))
     if np.count_nonzero(labels[:training_count].any(axis=1)) < _MIN_QUERY_COUNT:
         return None
-    inputs = FusionInputs._make(map(np.stack, zip(*result.fusion_inputs.values(), strict=True)))
-    new_item_share = labels[result.is_new_item[queries]].sum() / labels.sum()
-    del result
-    network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
+    with ThreadPoolExecutor(1) as pool:
+        final_network = pool.submit(fit_network, inputs, labels)
+        network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
     later_inputs, later_labels = inputs.select_queries(slice(training_count, None)), labels[training_count:]
     order = np.argsort(-compute_scores(network, later_inputs), axis=1, kind="stable")
     gain = score_labels(np.take_along_axis(later_labels, order, axis=1)) - score_labels(later_labels)
     if gain <= _MIN_NETWORK_GAIN:
         return None
-    protects_new_items = bool(new_item_share < _MIN_NEW_ITEM_SHARE)
-    return fit_network(inputs, labels).model_copy(update={"protects_new_items": protects_new_items})
+    protects_new_items = bool(labels[result.is_new_item].sum() < _MIN_NEW_ITEM_SHARE * labels.sum())
+    return final_network.result().model_copy(update={"protects_new_items": protects_new_items})
 
 
 def _estimate_count_ratio(log: ReplayLog, user_share: float) -> float:

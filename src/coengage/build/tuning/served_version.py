@@ -21,7 +21,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_TIMESTAMP
-from coengage.graph.retention import EventLimit
+from coengage.graph.retention import EventLimit, mark_listed_types
 from coengage.index.formats import NO_INDEX, USER_IDS
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.replay import Replay
@@ -57,6 +57,7 @@ def _write_window(store: Store, inputs: tuple[GraphEvents, int, int], task: int)
     """Write the events of one part of the aggregates that are nearest to the cut."""
     source, cut_time_ms, pool_window_ms = inputs
     events = source.read_partition(store, task, part_count := len(source.files))
+    events = events.select_entries(mark_listed_types(events, source.event_types))
     ages = cut_time_ms - events.entries.times
     earlier_ages = ages[(ages >= 0) & (ages <= pool_window_ms)]
     max_age = min(_find_max_distance(earlier_ages, _MAX_EARLIER_EVENTS // part_count), pool_window_ms)

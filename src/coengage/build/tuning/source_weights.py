@@ -58,7 +58,9 @@ def choose_live_parameters(replay: Replay, rows: Indexes, ranking: RankingConfig
     """Return values for `ranking` that suit the queries `rows`. The graph's sources keep their relative weights."""
 
     def change(sources: int, **values: Any) -> Variant:
-        return Variant(ranking.model_copy(update={"head_limit": 1.0, **values}), sources)
+        return Variant(
+            ranking.model_copy(update={"head_limit": 1.0, "trending_shares": (1, 0, 0, 0), **values}), sources
+        )
 
     graph_only = {"item_queue_weight": 0, "pool_weight": 0, "trending_weight": 0}
     trending_only = {"trending_weight": _DOMINANT_WEIGHT, "popular_weight": 0}
@@ -74,7 +76,7 @@ def choose_live_parameters(replay: Replay, rows: Indexes, ranking: RankingConfig
 
     target_scores, total_scores = [], []
     for items, scores, *_ in (graph_results[best], *live_results):
-        scores = np.where(scores > 1.5e-6, scores, 0)  # The lowest score marks what only fills a response.
+        scores = np.where(scores > 1, scores / 1e6, 0)  # The lowest score marks what only fills a response.
         target_scores.append((scores * (items == targets[:, :1])).sum(axis=1, dtype=np.float64))
         total_scores.append(scores.sum(axis=1, dtype=np.float64))
     graph_share, *shares = fit_mixture(np.transpose(target_scores), np.transpose(total_scores))

@@ -216,7 +216,8 @@ def _append_event(writer: UserWriter, profile: Profile, activity: Activity) -> i
         gain = math.log1p(event.weight / (1 + _WEIGHTS[max(level, 0)]))
         level = quantize_strength(STRENGTHS[max(level, 0)] + gain)
         record = _append_live_event(arena, profile.block_position, event, max(time_ms, event.time_ms), level)
-        record.count_level = activity.count_level = quantize_strength(gain * _get_level_factor(writer, profile) ** 2)
+        influence = _get_level_factor(writer, profile, writer.established_degree) ** 2
+        record.count_level = activity.count_level = quantize_strength(gain * influence)
         if engagement_position == NO_POSITION and history_row >= header.length:
             activity.flags |= FIRST_OF_PAIR
     if earlier.level != 0:
@@ -226,9 +227,9 @@ def _append_event(writer: UserWriter, profile: Profile, activity: Activity) -> i
 
 
 @compile_inline
-def _get_level_factor(writer: UserWriter, profile: Profile) -> float:
+def _get_level_factor(writer: UserWriter, profile: Profile, established_degree: int) -> float:
     """Return the square root of the user's influence. It is earned by the history that the version has read."""
-    earned_factor = max(view_history_header(profile.history, 0).length, 1) / writer.established_degree
+    earned_factor = max(view_history_header(profile.history, 0).length, 1) / established_degree
     activity = get_block(writer.live.users.arena, profile.block_position).activity
     return min(max(earned_factor, _MIN_EARNED_FACTOR), 1.0) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
 
@@ -293,17 +294,20 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
         _find_previous_items(live.users.arena, profile, keys, time_ms)
     if block.inferred_code == NO_INDEX:
         block.inferred_code = events.items[row].code
-    level = MAX_POOL_LEVEL * _get_level_factor(writer, profile) * math.sqrt(min(event_type.weight, 1))
-    activity.pool_level = math.ceil(level if key >= live.items.known_count else level / KNOWN_LEVEL_DIVISOR)
+    # A new item depends on its first users, so any history in the version gives them full influence in the queues.
+    is_new_item, has_history = key >= live.items.known_count, view_history_header(profile.history, 0).length != 0
+    level_factor = _get_level_factor(writer, profile, 1 if is_new_item and has_history else writer.established_degree)
+    level = MAX_POOL_LEVEL * level_factor * math.sqrt(min(event_type.weight, 1))
+    activity.pool_level = math.ceil(level if is_new_item else level / KNOWN_LEVEL_DIVISOR)
     activity.cluster = get_home_cluster(live, profile)
 
 
 @compile_entry
-def apply_user_events(writer: UserWriter, events: EventColumns) -> None:
-    """Add one activity per event."""
+def apply_user_events(writer: UserWriter, events: EventColumns, end_row: int) -> None:
+    """Add one activity per event, from row `writer.activity_count` to `end_row`. Remove their IDs from `events`."""
     user_ids, item_ids, block_length = events.user_ids, events.item_ids, len(writer.lookups)
-    for start in range(0, len(events.items), block_length):
-        lookups = writer.lookups[: len(events.items) - start]
+    for start in range(writer.activity_count, end_row, block_length):
+        lookups = writer.lookups[: end_row - start]
         user_ids = user_ids[find_profiles(writer.graph, writer.live, user_ids, lookups, writer.profiles) :]
         for number in range(len(lookups)):
             key = events.items[start + number].index
@@ -311,6 +315,7 @@ def apply_user_events(writer: UserWriter, events: EventColumns) -> None:
                 key = intern_new_item(writer.live.items, item_ids)
             _apply_event(writer, lookups[number], writer.profiles[number], events, start + number, key)
             item_ids = item_ids[get_encoded_size(item_ids) :]
+    events.user_ids, events.item_ids = user_ids, item_ids
 
 
 @compile_helper

@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import Rows
-from coengage.events.schema import list_sparse_columns
+from coengage.events.schema import MAX_TIMESTAMP, list_sparse_columns
 from coengage.graph.values import compute_value_factors
-from coengage.index.encoded_ids import encode_ids, get_encoded_size
+from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.intrinsics import compile_entry
@@ -27,7 +27,7 @@ from coengage.retrieval.live.activities import (
 )
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
 from coengage.retrieval.live.counters import load_item_counts
-from coengage.retrieval.live.items import LiveItems, find_new_key, intern_new_item, set_blocking_bit
+from coengage.retrieval.live.items import LiveItems, find_new_key, intern_new_item, set_blocking_bit, write_new_ids
 from coengage.retrieval.live.user_updates import (
     MAX_REMOVALS_PER_USER,
     Event,
@@ -42,6 +42,7 @@ from coengage.retrieval.profiles import Profile
 from coengage.retrieval.shard import Shard
 
 _NO_VALUE_FACTORS = Array[float](float, np.empty(0))
+_MAX_REPLAY_STEP = 1024
 
 
 @compile_entry
@@ -102,28 +103,31 @@ class LiveWriter:
 
         Acknowledgement times are clamped to [`not_before_ms`, `now_ms`], against wrong clocks.
         """
-        offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()
-        item_ids = Rows.from_arrow(events["item_id"])
-        columns = EventColumns(
-            user_ids=Array(UInt8, encode_ids(Rows.from_arrow(events["user_id"]))),
-            item_ids=Array(UInt8, encode_ids(item_ids)),
-            items=Array(Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids))),
-            timestamps=Array(int, events["timestamp"].to_numpy()),
-            acknowledged_at=Array(int, events["acknowledged_at"].to_numpy().clip(not_before_ms, now_ms)),
-            type_indexes=Array.convert(UInt32, types.indices.to_numpy()),
-            types=Array.convert(
-                EventType, [self._event_types.get(name, (np.nan, 0, 0)) for name in types.dictionary.to_pylist()]
-            ),
-            value_factors=self._compute_value_factors(events, types),
-            first_unread_row=offsets.searchsorted(self._shard.manifest.log_offset, "right"),
-        )
+        columns, offsets = (yield from self._encode_events(events, now_ms, not_before_ms)), events["offset"].to_numpy()
 
         def write_events() -> None:
             self._reserve_activities(len(offsets))
-            apply_user_events(self._users, columns)
+            apply_user_events(self._users, columns, len(offsets))
             self._pending_blocks.append(self._create_block(offsets))
 
         return write_events
+
+    def prepare_replay(self, events: pa.Table) -> Exchange[Callable[[int], None]]:
+        """Return a function that applies `events` and their activities up to a row. The version has one shard."""
+        columns = yield from self._encode_events(events, MAX_TIMESTAMP, 0)
+        self._reserve_activities(len(events))
+        _, keys, activities = self._create_block(events["offset"].to_numpy())
+        new_ids = allocate_array(UInt8, _MAX_REPLAY_STEP * KEYS_PER_ACTIVITY * MAX_ENCODED_SIZE + COPY_SIZE)
+
+        def apply_events(end_row: int) -> None:
+            for start in range(self._users.activity_count, end_row, _MAX_REPLAY_STEP):
+                rows = slice(start, min(start + _MAX_REPLAY_STEP, end_row))
+                apply_user_events(self._users, columns, rows.stop)
+                step_keys, step = Array[int](UInt32, keys[rows].data), Array[Activity](Activity, activities[rows].data)
+                write_new_ids(self._live.items, step_keys, new_ids)
+                apply_activities(self._live, step, step_keys, new_ids, 0, self._deleted_counts)
+
+        return apply_events
 
     def prepare_hides(self, hides: pa.Table) -> Exchange[Callable[[], None]]:
         """Return the write of `hides`, which are in HIDE_SCHEMA."""
@@ -195,6 +199,23 @@ class LiveWriter:
         medians = {name: retained.median_value for name, retained in self._shard.manifest.retained_events.items()}
         row_medians = np.array([medians.get(name) or 1 for name in types.dictionary.to_pylist()])[types.indices]
         return Array(float, compute_value_factors(events["value"].to_numpy(), row_medians))
+
+    def _encode_events(self, events: pa.Table, now_ms: int, not_before_ms: int) -> Exchange[EventColumns]:
+        offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()
+        item_ids = Rows.from_arrow(events["item_id"])
+        return EventColumns(
+            user_ids=Array(UInt8, encode_ids(Rows.from_arrow(events["user_id"]))),
+            item_ids=Array(UInt8, encode_ids(item_ids)),
+            items=Array(Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids))),
+            timestamps=Array(int, events["timestamp"].to_numpy()),
+            acknowledged_at=Array(int, events["acknowledged_at"].to_numpy().clip(not_before_ms, now_ms)),
+            type_indexes=Array.convert(UInt32, types.indices.to_numpy()),
+            types=Array.convert(
+                EventType, [self._event_types.get(name, (np.nan, 0, 0)) for name in types.dictionary.to_pylist()]
+            ),
+            value_factors=self._compute_value_factors(events, types),
+            first_unread_row=offsets.searchsorted(self._shard.manifest.log_offset, "right"),
+        )
 
     def _reserve_activities(self, count: int) -> None:
         self._users.activities = Array(Activity, np.zeros(count, get_dtype(Activity)))

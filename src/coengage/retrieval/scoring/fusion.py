@@ -76,6 +76,21 @@ def take_fusion_inputs(fusion: Fusion) -> tuple[NDArray[np.uint32], FusionInputs
     return fusion.keys.values[:count].copy(), FusionInputs(features.view(np.float32).T.copy(), totals, contexts)
 
 
+def create_fusion_inputs(query_count: int) -> FusionInputs:
+    features = np.zeros((query_count, FEATURE_COUNT, CANDIDATE_COUNT), np.float32)  # In the order of `Fusion.features`.
+    totals = np.zeros((query_count, CANDIDATE_COUNT), np.int32)
+    return FusionInputs(features.swapaxes(1, 2), totals, np.zeros((query_count, CONTEXT_COUNT), np.float32))
+
+
+def move_fusion_inputs(fusion: Fusion, inputs: FusionInputs, query: int) -> NDArray[np.uint32]:
+    """Move the inputs of the last rescored request to row `query` of `inputs`, and return its candidates."""
+    count, fusion.candidate_count = fusion.candidate_count, 0
+    columns = fusion.features.values.view(np.float32).reshape(FEATURE_COUNT, COLUMN_LENGTH)
+    inputs.features[query, :count] = columns[:, FIRST_ROW : FIRST_ROW + count].T
+    inputs.totals[query, :count], inputs.contexts[query] = fusion.totals.values[:count], fusion.contexts.values
+    return fusion.keys.values[:count]
+
+
 @compile_inline
 def is_rescored(context: Context, request: RequestState) -> bool:
     """The network was fitted to requests for all sources during live traffic."""

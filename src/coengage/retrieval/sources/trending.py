@@ -81,7 +81,8 @@ def refresh_trending(context: Context) -> None:
     leaders.length, context.has_traffic, threshold = 0, True, accumulator.threshold
     for scale in range(SCALE_COUNT):
         share, start = context.trending_shares[scale], leaders.length
-        total = _append_leaders(context, scale)
+        is_needed = share > 0 or len(context.fusion.output_weights) != 0  # Only the network needs `has_traffic`.
+        total = _append_leaders(context, scale) if is_needed else 0.0
         context.has_traffic &= total >= _MIN_TRAFFIC_COUNTS[scale]
         leaders.length = leaders.length if share > 0 else start
         for row in range(start, leaders.length):
