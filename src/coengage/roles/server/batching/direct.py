@@ -1,5 +1,6 @@
 """Answers requests in one kernel call, from the sockets to the sockets. See journal/direct-responses.md."""
 
+import functools
 import time
 from collections.abc import Callable
 
@@ -99,6 +100,7 @@ def _answer_slice(state: DirectState, steps: LocalSteps, queue_length: int, arri
     return count
 
 
+@functools.cache  # Compiling takes a lock that all processes of the machine share.
 def compile_direct_kernel() -> Callable[[DirectState, LocalSteps, int, float], int]:
     """Return the machine code of `_answer_slice`. Calling that skips numba's dispatch by argument types."""
     return _answer_slice.compile(get_declared_types(_answer_slice))  # type: ignore[attr-defined]
