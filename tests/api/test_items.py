@@ -1,5 +1,7 @@
 """Attributes and hidden items through the commands, the client, HTTP and `Recommender`."""
 
+import signal
+
 import httpx
 import pytest
 
@@ -9,6 +11,7 @@ from coengage.core.results import Item
 from coengage.roles.server.app.item_routes import PAGE_ID_COUNT
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.sample_events import generate_group_events
+from tests.support.waiting import wait_until
 
 CONFIG = {"ranking": {"tune": False}}
 
@@ -71,6 +74,30 @@ def test_invalid_row_refuses_the_whole_request(cluster):
     assert httpx.post(url, json=[]).json()["accepted"] == 0
 
 
+def test_servers_keep_attributes_across_versions_and_restarts(cluster):
+    def wait_for_items(*item_ids):
+        for client in clients:
+            wait_until(
+                lambda client=client: set(client.recommend("unknown", filter={"country": "JP"}).items) == set(item_ids),
+                f"the items {item_ids}",
+            )
+
+    def move_value(from_id, to_id):
+        clients[0].upsert_items([{"item_id": from_id, "country": None}, {"item_id": to_id, "country": "JP"}])
+
+    clients = [Client(url, timeout=60) for url in cluster.endpoints]
+    clients[0].upsert_items([{"item_id": item_id, "country": "JP"} for item_id in ("sku-1-1", "upload")])
+    clients[0].send_events([{"user_id": f"user-1-{index}", "item_id": "upload"} for index in range(10)])
+    clients[0].build()
+    move_value("sku-1-1", "sku-2-1")
+    wait_for_items("sku-2-1", "upload")
+    move_value("upload", "sku-3-1")
+    clients[0].rollback()
+    wait_for_items("sku-2-1", "sku-3-1")
+    cluster.signal_node("server-0", signal.SIGKILL)
+    wait_for_items("sku-2-1", "sku-3-1")
+
+
 def test_saved_recommender_keeps_attributes_and_hides(tmp_path):
     items = [{"item_id": item_id, "kind": "rare"} for item_id in ("sku-1-1", "sku-2-1", "sku-3-1")]
     recommender = Recommender.fit(generate_group_events(), CONFIG, items=items)
@@ -80,6 +107,7 @@ def test_saved_recommender_keeps_attributes_and_hides(tmp_path):
     recommender.hide_items("sku-2-1")
     recommender.save(tmp_path)
     loaded = Recommender.load(tmp_path)
+    assert loaded.recommend("unknown", filter={"kind": "rare"}).items == ["sku-3-1"]
     assert loaded.get_item("sku-1-1").attributes == {}
     assert loaded.get_item("sku-2-1") == Item("sku-2-1", {"kind": ["rare"]}, registered=True, hidden=True)
     (path,) = tmp_path.glob("attributes-*")

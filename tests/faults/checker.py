@@ -13,10 +13,10 @@ from tests.faults import dataset
 from tests.faults.history import group_by_key, select_successes
 
 _RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "visitor_pool", "active_cluster")
-_DIRECTIVE_READ_KINDS = ("hideable", "hideable_seed", "deleted_user", "deletion_peer")
+_DIRECTIVE_READ_KINDS = ("hideable", "hideable_seed", "filtered", "deleted_user", "deletion_peer")
 READ_KINDS = (*_RECOMMENDATION_KINDS, *_DIRECTIVE_READ_KINDS, "similar", "imported_similar", "batch_neighbors")
 _EVENT_KINDS = ("import", "load", "base", "batch", "live", "delete")
-WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide", "repeat")
+WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide", "stock", "unstock", "repeat")
 GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
 _FRESHNESS_DEADLINE = 4 * 3600
@@ -323,6 +323,25 @@ def check_hidden_items(history):
                 yield read, (item in present_items) == (kind == "unhide")
 
 
+def check_filters(history):
+    """A filtered response has no item that is out of stock, and every stocked item that is not hidden."""
+    updates, hides = group_by_key(history, "stock", "unstock"), group_by_key(history, "hide", "unhide")
+    versions_without_base = _find_versions_without_base(history)
+
+    def is_visible(item, read):
+        was_never_hidden = item not in hides or hides[item][0].start > read.end
+        return was_never_hidden or _find_directive_in_force(hides[item], read) == "unhide"
+
+    for read in select_successes(history, "filtered"):
+        yield read, set(read.result["groups"]) <= {-1}  # The items of the groups have no attributes.
+        for item, item_updates in updates.items():
+            kind = _find_directive_in_force(item_updates, read)
+            if kind == "unstock" or (
+                kind and is_visible(item, read) and read.result["version"] not in versions_without_base
+            ):
+                yield read, (item in read.result["hideable"]) == (kind == "stock")
+
+
 def check_deleted_users(history):
     deletions = group_by_key(history, "delete")
     for read in select_successes(history, "deleted_user"):
@@ -402,7 +421,7 @@ CHECKS = (
     *(check_saved_events, check_offsets, check_publication),
     *(check_single_version, check_version_tags, check_full_responses, check_monotonic_versions),
     *(check_pool, check_broadcast, check_staleness, check_hidden_items, check_deleted_users, check_deleted_ids),
-    *(check_shard_isolation, check_refusals, check_readiness, check_library_retries),
+    *(check_filters, check_shard_isolation, check_refusals, check_readiness, check_library_retries),
 )
 
 

@@ -91,6 +91,15 @@ MUTATIONS = {
     ),
     "no_stale_refusal": Mutation("staleness", "roles/server/retriever.py", '== "refuse"', "is None", "refuse"),
     "ignored_hide": Mutation("hidden_items", "retrieval/live/writer.py", "key, is_hidden[row]", "key, False"),
+    "ignored_attribute_removal": Mutation(
+        "filters",
+        "log/tail/attributes.py",
+        "await apply(rows.select",
+        'await apply(rows.filter(pa.compute.list_value_length(rows["values"]).cast(pa.bool_())).select',
+    ),
+    "unreported_attribute_lag": Mutation(
+        "filters", "roles/server/versions/loaded_version.py", "config.pool_max_lag", "math.inf", "sharded"
+    ),
     "ignored_directives": Mutation(
         "deleted_users", "roles/server/versions/live_feed.py", "if chunk.deletions.num_rows:", "if False:"
     ),

@@ -84,6 +84,8 @@ def test_checker_detects_one_wrong_response(history, check, wrong_fields):
         (checker.check_single_version, "u2i2i", {"version": 1}),
         (checker.check_hidden_items, "hideable", {"hideable": list(range(dataset.HIDEABLE_ITEM_COUNT))}),
         (checker.check_hidden_items, "hideable_seed", {"hideable": [dataset.HIDEABLE_ITEM_COUNT - 1]}),
+        (checker.check_filters, "filtered", {"hideable": list(range(dataset.HIDEABLE_ITEM_COUNT))}),
+        (checker.check_filters, "filtered", {"hideable": []}),
         (checker.check_deleted_ids, "deletion_peer", {"deletable": list(range(1000))}),
     ],
 )

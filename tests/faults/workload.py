@@ -41,6 +41,7 @@ class Workload:
         """Load the cluster while the context is open. On exit, the cluster must be healthy."""
         await self._write_base_events(0)
         await self._write_directive("hide", dataset.HIDEABLE_ITEM_COUNT - 1)  # It must outlast the log's retention.
+        await self._write_stock(0, "DE")  # So must this.
         async with asyncio.TaskGroup() as readers:
             probes = (self._read_status, self._read_readiness)
             loops = [readers.create_task(self._repeat_request(readers, read, 4)) for read in probes]
@@ -48,10 +49,10 @@ class Workload:
             await self._write_library_batch(0)  # The first call imports PyArrow, which blocks the event loop.
             rates = {self._read_library: 50, self._read_graph: 60, self._read_recent_batch: 20}
             rates |= {self._read_pool: 20, self._read_hideable_items: 15, self._read_deleted_user: 20}
-            rates |= {self._read_pool_as_visitor: 4}
+            rates |= {self._read_pool_as_visitor: 4, self._read_stocked_items: 12}
             loops += [readers.create_task(self._repeat_request(readers, *entry)) for entry in rates.items()]
             intervals = {self._write_library_batch: 0.1, self._write_plain_batch: 0.1, self._write_live_events: 0.8}
-            intervals |= {self._toggle_item: 1, self._delete_user: 2, self._change_version: 0}
+            intervals |= {self._toggle_item: 1, self._delete_user: 2, self._change_version: 0, self._set_stock: 0.2}
             if window := self._config.build.history_window:
                 intervals[self._write_base_events] = window / 10
             async with asyncio.TaskGroup() as writers:
@@ -119,6 +120,16 @@ class Workload:
 
     async def _write_directive(self, action, item):
         await self._write_until_saved(action, item, f"/v1/items/{action}", {"item_ids": [f"hideable-{item}"]})
+
+    async def _set_stock(self, index):
+        round_index, item = divmod(index, dataset.HIDEABLE_ITEM_COUNT - 1)
+        choices = [None, "FR", ["FR", "US"]] if (round_index + item) % 2 else ["DE", ["US", "DE"]]
+        await self._write_stock(item + 1, self._random.choice(choices))
+
+    async def _write_stock(self, item, countries):
+        is_stocked = "DE" in (countries or ())
+        row = {"item_id": f"hideable-{item}", "country": countries, "sold_out": not is_stocked}
+        await self._write_until_saved("stock" if is_stocked else "unstock", item, "/v1/items", [row])
 
     async def _delete_user(self, _index):
         """Prefer a batch with an abandoned attempt, which must not restore the user."""
@@ -216,6 +227,18 @@ class Workload:
         reads.append(("hideable_seed", create_get("/v1/explain", user_id=user_id)))
         kind, read = self._random.choice(reads)
         await self._read_items(kind, 0, read)
+
+    async def _read_stocked_items(self, _scheduled_time):
+        """Each request lists every stocked item that is not hidden."""
+        option = self._random.choice([{"filter": {"country": ["DE"]}}, {"exclude_filter": {"sold_out": ["true"]}}])
+        reads = [
+            create_get(RECOMMENDATIONS, user_id="viewer", filter="country:DE"),
+            create_get(RECOMMENDATIONS, user_id="user-0-0", filter="country:DE"),
+            create_get("/v1/similar-items", item_id="anchor", filter="country:DE"),
+            create_post(RECOMMENDATIONS, seed_items=["anchor"], sources="u2i2i", **option),
+            create_post(f"{RECOMMENDATIONS}/batch", user_ids=["viewer"], sources="u2i2i", **option),
+        ]
+        await self._read_items("filtered", 0, self._random.choice(reads))
 
     async def _read_deleted_user(self, _scheduled_time):
         """Read as a deleted user, or read a list that had the user or the user's own item."""
