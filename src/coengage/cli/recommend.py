@@ -1,9 +1,12 @@
 """`coengage recommend`."""
 
+from typing import Any
+
 import click
 
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import print_json, print_table
+from coengage.cli.request_options import add_filter_options
 from coengage.cli.status import require_version
 from coengage.client.blocking_client import Client
 from coengage.core.results import Recommendations
@@ -23,14 +26,15 @@ def print_recommendations(result: Recommendations) -> None:
 # Unknown options are arguments, so that an ID can be a negative number.
 @click.command(context_settings={"ignore_unknown_options": True})
 @click.argument("user_id")
-@click.option("--count", default=DEFAULT_COUNT, show_default=True, help="The number of candidates.")
+@click.option("--count", type=int, show_default=str(DEFAULT_COUNT), help="The number of candidates.")
 @click.option("--sources", help="Comma-separated u2i2i, u2u2i and fallback.  [default: all]")
+@add_filter_options
 @pass_client
 @json_option
-def command(user_id: str, count: int, sources: str | None, client: Client, as_json: bool) -> None:
+def command(user_id: str, client: Client, as_json: bool, **options: Any) -> None:
     """Print the candidates for USER_ID, best first."""
     require_version(client)
-    result = client.recommend(user_id, count, sources=sources)
+    result = client.recommend(user_id, **options)
     if as_json:
         print_json(result)
     else:

@@ -2,6 +2,7 @@
 
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import click
 import pyarrow.parquet as pq
@@ -10,6 +11,7 @@ from coengage.build.export import list_user_files, read_node_ids
 from coengage.cli.export import download_file, fetch_manifest
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json
+from coengage.cli.request_options import add_filter_options
 from coengage.client.blocking_client import Client
 from coengage.core.result_tables import CHUNK_ROW_COUNT, RECOMMENDATION_SCHEMA
 from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT
@@ -18,18 +20,19 @@ from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT
 @click.command()
 @click.argument("output_path", type=click.Path(dir_okay=False, path_type=Path))
 @click.option(
-    "--count", type=click.IntRange(1, MAX_COUNT), default=DEFAULT_COUNT, show_default=True, help="Candidates per user."
+    "--count", type=click.IntRange(1, MAX_COUNT), show_default=str(DEFAULT_COUNT), help="Candidates per user."
 )
 @click.option("--sources", help="Comma-separated u2i2i, u2u2i and fallback.  [default: all]")
 @click.option("--include-deleted", is_flag=True, help="Run even if users were deleted since the build, and list them.")
+@add_filter_options
 @json_option
 @pass_client
 def command(
-    client: Client, output_path: Path, count: int, sources: str | None, include_deleted: bool, as_json: bool
+    client: Client, output_path: Path, count: int | None, include_deleted: bool, as_json: bool, **options: Any
 ) -> None:
     """Write the candidates of every user of the current version to the Parquet file OUTPUT_PATH, or replace it."""
     manifest = fetch_manifest(client, include_deleted)
-    files, chunk_size = list_user_files(manifest), CHUNK_ROW_COUNT // count
+    files, chunk_size = list_user_files(manifest), CHUNK_ROW_COUNT // (count or DEFAULT_COUNT)
     user_count = row_count = 0
     output_path.parent.mkdir(parents=True, exist_ok=True)
     with (
@@ -46,7 +49,7 @@ def command(
                 user_ids = read_node_ids(Path(directory, file.name))
                 for start in range(0, len(user_ids), chunk_size):
                     chunk_ids = user_ids[start : start + chunk_size].to_pylist()
-                    table = client.recommend_table(chunk_ids, count, sources=sources)
+                    table = client.recommend_table(chunk_ids, count, **options)
                     writer.write_table(table)
                     user_count, row_count = user_count + len(chunk_ids), row_count + len(table)
                     progress.update(task, completed=user_count)

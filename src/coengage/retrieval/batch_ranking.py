@@ -4,6 +4,7 @@ from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.retrieval.context import Batch, Context
 from coengage.retrieval.planning import attach_remote_lists
+from coengage.retrieval.scenario_counts import count_response
 from coengage.retrieval.scoring.ranking import rank_request
 from coengage.retrieval.sources.popular import refresh_popular
 from coengage.retrieval.sources.table import plan_sources
@@ -40,4 +41,5 @@ def rank_requests(context: Context, batch: Batch) -> None:
                 batch.result_values[result_count:],
             )
             rank_request(context, request)
+            count_response(context, request)
             result_count += request.result_count

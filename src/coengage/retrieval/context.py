@@ -99,6 +99,7 @@ class Context(Struct):
     has_traffic: bool  # In the last days. It is false for an old log that nothing has followed.
     popular: SharedList
     value_lists: ValueLists
+    scenario_counts: Array[int]  # The rows of scenario_counts.py, or none.
     trending_time_ms: int
     blocked_change_count: int  # Of the live items, when both lists were computed.
     # Scratch memory, valid during one kernel call.

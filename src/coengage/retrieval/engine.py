@@ -153,6 +153,10 @@ class Engine:
         """Return the candidates and the network's inputs if a request was rescored since the last call."""
         return take_fusion_inputs(self._context.fusion)
 
+    def set_scenario_counts(self, counts: Array[int]) -> None:
+        """Count the requests that this engine ranks in `counts`, as scenario_counts.py describes."""
+        self._context.scenario_counts = counts
+
     def expire_trending(self) -> None:
         self._context.trending_time_ms = -(1 << 62)
         self._context.value_lists.generation += 1

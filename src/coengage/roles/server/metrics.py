@@ -10,9 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from coengage.config.scenarios import MAX_SCENARIO_COUNT
 from coengage.jit.arrays import define_cast
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Array, Bytes, UInt8
+from coengage.retrieval.scenario_counts import SCENARIO_COLUMN_COUNT
 from coengage.roles.server.shared_memory import map_shared_file
 
 LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
@@ -40,7 +42,8 @@ _PROCESS_ID_COLUMN = len(_COLUMNS)
 _LATENCY_SUM_COLUMN = _PROCESS_ID_COLUMN + 1  # In microseconds.
 _FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1
 _FIRST_ROUTE_COLUMN = _FIRST_BUCKET_COLUMN + len(LATENCY_BOUNDS) + 1
-_COLUMN_COUNT = _FIRST_ROUTE_COLUMN + MAX_ROUTE_COUNT * _STATUS_LIMIT
+_FIRST_SCENARIO_COLUMN = _FIRST_ROUTE_COLUMN + MAX_ROUTE_COUNT * _STATUS_LIMIT
+_COLUMN_COUNT = _FIRST_SCENARIO_COLUMN + (1 + MAX_SCENARIO_COUNT) * SCENARIO_COLUMN_COUNT
 METRICS_ROW_BYTES = 8 * _COLUMN_COUNT
 _as_float64 = define_cast(Array[float])
 
@@ -67,6 +70,7 @@ class SharedMetrics:
         self._table = np.frombuffer(map_shared_file(path), np.int64).reshape(-1, _COLUMN_COUNT)
         self._row = self._table[row].data
         self.row_array: Array[int] = Array(int, self._table[row])
+        self.scenario_counts: Array[int] = Array(int, self._table[row, _FIRST_SCENARIO_COLUMN:])
 
     def increment(self, status_or_counter: int | Counter, amount: int = 1) -> None:
         self._row[_COLUMNS[status_or_counter]] += amount
@@ -99,8 +103,12 @@ class SharedMetrics:
 
     def read_route_responses(self) -> list[tuple[int, int, int]]:
         """Return the route index, status and total of each nonzero `count_route_response` counter."""
-        totals = self._table[:, _FIRST_ROUTE_COLUMN:].sum(axis=0)
+        totals = self._table[:, _FIRST_ROUTE_COLUMN:_FIRST_SCENARIO_COLUMN].sum(axis=0)
         return [(*divmod(column, _STATUS_LIMIT), int(totals[column])) for column in np.flatnonzero(totals).tolist()]
+
+    def read_scenario_counts(self) -> list[list[int]]:
+        """Return a row of totals for the requests without a scenario, and one for each scenario number."""
+        return self._table[:, _FIRST_SCENARIO_COLUMN:].sum(axis=0).reshape(-1, SCENARIO_COLUMN_COUNT).tolist()
 
     def list_process_ids(self) -> list[int]:
         """Return the process ID of each row, or 0 before its `register_process`."""

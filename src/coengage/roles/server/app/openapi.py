@@ -31,12 +31,18 @@ def _describe_content(types: Mapping[str, Any], components: Schema) -> Schema:
     return {media_type: {"schema": _describe_type(value_type, components)} for media_type, value_type in types.items()}
 
 
-def _describe_parameters(route: Route) -> list[Schema]:
+def _list_scenarios(schema: Schema, config: Config) -> None:
+    if (option := schema["properties"].pop("scenario", None)) and config.scenarios:
+        schema["properties"]["scenario"] = option | {"enum": list(config.scenarios)}
+
+
+def _describe_parameters(route: Route, config: Config) -> list[Schema]:
     parameters = []
     if "name" in route.annotations:
         parameters.append({"name": "name", "in": "path", "required": True, "schema": {"type": "string"}})
     if query_type := route.annotations.get("query"):
         query = msgspec.json.schema(query_type)["$defs"][query_type.__name__]
+        _list_scenarios(query, config)
         parameters += [
             {"name": name, "in": "query", "required": name in query["required"], "schema": schema}
             for name, schema in query["properties"].items()
@@ -70,7 +76,7 @@ def _describe_operation(route: Route, config: Config, components: Schema) -> Sch
         "operationId": name,
         "summary": name.replace("_", " ").capitalize(),
         "description": route.handler.__doc__,
-        "parameters": _describe_parameters(route),
+        "parameters": _describe_parameters(route, config),
         "responses": _describe_responses(route, components),
     }
     if route.get_body_types:
@@ -79,6 +85,7 @@ def _describe_operation(route: Route, config: Config, components: Schema) -> Sch
     elif body_type := route.annotations.get("body"):
         content = _describe_content({JSON_MEDIA_TYPE: body_type}, components)
         operation["requestBody"] = {"required": True, "content": content}
+        _list_scenarios(components[body_type.__name__], config)
         _allow_null_options(components[body_type.__name__])
         if constraint := getattr(body_type, "extra_json_schema", None):
             # Without the double negation, client generators turn `anyOf` into a union that lacks all other fields.

@@ -14,6 +14,8 @@ from prometheus_client.registry import Collector
 from coengage.config.cluster import Role
 from coengage.log.status import LogStatus
 from coengage.publication.records import GraphFigures, GraphSummary
+from coengage.retrieval.requests import SOURCE_BITS
+from coengage.retrieval.scenario_counts import FIRST_SOURCE_COLUMN, ITEM_COLUMN, RESPONSE_COLUMN, SHORT_RESPONSE_COLUMN
 from coengage.roles.server.app.health import NodeState
 from coengage.roles.server.app.status import Status
 from coengage.roles.server.context import ServerContext
@@ -34,6 +36,7 @@ class ServerCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_request_metrics()
+        yield from self._collect_scenario_metrics()
         yield from self._collect_process_metrics()
         yield from self._collect_serving_metrics()
         yield create_gauge("etcd_up", "1 if this server reaches an etcd majority.", self._status is not None)
@@ -61,6 +64,24 @@ class ServerCollector(Collector):
         )
         for counter, count in metrics.counters.items():
             yield CounterMetricFamily(f"coengage_{counter.name.lower()}", counter.value, count)
+
+    def _collect_scenario_metrics(self) -> Iterator[Metric]:
+        names = ["", *self._context.config.scenarios]
+        rows = dict(zip(names, self._context.metrics.read_scenario_counts(), strict=False))
+        for column, name, description in (
+            (RESPONSE_COLUMN, "responses", "Recommendations that this server ranked."),
+            (SHORT_RESPONSE_COLUMN, "short_responses", "Ranked recommendations with fewer items than their count."),
+            (ITEM_COLUMN, "items", "Items in the ranked recommendations."),
+        ):
+            family = CounterMetricFamily(f"coengage_scenario_{name}", description, labels=["scenario"])
+            for scenario, row in rows.items():
+                family.add_metric([scenario], row[column])
+            yield family
+        description = "Items in the ranked recommendations, counted for each of their sources."
+        family = CounterMetricFamily("coengage_scenario_source_items", description, labels=["scenario", "source"])
+        for (scenario, row), (source, bit) in itertools.product(rows.items(), SOURCE_BITS.items()):
+            family.add_metric([scenario, source], row[FIRST_SOURCE_COLUMN + bit.bit_length() - 1])
+        yield family
 
     def _collect_process_metrics(self) -> Iterator[Metric]:
         cpu_seconds = CounterMetricFamily("coengage_process_cpu_seconds", "User and system time.", labels=["process"])

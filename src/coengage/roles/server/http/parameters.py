@@ -31,8 +31,10 @@ _NULL = msgspec.Raw(b"null")
 _REPEATABLE_NAMES = {"filter", "exclude_filter", "max_per_value"}
 
 MinVersion: TypeAlias = Annotated[int, Meta(ge=0, description="The lowest acceptable graph version.")] | None
-QueryValues: TypeAlias = Annotated[list[str], Meta(description="Each is attribute:value.")] | UnsetType
-QueryLimits: TypeAlias = Annotated[list[str], Meta(description="Each is attribute:limit.")] | UnsetType
+_ValueTerm: TypeAlias = Annotated[str, Meta(extra_json_schema={"pattern": r"^[^:]{1,64}:[\s\S]{1,256}$"})]
+_LimitTerm: TypeAlias = Annotated[str, Meta(extra_json_schema={"pattern": "^[^:]{1,64}:0*([1-9][0-9]{0,2}|1000)$"})]
+QueryValues: TypeAlias = Annotated[list[_ValueTerm], Meta(description="Each is attribute:value.")] | UnsetType
+QueryLimits: TypeAlias = Annotated[list[_LimitTerm], Meta(description="Each is attribute:limit.")] | UnsetType
 
 
 def encode_ids(node_ids: tuple[str | int, ...], field: str) -> tuple[bytes, ...]:

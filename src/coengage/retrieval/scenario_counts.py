@@ -1,0 +1,27 @@
+"""Counts each scenario's responses and the sources of their items."""
+
+from coengage.jit.intrinsics import compile_inline
+from coengage.jit.vectors import ALL_LANES, LANE_COUNT, count_lanes, load_vector
+from coengage.retrieval.context import Context, RequestState
+from coengage.retrieval.requests import SOURCE_BITS
+
+# The columns of a scenario's row. A column for each source bit follows.
+RESPONSE_COLUMN, SHORT_RESPONSE_COLUMN, ITEM_COLUMN, FIRST_SOURCE_COLUMN = range(4)
+SCENARIO_COLUMN_COUNT = FIRST_SOURCE_COLUMN + len(SOURCE_BITS)
+
+
+@compile_inline
+def count_response(context: Context, request: RequestState) -> None:
+    start, length = SCENARIO_COLUMN_COUNT * request.options.scenario, request.result_count
+    if start >= len(context.scenario_counts):
+        return
+    counts = context.scenario_counts[start:]
+    counts[RESPONSE_COLUMN] += 1
+    counts[SHORT_RESPONSE_COLUMN] += length < request.options.count
+    counts[ITEM_COLUMN] += length
+    for source in range(SCENARIO_COLUMN_COUNT - FIRST_SOURCE_COLUMN):
+        item_count = 0
+        for block in range(0, length, LANE_COUNT):
+            lanes = load_vector(request.result_values, block) & (1 << source) != 0
+            item_count += count_lanes(lanes & ALL_LANES >> max(block + LANE_COUNT - length, 0))
+        counts[FIRST_SOURCE_COLUMN + source] += item_count
