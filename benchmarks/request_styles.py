@@ -3,17 +3,22 @@
 The clients are closed-loop, and there is no ingest. The CPU time is that of all the cluster's processes.
 """
 
+import functools
 import json
 import random
 import subprocess
 import tempfile
+import time
 import uuid
 from pathlib import Path
 from urllib.parse import quote
 
 import click
+import numpy as np
+import pyarrow as pa
 
 from benchmarks.request_load import sample_user_ids
+from benchmarks.support.catalog import FILTERS, generate_catalog
 from benchmarks.support.cluster_setup import build_cluster, copy_cluster, measure_cpu_seconds, start_loaded_cluster
 from coengage import Client
 from coengage.evaluation.synthetic import Population
@@ -54,6 +59,16 @@ def sample_ids(count):
     return [str(random.randrange(100_000)) for _ in range(count)]
 
 
+def encode_filtered_get(name, user_id):
+    terms = [
+        f"&{option}={attribute}:{value}"
+        for option, attributes in FILTERS[name]().items()
+        for attribute, values in attributes.items()
+        for value in np.ravel(values)
+    ]
+    return encode_get(user_id, "".join(terms))
+
+
 STYLES = {
     "get": encode_get,
     "count-1000": lambda user_id: encode_get(user_id, "&count=1000"),
@@ -67,6 +82,8 @@ STYLES = {
     ),  # The graph lacks these users: compare with "unknown".
     "request-id": lambda user_id: encode_get(user_id, headers=[f"X-Request-ID: {uuid.uuid4()}"]),
     "close": lambda user_id: encode_get(user_id, headers=["Connection: close"]),
+    **{f"filter-{name}": functools.partial(encode_filtered_get, name) for name in FILTERS},
+    "filter-half-post": lambda user_id: encode_post(user_id=user_id, **FILTERS["half"]()),
     "batch": lambda _: encode_post(f"{PATH}/batch", user_ids=sample_ids(BATCH_SIZE)),
 }
 
@@ -111,7 +128,13 @@ def main(nodes, shards, replicas, styles, connection_counts, seconds, tls, direc
     population, options = Population(nodes), {"workers": 2, "shards": shards, "replicas": replicas}
     user_ids = sample_user_ids(population, 20_000, seed=0)
 
-    def measure_styles(cluster):
+    def measure_styles(cluster, ca_file=None):
+        if any(style.startswith("filter") for style in styles):
+            with Client(cluster.endpoints, api_key=API_KEY, ca_file=ca_file, timeout=120) as client:
+                for items in generate_catalog(pa.array(np.arange(population.item_count))):
+                    client.upsert_items(items)
+            time.sleep(2)  # A server that is still applying them then reports its lag.
+        wait_until_serving(cluster, ca_file)
         print("style, connections per server, lists/s, p50/p99 ms, lists per CPU-second")
         for style in styles:
             for count in connection_counts:
@@ -126,8 +149,7 @@ def main(nodes, shards, replicas, styles, connection_counts, seconds, tls, direc
         files = TlsFiles.from_directory(directory / "tls")
         paths = {"tls_certificate": str(files.certificate), "tls_key": str(files.key)}
         with LocalCluster(directory, {"security": paths | {"api_keys": {"admin": [API_KEY]}}}, **options) as cluster:
-            wait_until_serving(cluster, files.authority)
-            return measure_styles(cluster)
+            return measure_styles(cluster, files.authority)
 
 
 if __name__ == "__main__":
