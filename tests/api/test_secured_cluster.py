@@ -119,10 +119,20 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
     # 503 is the specified response to a min_version that is not published yet.
     # A schema can't state that a retraction's bounds must be in order, or the cluster's limit on attribute names.
     (tmp_path / "schemathesis.toml").write_text("""
+        hooks = "hooks"
         checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
         [[operations]]
         include-name = ["POST /v1/retractions", "POST /v1/items"]
         checks.positive_data_acceptance.expected-statuses = [200, 400]""")
+    # OpenAPI 3.0 can't restrict an object's keys, so the hook skips the bodies with an invalid attribute name.
+    (tmp_path / "hooks.py").write_text("""
+import schemathesis
+
+@schemathesis.hook
+def filter_body(context, body):
+    options = map(body.get, ("filter", "exclude_filter", "max_per_value")) if isinstance(body, dict) else ()
+    names = [str(name) for option in options if isinstance(option, dict) for name in option]
+    return all(0 < len(name.encode(errors="replace")) <= 64 and ":" not in name for name in names)""")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
     command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]

@@ -435,11 +435,14 @@ class ReferenceEngine:
         other_sources = [list(self._read_item_queues(queue_seeds)), *self._list_other_sources(request, now)]
         trending, has_traffic = self._compute_trending(now)
         budget, is_truncated, is_first_tier = self.ranking.entry_budget, True, True
+        member_count = sum(map(len, self.attributes.list_narrowest_members(request)))
+        if is_narrow := bool(request.filter) and member_count < self.manifest.item_count / 8:
+            budget = min(2 * budget, 32768)
         while is_truncated:
             lists, is_truncated = self._read_seed_lists(seeds if request.sources & U2I2I else [], budget)
             entries = normalize_entries([entry for prefix in lists for entry in prefix], 1e-300)
             has_enough = len({item_id for item_id, _ in entries} - excluded) >= min(200, self.ranking.entry_budget // 4)
-            if has_enough or not is_truncated or not is_first_tier:
+            if has_enough or is_narrow or not is_truncated or not is_first_tier:
                 candidates, source_sums = self._sum_sources(request, [entries, *other_sources])
                 eligible = {item_id: value for item_id, value in candidates.items() if item_id not in excluded}
                 if is_first_tier and self.ranking.fusion and request.sources == ALL_SOURCES and has_traffic:

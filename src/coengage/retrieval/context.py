@@ -57,6 +57,7 @@ class ValueLists(Struct):
     weights: Array[Float32]
     codes: Array[UInt32]  # Of the values that the current request reads.
     code_count: int
+    is_narrow: bool  # Those values have a small share of all items.
     has_unlisted_items: bool  # One of those values has more items than a list holds.
 
 

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from coengage.core.rows import Rows
 from coengage.index.encoded_ids import COPY_SIZE, encode_ids
-from coengage.jit.arrays import order_memory
+from coengage.jit.arrays import order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.lane_gather import gather_lanes
@@ -105,6 +105,9 @@ def filter_entries(
     Up to LANE_COUNT further elements are overwritten.
     """
     count = prefix_count = 0
+    first_cells = conditions.clauses[0].cells
+    for row in range(length):
+        prefetch_element(first_cells, keys[row])
     for block in range(0, length, LANE_COUNT):
         block_keys = load_vector(keys, block)
         lanes = _match_lanes(conditions, block_keys, _select_first_lanes(length - block))

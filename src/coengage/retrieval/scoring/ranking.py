@@ -38,6 +38,7 @@ from coengage.retrieval.sources.table import MAX_SOURCE_ENTRIES, stage_sources, 
 from coengage.retrieval.sources.value_lists import get_value_list, prepare_value_lists, stage_members
 
 BUDGET_GROWTH = 4
+_NARROW_BUDGET_FACTOR = 2
 _MIN_FILL_SURPLUS = 256  # Replaces the items that are excluded, or among the results already.
 assert max(MAX_SOURCE_ENTRIES, MAX_MEMBER_COUNT) + MAX_EXCLUSIONS < MAX_ENTRIES
 
@@ -159,13 +160,15 @@ def _fill_response(context: Context, request: RequestState) -> None:
 @compile_helper
 def _append_tiers(context: Context, request: RequestState) -> None:
     unit, has_more = TOTAL_SCORE / sum_source_weights(context, request), True
+    if context.value_lists.is_narrow:  # One deeper read. Reading until enough neighbors match gains no recall.
+        request.entry_budget = min(_NARROW_BUDGET_FACTOR * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
     while has_more and request.result_count < request.options.count:
         reset_accumulator(context.accumulator)
         request.is_truncated, request.first_list_end = False, 0
         stage_sources(context, request, unit)
         _sum_candidates(context, request)
         has_more = request.is_truncated
-        if request.result_count or not (request.is_truncated and _lacks_neighbors(context)):
+        if request.result_count or context.value_lists.is_narrow or not (has_more and _lacks_neighbors(context)):
             if request.result_count or not is_rescored(context, request):
                 _append_tier(context, request)
             else:

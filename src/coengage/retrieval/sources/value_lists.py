@@ -26,6 +26,7 @@ from coengage.retrieval.scoring.selection import SCORE_SHIFT, SOURCE_BIT_COUNT, 
 
 LIST_LENGTH = 512
 SCAN_LIMIT = 8 * MAX_MEMBER_COUNT  # The most members that one request reads.
+_MAX_NARROW_SHARE = 0.125
 _CACHED_LIST_COUNT = 8192
 _MIN_LIFETIME_MS = 150  # A list lasts another millisecond per member, which bounds the share of time for refreshes.
 _SCORES_PER_OCTAVE = 8192
@@ -114,8 +115,8 @@ def _refresh_list(context: Context, code: int) -> None:
 
 
 @compile_helper
-def _find_narrowest_clause(context: Context) -> int:
-    """Return the index of the clause of `filter` that the fewest items match, or -1."""
+def _find_narrowest_clause(context: Context) -> tuple[int, int]:
+    """Return the index of the clause of `filter` that the fewest items match, or -1, and their number."""
     conditions, best_index, best_count = context.conditions, -1, 1 << 62
     for index in range(conditions.clause_count):
         clause, item_count = conditions.clauses[index], 0
@@ -124,14 +125,16 @@ def _find_narrowest_clause(context: Context) -> int:
             item_count += get_member_header(conditions.attributes, code).item_count
         if not clause.is_excluded and item_count < best_count:
             best_index, best_count = index, item_count
-    return best_index
+    return best_index, best_count
 
 
 @compile_helper
 def prepare_value_lists(context: Context) -> None:
     """Choose the values of the request's narrowest clause, up to SCAN_LIMIT members, and refresh their lists."""
     cache, now_ms, member_count = context.value_lists, context.live.clock.now_ms, 0
-    cache.code_count, cache.has_unlisted_items, clause_index = 0, False, _find_narrowest_clause(context)
+    clause_index, item_count = _find_narrowest_clause(context)
+    cache.code_count, cache.has_unlisted_items = 0, False
+    cache.is_narrow = item_count < _MAX_NARROW_SHARE * context.live.items.known_count
     if clause_index < 0:
         return
     clause = context.conditions.clauses[clause_index]
