@@ -123,16 +123,24 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
         checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
         [[operations]]
         include-name = ["POST /v1/retractions", "POST /v1/items"]
-        checks.positive_data_acceptance.expected-statuses = [200, 400]""")
-    # OpenAPI 3.0 can't restrict an object's keys, so the hook skips the bodies with an invalid attribute name.
+        checks.positive_data_acceptance.expected-statuses = [200, 400]
+        [[operations]]
+        include-name = "POST /v1/nodes/remove"  # It refuses the name of a running node.
+        checks.positive_data_acceptance.expected-statuses = [200, 400, 404]""")
+    # OpenAPI 3.0 can't restrict keys or byte lengths, so the hooks skip requests with an invalid attribute name.
     (tmp_path / "hooks.py").write_text("""
 import schemathesis
 
-@schemathesis.hook
-def filter_body(context, body):
-    options = map(body.get, ("filter", "exclude_filter", "max_per_value")) if isinstance(body, dict) else ()
-    names = [str(name) for option in options if isinstance(option, dict) for name in option]
-    return all(0 < len(name.encode(errors="replace")) <= 64 and ":" not in name for name in names)""")
+def has_valid_names(values):
+    options = map(values.get, ("filter", "exclude_filter", "max_per_value")) if isinstance(values, dict) else ()
+    names = [
+        str(text) if isinstance(option, dict) else str(text).partition(":")[0]
+        for option in options if isinstance(option, dict | list) for text in option
+    ]
+    return all(0 < len(name.encode(errors="replace")) <= 64 and ":" not in name for name in names)
+
+schemathesis.hook("filter_body")(lambda context, body: has_valid_names(body))
+schemathesis.hook("filter_query")(lambda context, query: has_valid_names(query))""")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
     command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]

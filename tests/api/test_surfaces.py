@@ -72,7 +72,9 @@ def test_every_server_and_interface_applies_the_same_options(cluster):
     }
     pairs = ["filter=category:camping", "filter=category:hiking", "filter=country:DE"]
     pairs += ["exclude_filter=seller:3", "max_per_value=seller:4"]
-    command = run_cli("recommend", "ana", "--json", "--url", cluster.url, *(f"--{pair}" for pair in pairs))
+    command = run_cli(
+        "recommend", "ana", "--json", "--url", cluster.url, *("--" + pair.replace("_", "-") for pair in pairs)
+    )
     expected = json.loads(command.stdout)["items"]
     assert Counter(ITEMS[item_id]["seller"] for item_id in expected) == dict.fromkeys([0, 1, 2, 4, 5, 6], 4)
     for endpoint in cluster.endpoints:

@@ -18,7 +18,10 @@ def _group_values(_context: object, _parameter: object, terms: tuple[str, ...]) 
 
 def _parse_limits(context: object, parameter: object, terms: tuple[str, ...]) -> dict[str, int] | None:
     groups = _group_values(context, parameter, terms) or {}
-    return {name: click.INT.convert(values[-1], None, None) for name, values in groups.items()} or None
+    try:
+        return {name: min(map(int, values)) for name, values in groups.items()} or None
+    except ValueError:
+        raise click.BadParameter(f"each limit must be an integer, got {list(terms)}") from None
 
 
 def add_filter_options(callback: Callback) -> Callback:
