@@ -16,7 +16,7 @@ from coengage.log import reader as reader_module
 from coengage.log.backup import restoration
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import read_newest_offset
-from coengage.log.item_records import read_hidden_items, read_item
+from coengage.log.item_reader import read_hidden_items, read_item
 from coengage.log.maintenance import compaction_plan
 from coengage.log.tail.attributes import AttributeTail
 from coengage.log.write.quorum import QuorumUploader

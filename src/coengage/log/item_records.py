@@ -1,31 +1,24 @@
-"""Reads of items' saved attributes and hides, from the log or from the memory of a `Recommender`."""
+"""Attribute and hide records in memory, and their files in a saved `Recommender`."""
 
-import asyncio
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from coengage.config import Config
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, describe_file, write_atomically
 from coengage.core.results import Item
-from coengage.core.slots import SLOT_COUNT, compute_slot
-from coengage.etcd.client import EtcdClient
 from coengage.events.attributes import ATTRIBUTE_SCHEMA, NO_ATTRIBUTE
 from coengage.events.item_validation import check_names
 from coengage.events.schema import HIDE_SCHEMA
-from coengage.log.catalog import read_catalog
-from coengage.log.reader import SegmentReader
 from coengage.log.records import RecordType, keep_last_rows
-from coengage.transport.files.client import FileClient
 
 _FORMAT_METADATA = {b"coengage:format_version": b"1"}
 _MAX_CHUNK_COUNT = 1000
 
 
-def _describe_item(item_id: str, attributes: pa.Table, hides: pa.Table) -> Item:
+def describe_item(item_id: str, attributes: pa.Table, hides: pa.Table) -> Item:
     """In both tables, each key's rows are in log order."""
     attribute_rows, hide_rows = (rows.filter(pc.equal(rows["item_id"], item_id)) for rows in (attributes, hides))
     values = dict(zip(attribute_rows["attribute"].to_pylist(), attribute_rows["values"].to_pylist(), strict=True))
@@ -33,25 +26,9 @@ def _describe_item(item_id: str, attributes: pa.Table, hides: pa.Table) -> Item:
     return Item(item_id, {name: values[name] for name in sorted(values) if values[name]}, bool(values), is_hidden)
 
 
-def _list_hidden(hides: pa.Table) -> pa.ChunkedArray:
+def list_hidden_ids(hides: pa.Table) -> pa.ChunkedArray:
     last_rows = keep_last_rows(RecordType.HIDE, hides)
     return last_rows["item_id"].filter(last_rows["is_hidden"]).sort()
-
-
-async def read_item(config: Config, etcd: EtcdClient, files: FileClient, item_id: str) -> Item:
-    catalog, slot = await read_catalog(etcd), compute_slot(item_id.encode())
-    reader = SegmentReader(files, config.cluster.storage_nodes, range(slot, slot + 1))
-    attributes = await reader.read_rows(catalog.attribute_segments, RecordType.ATTRIBUTE)
-    hides = await reader.read_hides(catalog.hide_segments)
-    return await asyncio.to_thread(lambda: _describe_item(item_id, attributes, hides.sort_by("offset")))
-
-
-async def read_hidden_items(config: Config, etcd: EtcdClient, files: FileClient, after_id: str) -> pa.ChunkedArray:
-    """Return the hidden IDs above `after_id`, sorted by their bytes."""
-    reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
-    hides = await reader.read_hides((await read_catalog(etcd)).hide_segments)
-    is_listed = pc.greater(hides["item_id"], after_id)
-    return await asyncio.to_thread(lambda: _list_hidden(hides.filter(is_listed).sort_by("offset")))
 
 
 class ItemRecords:
@@ -78,10 +55,10 @@ class ItemRecords:
             tables[1:] = [pa.concat_tables(tables[1:]).combine_chunks()]
 
     def get_item(self, item_id: str) -> Item:
-        return _describe_item(item_id, self._get_rows(RecordType.ATTRIBUTE), self._get_rows(RecordType.HIDE))
+        return describe_item(item_id, self._get_rows(RecordType.ATTRIBUTE), self._get_rows(RecordType.HIDE))
 
     def list_hidden_items(self) -> list[str]:
-        return _list_hidden(self._get_rows(RecordType.HIDE)).to_pylist()
+        return list_hidden_ids(self._get_rows(RecordType.HIDE)).to_pylist()
 
     def write_files(self, directory: Path) -> dict[str, FileReference]:
         """Return a file for each record type that has rows."""
