@@ -1,13 +1,15 @@
 """Next-item recall on replayed logs, through the real build and engine."""
 
 import json
+import tempfile
 import time
 from pathlib import Path
 
 import click
 import pyarrow as pa
 
-from coengage.build.tuning import sample
+from coengage.build.local_build import build_locally
+from coengage.build.tuning import sample, served_version
 from coengage.config import parse_config
 from coengage.evaluation.replay import create_replay_split, replay_baselines, replay_engine, summarize_replay
 from coengage.evaluation.synthetic import LiveTraffic, Population
@@ -28,6 +30,17 @@ SCENARIOS = {
 
 def format_recalls(metrics):
     return " / ".join(f"{100 * metrics[name]:.2f}" for name in ("recall@20", "recall@200"))
+
+
+def tune_on_version(split):
+    """Return the ranking that a build fits on an untuned earlier version, as for a log with a useless user sample."""
+    sample.MAX_SAMPLE_EVENTS = served_version.MIN_LATER_EVENTS = 1000
+    log, cut, manifest = split.log, split.cuts[0], None
+    with tempfile.TemporaryDirectory() as directory:
+        for count in log.count_earlier_events(cut - min(cut // 5, 80_000)), cut:
+            options = {"cut_time_ms": int(log.times[count - 1]), "previous": manifest}
+            manifest = build_locally(log.events[:count], parse_config({}), Path(directory), **options)
+    return manifest.ranking.model_dump(mode="json") | {"tune": False}
 
 
 def print_replay(split, ranking, with_baselines, with_one_build=False):
@@ -60,7 +73,8 @@ def main():
 @click.option("--one-build", is_flag=True, help="Also replay without rebuilds.")
 @click.option("--large-budgets", is_flag=True, help="Use the sampling and list budgets of the largest graphs.")
 @click.option("--sample-events", default=sample.MAX_SAMPLE_EVENTS, help="Tuning samples users beyond this log size.")
-def logs(paths, builds, ranking, baselines, one_build, large_budgets, sample_events):
+@click.option("--from-version", is_flag=True, help="Tune only on an earlier version, like the largest logs.")
+def logs(paths, builds, ranking, baselines, one_build, large_budgets, sample_events, from_version):
     """Replay the last 10% of each log, with 20,000 queries of users who have an earlier event."""
     sample.MAX_SAMPLE_EVENTS = sample_events
     if large_budgets:
@@ -68,7 +82,8 @@ def logs(paths, builds, ranking, baselines, one_build, large_budgets, sample_eve
     for path in paths:
         print(path.stem)
         split = create_replay_split(read_event_table(path), 0.9, builds, 20_000)
-        print_replay(split, json.loads(ranking), baselines, one_build)
+        tuned_values = tune_on_version(split) if from_version else {}
+        print_replay(split, tuned_values | json.loads(ranking), baselines, one_build)
 
 
 @main.command()

@@ -46,4 +46,14 @@ limit's pass to high scores might save 1 µs, which doesn't pay for a second pat
 ## A trend of one user
 
 `benchmarks.trend_latency --nodes 100000` now misses an item with a single engager in 86 of 150 trials. Release 0.4.0 missed 4 of 500.
-The fault checker finds such items in the pool, so we suspect the tuned weights or the network, but we didn't isolate the cause.
+We suspected the tuned weights or the network. The cause was earned influence. Misses in 300 trials in one process, by the engager's history length:
+
+| | 1 to 3 (35 trials) | 4 to 7 (83) | 8 to 15 (72) | More (110) |
+| --- | --: | --: | --: | --: |
+| Tuned | 35 | 83 | 28 | 2 |
+| Without the network | 35 | 83 | 9 | 0 |
+| Twice the pool's weight | 35 | 74 | 2 | 0 |
+| Tuned, and every user has full influence | 0 | 1 | 0 | 3 |
+
+So for a new item, any history in the version now gives full influence in the pool and the item queues. An account that no build has read
+still weighs 1/64, and trending counts are unchanged. The wait for a build is the real barrier: a script can send 16 events as easily as one.

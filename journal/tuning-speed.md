@@ -117,3 +117,18 @@ The shipped seed is the worst of five on deskdrop, and one of the five is below 
 movielens (48.2). Both datasets have too few users to separate the final candidates, and the seed was not chosen by them.
 Deskdrop's loss comes from a last move that gains 0.01 on validation. Requiring 0.1 for every new best ranking gave
 31.40 / 68.2 there, but 15.28 / 40.3 on tmall. That only moves test noise around, so it was not kept.
+
+## The replay
+
+The [replay](replay-tuning.md) took a fit of 1M events from 12 s to 40 s, and to 64 s on a busy machine. Times here are from that machine.
+
+| Change | Its own gain |
+| --- | --- |
+| Encode the replayed events once, and call the kernels without the engine's generators | 22,000 queries: 24.6 s to 4.9 s on four threads |
+| The same, and each single-source variant computes only its own trending half-life | 8.0 to 3.0 s |
+| Train on a query's targets, its first 20 candidates and a weighted sample of the others, 64 in all | 5.4 to 1.9 s per network. Recall@20 changes by -0.4 to +1.7% on six logs |
+| 5 instead of 8 epochs | 4 epochs halve the time, and change recall@20 by -1.0 to +2.3% |
+| Run the replay beside the build, which reads none of its results | The build's 4.5 s |
+
+Four threads, each with its own live state, took 4.9 s for 9.0 CPU-s because of the GIL, so we kept one. Half the queries lose 0.2 to 3.4% of recall@20 on five of six logs.
+Training varies: one network on kuairand had a recall@20 of 17.6, where ten others had 18.8 to 19.5. We didn't find out why.
