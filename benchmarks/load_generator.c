@@ -372,7 +372,8 @@ static void check_endpoints(double failover_seconds, double now) {
             endpoint->is_down = true;
             for (int index = 0; index < connections_per_endpoint; index++) close_connection(&endpoint->connections[index]);
         } else if (silent_seconds > failover_seconds && !endpoint->is_silent) mark_endpoint_silent(endpoint);
-        if (now - endpoint->probed_at > (endpoint->is_down ? PROBE_INTERVAL : is_routing ? ROUTE_INTERVAL : INFINITY)) {
+        bool needs_probe = is_routing || endpoint->probed_at <= -ROUTE_INTERVAL;  // Every client checks readiness once.
+        if (now - endpoint->probed_at > (endpoint->is_down ? PROBE_INTERVAL : needs_probe ? ROUTE_INTERVAL : INFINITY)) {
             endpoint->probed_at = now - drand48() * PROBE_INTERVAL / 2;
             if (endpoint->probe_connection->attempt_count) close_connection(endpoint->probe_connection);
             send_attempt(endpoint->probe_connection, NULL);

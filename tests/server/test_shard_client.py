@@ -243,3 +243,19 @@ async def test_a_shard_without_a_live_replica_fails_the_round(inject_fault, monk
         inject_fault(failing)
         with pytest.raises(UnavailableError, match="shard 1"):
             await read_shards()
+
+
+async def test_a_replica_with_a_degraded_pool_is_used_only_if_the_others_fail(monkeypatch):
+    monkeypatch.setattr(shard_client, "_REORDER_INTERVAL", -1)
+    monkeypatch.setattr("coengage.roles.server.shards.hedge_delay._INITIAL_HEDGE_DELAY", 10)
+    degraded, healthy = Replica(b"a", 0), Replica(b"b", 0)
+    async with connect_client([degraded, healthy]) as read_shards:
+        await wait_for_reply(read_shards, b"a?")
+        monkeypatch.setattr("coengage.roles.server.shards.peer._AVOIDANCE_SECONDS", 60)
+        monkeypatch.setattr(shard_client, "_GROUP_PREFERENCE", 1e9)
+        degraded.loaded.is_pool_degraded = lambda: True
+        await wait_for_reply(read_shards, b"b?")
+        for _ in range(20):
+            assert await read_shards() == ({0: b"b?"}, False)
+        healthy.stop()
+        assert await read_shards() == ({0: b"a?"}, True)

@@ -196,14 +196,16 @@ class ShardClient:
 
         if (now := read_clock()) - self._reordered_at > _REORDER_INTERVAL:
             self._reordered_at = now
-            self._reorder_replicas()
+            self._reorder_replicas(now)
         _Round(version, messages, self._replicas.get(version, ()), finish_round).start(self._hedge_delay.seconds)
 
-    def _reorder_replicas(self) -> None:
+    def _reorder_replicas(self, now: float) -> None:
+        def get_cost(peer: ShardPeer) -> tuple[bool, float]:
+            factor = 1 if peer in self._group else _GROUP_PREFERENCE
+            return now < peer.degraded_until, (peer.mean_latency + 0.001) * factor
+
         for peer in self._peers.values():
             peer.mean_latency *= _LATENCY_DECAY
         for shards in self._replicas.values():
             for replicas in shards:
-                replicas.sort(
-                    key=lambda peer: (peer.mean_latency + 0.001) * (1 if peer in self._group else _GROUP_PREFERENCE)
-                )
+                replicas.sort(key=get_cost)

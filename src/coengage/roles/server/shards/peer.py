@@ -53,6 +53,7 @@ class ShardPeer:
         self._transport = transport
         self._hedge_delay = hedge_delay
         self.mean_latency = 0.0
+        self.degraded_until = 0.0  # Until then, the other replicas are preferred.
         self._connection: _Connection | None = None
         self._is_connecting = False
         self._call_ids = itertools.count()
@@ -92,6 +93,8 @@ class ShardPeer:
     def receive_reply(self, call_id: int, kind: int, payload: Buffer) -> None:
         self._silent_since = received_at = read_clock()
         self._avoided_until = 0.0 if kind in (FRESH, DEGRADED) else received_at + _AVOIDANCE_SECONDS
+        if kind == DEGRADED:
+            self.degraded_until = received_at + _AVOIDANCE_SECONDS
         shard, callback, sent_at = self._calls.pop(call_id)
         latency = min(received_at - sent_at, 4 * self._hedge_delay.seconds)
         self.mean_latency += _LATENCY_SMOOTHING * (latency - self.mean_latency)
