@@ -264,3 +264,11 @@ async def test_backlog_of_small_blocks_is_split_into_frames(cluster):
     assert sender.feed._writer.activity_log.read_frame(1).end_offset == 4
     await (receiver := await cluster.start_server(0)).wait_for_streams(8)
     assert receiver.loaded.local_shard.live.counters.items.values["live_user_count"].sum() == 8
+
+
+async def test_events_without_an_effect_are_not_broadcast(cluster):
+    sender, users = await cluster.start_server(1), SECOND_SHARD_USERS[:5]
+    await sender.apply_log([create_chunk(["ignored"], 1, users, event_type="unknown")], 1)
+    await sender.apply_log([create_chunk(["trend"], 2, users, event_type=name) for name in ("unknown", "click")], 2)
+    frame = sender.feed._writer.activity_log.read_frame(0)
+    assert len(frame.activities) == len(users) * activity_log.ACTIVITY_BYTES.itemsize

@@ -71,7 +71,13 @@ class ActivityLog:
         self._sampled_block_count = self._complete_count = 0
 
     def append_block(self, block: ActivityBlock) -> None:
-        """Append activities that are not empty and are ordered by offset."""
+        """Append activities that are ordered by offset. Those without an effect, such as impressions, are dropped."""
+        fields = block.activities.view(get_dtype(Activity))
+        rows = np.flatnonzero(fields["flags"] | fields["pool_level"] | fields["count_level"])
+        if len(rows) == 0:
+            return
+        if len(rows) < len(fields):
+            block = block.select_rows(rows)
         with self._lock:
             self._blocks.append(block)
             self._newest_times.append(int(block.activities.view(get_dtype(Activity))["acknowledged_at"].max()))
