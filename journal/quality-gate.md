@@ -39,3 +39,5 @@ they grew over 50% more, except on DeskDrop.
   was also 0.09 after a day of news, and says little about random valid items, so it was left out. It could cover the sites
   with few returning users.
 - Ten expected hits keep chance from holding a graph, and leave small sites such as REES46 without the recall check.
+- A retraction discards a held graph. At first the hold stayed until the next build ended, so its expiry or `coengage publish` cancelled
+  that build, and all 111 sampled responses then had retracted items. The deadline still holds: a hold leaves 30% of it, and a reread takes 20%.

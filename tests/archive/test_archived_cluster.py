@@ -16,11 +16,13 @@ def get_log_status(client, field):
     return (client.get_status()["log"] or {}).get(field) or {}
 
 
-def delete_aggregates(cluster):
+def restart_without_aggregates(cluster):
+    cluster.stop()
     directories = list(cluster.data_directory.glob("**/files/*-aggregates"))
     assert directories
     for directory in directories:
-        shutil.rmtree(directory, ignore_errors=True)  # The controller may be deleting older ones.
+        shutil.rmtree(directory)
+    cluster.start()
 
 
 def test_events_move_and_return_in_exports_and_rereads(tmp_path, s3_server, archive_url):
@@ -58,7 +60,7 @@ def test_events_move_and_return_in_exports_and_rereads(tmp_path, s3_server, arch
             name for name in names if "aggregates.json" in {entry.base_name for entry in archive.list_entries(name)}
         ]
         for last_merge_round in 0, 1:  # Only a reread needs a second round.
-            delete_aggregates(cluster)
+            restart_without_aggregates(cluster)
             client.send_events([NEW_EVENT])
             client.build()
             status = client.get_status()

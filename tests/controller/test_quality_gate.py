@@ -126,6 +126,16 @@ def test_held_graph_is_reported_until_its_events_are_retracted(cluster, client):
     assert client.get_status()["event_checksum"] == status["event_checksum"]
 
 
+def test_retraction_discards_the_held_graph(client):
+    status = wait_for_hold(client, offset := send_wrong_events(client))
+    retraction_offset = client.retract_events(first_offset=offset)["offset"]
+    with pytest.raises(CoengageError, match="cannot publish"):
+        client.publish_held_graph()
+    wait_for_publication(client, retraction_offset)
+    item_counts = {graph["item_count"] for graph in client.get_status()["build"]["recent_graphs"]}
+    assert max(item_counts) == status["item_count"]
+
+
 def test_operator_publishes_a_held_graph_or_requests_a_build(cluster, client):
     with pytest.raises(CoengageError, match="no graph is held back"):
         client.publish_held_graph()

@@ -13,6 +13,7 @@ from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.cut import read_newest_offset
+from coengage.log.retractions import read_retraction_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.publication.progress import INPUT_STAGE, BuildError
 from coengage.publication.records import BuildStatus, Hold, HoldRequest, RollbackRequest
@@ -143,10 +144,11 @@ class Coordinator:
         return self._publication_loop.get_published_graphs()[-1].log_offset >= hold.graph.log_offset
 
     async def _settle_hold(self, hold: Hold) -> None:
-        """End `hold` if it has expired, or if an operator has decided."""
+        """End `hold` if it has expired, if an operator has decided, or if its graph may have retracted events."""
         stored = self._keys.get(HOLD_REQUEST_KEY)
         request = decode_record(stored.value, HoldRequest) if stored else None
-        if self._is_superseded(hold) or request == HoldRequest(hold.graph.build_id, "discard"):
+        is_retracted = hold.graph.log_offset < await read_retraction_offset(self._leadership.etcd)
+        if is_retracted or self._is_superseded(hold) or request == HoldRequest(hold.graph.build_id, "discard"):
             self._publication_loop.hold = None
         elif request == HoldRequest(hold.graph.build_id, "publish") or self._get_remaining_seconds(hold) <= 0:
             await self._cancel_job()
