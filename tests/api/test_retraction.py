@@ -4,10 +4,12 @@ import datetime
 import json
 import shlex
 import signal
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from coengage import Client, CoengageError, InvalidInputError
+from coengage import Client, CoengageError, InvalidInputError, UnavailableError
+from coengage.roles.server.app import retraction_routes
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
@@ -106,6 +108,14 @@ def test_retraction_of_all_events_gives_an_empty_graph(client):
 def test_invalid_range_is_refused(client, options, expected_error):
     with pytest.raises(InvalidInputError, match=expected_error):
         client.retract_events(**options)
+
+
+async def test_request_that_fails_to_count_saves_no_retraction(monkeypatch):
+    monkeypatch.setattr(retraction_routes, "summarize_range", AsyncMock(side_effect=UnavailableError("no archive")))
+    context, request = AsyncMock(), Mock(received_at=0.0)
+    with pytest.raises(UnavailableError, match="no archive"):
+        await retraction_routes.retract_events(context, request, retraction_routes.RetractionRequest(1))
+    context.log_writer.append_retraction.assert_not_called()
 
 
 def test_time_needs_a_zone(cluster):

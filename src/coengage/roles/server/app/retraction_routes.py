@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, convert
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import InvalidInputError
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import read_catalog
@@ -47,10 +48,12 @@ async def retract_events(context: ServerContext, request: HttpRequest, body: Ret
     """Leave a range of the events saved so far out of the live state and of later versions."""
     events, offset = convert(body, EventRange, from_attributes=True), None
     _validate_range(events)
-    if not body.dry_run:
-        offset = await context.log_writer.append_retraction(events, is_undo=body.undo, received_at=request.received_at)
-        events = events.limit_offsets(offset)
+    request_age = read_clock() - request.received_at
+    # This read can fail. After the write, that would make the client repeat the retraction over newer events.
     summary = await summarize_range(context.config, context.etcd, context.files, events)
+    if not body.dry_run:
+        received_at = read_clock() - request_age  # A slow read must not expire the write.
+        offset = await context.log_writer.append_retraction(events, is_undo=body.undo, received_at=received_at)
     return RetractionResult(summary.event_count, summary.is_estimate, summary.example_item_ids, offset)
 
 
