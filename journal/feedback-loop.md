@@ -37,6 +37,9 @@ item-kNN's, and 52 to 55% of the catalog is shown. We then protected new items f
 From three users on, that gave 96, 95 and 94%, with 49 to 56% of the catalog. From eight users, which is served, it gave 97, 94 and
 99%, with 56 to 64%. Small changes move one seed's result by several percent.
 
+With the [faster training](tuning-speed.md#the-replay), seeds 0 to 3 gave 98, 97, 95 and 97%, with 49 to 52% of the catalog. A later run, after other
+changes of the engine, gave 98, 93 and 95% on seeds 0 to 2, with 56, 45 and 47%.
+
 **Limits.** One synthetic population supports all this. The rule needs earlier traffic in the log, and misses a gradual
 rollout. A lasting legitimate jump freezes tuning on the older events. An event field that marks engagements with our own
 responses would replace it.
