@@ -39,7 +39,8 @@ Recall@20 with a filter on the next new item's category: one build on 90% of the
 | 0.2, with each source normalized again after the filter | 64.2 | 38.2 |
 | 0.03, with shorter half-lives | 63.8 | 38.9 |
 
-The weight is 0.01. The goal of 1.1 times the better baseline is missed, at 1.07 and 1.01. The guess that deeper reads would
+The weight is 0.01. The goal of 1.1 times the better baseline is missed, at 1.06 and 1.01 with the final code (`experiments/filters/category_recall.py`).
+On coarser categories, which no choice used, it is 1.02 (rees46, 61.6 against 60.5) and 1.08 (grocery, 9.0 against 8.3). The guess that deeper reads would
 close the gap was wrong. Not tried: a network fitted to filtered requests, neighbor lists per category, and the seeds' categories as a feature.
 
 ## Speed
@@ -54,5 +55,17 @@ CPU-µs in the engine per request: 10M nodes, batches of 8, no network, values t
 
 Every staged entry's cell is read, which is simpler than filtering in the order of the sums, and halves the summing for a filter that keeps half.
 The last column is near a worst case: 200 results need two thirds of all 300 permitted ones.
+
+Over HTTP, with `python -m benchmarks.request_styles --nodes 2000000 --shards 1 --replicas 1` on an overloaded machine, in responses per CPU-second:
+
+| Round | No option | Half | 1% |
+| --- | --: | --: | --: |
+| 1 | 9,476 | 9,211 | 17,448 |
+| 2 | 21,500 | 18,995 | 18,758 |
+| 3 | 23,418 | 19,336 | 19,786 |
+| 4 | 23,496 | 19,339 | 17,897 |
+
+Once each: both filters 16,450, without 20 sellers 15,073, and 3 per category 14,290. The first 4 s with 100 cold lists had a p99 of 156 ms, and later rounds
+16 to 55 ms. Lifetimes have differed by value since then, so that lists don't expire together; that was not measured. Every version still starts with cold lists.
 
 A connection used to keep one request pattern, so alternating filtered and plain requests would have been parsed in Python. It now keeps 12.

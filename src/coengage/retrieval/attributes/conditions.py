@@ -52,7 +52,7 @@ class Conditions(Struct):
     counted_codes: Array[UInt32]  # One element for each increment of `result_counts`.
     counted_code_count: int
     # Scratch memory.
-    encoded_name: Bytes
+    encoded_term: Bytes
     lane_cells: Array[UInt32]
 
 
@@ -64,13 +64,20 @@ def create_conditions(attributes: Attributes) -> Conditions:
         limits=allocate_array(int, MAX_ATTRIBUTE_COUNT),
         result_counts=allocate_array(UInt16, MAX_ATTRIBUTE_COUNT * MAX_DISTINCT_VALUES),
         counted_codes=allocate_array(UInt32, (MAX_COUNT + 1) * MAX_ATTRIBUTE_COUNT * MAX_VALUE_COUNT),
-        encoded_name=allocate_array(UInt8, ID_HEADER_SIZE + MAX_TERM_BYTES + COPY_SIZE),
+        encoded_term=allocate_array(UInt8, ID_HEADER_SIZE + MAX_TERM_BYTES + COPY_SIZE),
         lane_cells=allocate_array(UInt32, LANE_COUNT),
     )
 
 
+@compile_inline
+def _get_first_text(terms: Bytes) -> Bytes:
+    return terms[ID_HEADER_SIZE : get_encoded_size(terms)]
+
+
 @compile_helper
-def _find_term(attributes: Attributes, encoded_term: Bytes) -> int:
+def _find_term(conditions: Conditions, text: Bytes) -> int:
+    attributes, encoded_term = conditions.attributes, conditions.encoded_term
+    write_id(encoded_term, text)  # The copy has the padding that a comparison reads.
     position = find_position(attributes.terms, encoded_term, hash_id(encoded_term))
     return NO_INDEX if position == NO_POSITION else get_node(attributes.terms, position).value
 
@@ -78,11 +85,10 @@ def _find_term(attributes: Attributes, encoded_term: Bytes) -> int:
 @compile_helper
 def _split_term(conditions: Conditions, encoded_term: Bytes) -> tuple[int, Bytes]:
     """Return the attribute that the term names, or NO_INDEX, and the text after its first colon."""
-    text, length = encoded_term[ID_HEADER_SIZE : get_encoded_size(encoded_term)], 0
+    text, length = _get_first_text(encoded_term), 0
     while length < len(text) and text[length] != _COLON:
         length += 1
-    write_id(conditions.encoded_name, text[:length])
-    attribute = _find_term(conditions.attributes, conditions.encoded_name)
+    attribute = _find_term(conditions, text[:length])
     conditions.matches_nothing |= attribute == NO_INDEX and conditions.attributes.totals.has_dropped_names
     return attribute, text[min(length + 1, len(text)) :]
 
@@ -106,7 +112,7 @@ def _open_clause(conditions: Conditions, attribute: int, is_excluded: bool) -> C
 @compile_helper
 def _resolve_filter(conditions: Conditions, terms: Bytes, is_excluded: bool) -> None:
     while len(terms):
-        code = _find_term(conditions.attributes, terms)
+        code = _find_term(conditions, _get_first_text(terms))
         if code != NO_INDEX:
             clause, number = _open_clause(conditions, code >> NUMBER_BITS, is_excluded), code % MAX_DISTINCT_VALUES
             clause.numbers[clause.number_count] = number
@@ -161,7 +167,7 @@ def are_conditions_current(conditions: Conditions, excluded: Bytes) -> bool:
     """Return false if the first item has got one of the `excluded` values since they were resolved."""
     unknown_count = 0
     while len(excluded) and conditions.unknown_excluded_count:
-        unknown_count += _find_term(conditions.attributes, excluded) == NO_INDEX
+        unknown_count += _find_term(conditions, _get_first_text(excluded)) == NO_INDEX
         excluded = excluded[get_encoded_size(excluded) :]
     return unknown_count == conditions.unknown_excluded_count
 

@@ -28,7 +28,7 @@ LIST_LENGTH = 512
 SCAN_LIMIT = 8 * MAX_MEMBER_COUNT  # The most members that one request reads.
 _MAX_NARROW_SHARE = 0.125
 _CACHED_LIST_COUNT = 8192
-_MIN_LIFETIME_MS = 150  # A list lasts another millisecond per member, which bounds the share of time for refreshes.
+_MIN_LIFETIME_MS = 150  # A list lasts up to 1 ms more per member, which bounds the share of time for refreshes.
 _SCORES_PER_OCTAVE = 8192
 _MIN_OCTAVES = -80
 _POPULAR_COUNT = 2.0**-20  # Divided by an item's popular rank, it orders the items without recent engagements.
@@ -144,9 +144,8 @@ def prepare_value_lists(context: Context) -> None:
         cached, member_count = cache.lists[_get_cache_index(code)], member_count + stored_count
         if member_count > SCAN_LIMIT:
             return
-        is_expired = (
-            cached.generation != cache.generation or abs(now_ms - cached.time_ms) >= _MIN_LIFETIME_MS + stored_count
-        )
+        lifetime_ms = _MIN_LIFETIME_MS + stored_count * (128 - code % 64) // 128  # Lists must not expire together.
+        is_expired = cached.generation != cache.generation or abs(now_ms - cached.time_ms) >= lifetime_ms
         if cached.code != code or is_expired:
             _refresh_list(context, code)
             cached.generation, cached.time_ms = cache.generation, now_ms
