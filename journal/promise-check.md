@@ -280,6 +280,32 @@ selected batches by their old size.
 The reproductions of 22 faults that were reported for 0.4.0 found none of them. One needed a change: its search for an offset in a backup's
 manifest now allows a further field.
 
+### After attributes, retractions and the direct kernel
+
+Each seed had 40 faults with `--overlap`, at a load average of up to 140 on 32 cores.
+
+| Run | Commit | Seeds | Result |
+| --- | --- | --- | --- |
+| 38 | a764b12 | 401; 402 `partial`, `--rollbacks` | No violation in 70,825 operations. Seed 402 gave no verdict, because the recorder's disk filled up. |
+| 39 | 81e8672 | 403 `partial`, `--rollbacks`; 404 `--busy` | No violation in 157,405 operations |
+| 40 | 30cc06f | 411 `--busy`; 412 `partial`, `--rollbacks`; 413 `sharded` | No violation in 283,915 operations and 60 versions. 20 faults began at a switch. |
+
+`shard_isolation` had no case. The documented procedures then ran on `coengage up`, with up to 110,000 events:
+
+| Procedure | Result |
+| --- | --- |
+| Upgrade from 0.4.0, with its first start interrupted | The same version, hides and deletions, and 96% of the top 50 items. The next build has 0.4.0's count and checksum. |
+| 0.4.0's backup, saved `Recommender`, API examples and client | The same count and checksum; 95% of the top 50 items; all run |
+| Kafka's mock cluster to filtered responses; 30,000 wrong events; a restart during the hold; two concurrent retractions | Held and reported, and then the earlier checksum |
+| A retraction and an undo, then a restart; overlapping backups with attributes; a killed restore, then two at once | The same count, checksum, attributes and permitted items |
+| A retraction of events in the archive's checkpoint, then the loss of all aggregates | The events stay out |
+
+They found two faults that the random runs could not, both now fixed:
+
+- **A held graph outlived a retraction.** `coengage publish` or the hold's expiry then [served the retracted events](quality-gate.md#decisions).
+- **A saved retraction got 503** if its count failed, as on a server without `log.archive`. The client repeated it for a minute,
+  which extends an open range over newer events, and then reported a failure. The count now precedes the write.
+
 ### Changes to existing tests since 0.4.0
 
 These are less strict, each because the documented promise changed:
