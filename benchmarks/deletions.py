@@ -43,7 +43,7 @@ async def print_costs(log, label, log_offset, shard_count):
             LogTailer(log.config, log.etcd, log.files, SteadyClock.start()) as tailer,
             replay_log(tailer, slots, log_offset) as restart,
             replay_log(tailer, slots, log_offset) as version_load,
-            open_cut(log.config, log.etcd, log.fence, 0) as cut,
+            open_cut(log.config, log.etcd, log.leader_condition, 0) as cut,
         ):
             build = await asyncio.to_thread(read_partitions, cut, 64)
         print(f"{label}: CPU seconds of log reads: {restart=:.2f} {version_load=:.2f} {build=:.2f}", flush=True)

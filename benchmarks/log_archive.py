@@ -33,7 +33,7 @@ def measure_storage(storage: StorageCluster, operation: str) -> Iterator[None]:
 
 
 async def measure_build_reads(storage: StorageCluster, log: ArchivedLog, operation: str) -> None:
-    async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+    async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
         with measure_storage(storage, operation):
             await asyncio.to_thread(measure_reads, cut)
 

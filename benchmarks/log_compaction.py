@@ -43,7 +43,7 @@ async def measure_log(storage: StorageCluster, event_count: int) -> None:
 
     async with (
         open_log(storage.config) as log,
-        run_in_background(run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: 0)),
+        run_in_background(run_maintenance(log.config, log.etcd, log.files, log.leader_condition, lambda: 0)),
     ):
         start_time, backlogs, resident_sizes = time.monotonic(), [0], []
         senders = asyncio.gather(*(send_batches() for _ in range(SENDER_COUNT)))
@@ -55,7 +55,7 @@ async def measure_log(storage: StorageCluster, event_count: int) -> None:
         merge_rate = (event_count - backlogs[-1]) / (time.monotonic() - start_time)
         print(f"wrote {event_count / max(await senders):,.0f} events/s, merged {merge_rate:,.0f} events/s")
         print(f"peaks: {max(backlogs):,} unmerged events, {max(resident_sizes) >> 20} MiB in a storage process")
-        async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+        async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
             await asyncio.to_thread(measure_reads, cut)
 
 

@@ -32,7 +32,7 @@ structlog.configure(wrapper_class=structlog.make_filtering_bound_logger("error")
 def run_agents(config, directory, ports, waits):
     async def confirm_batch(node):
         start_time = time.monotonic()
-        waits.put(time.monotonic() - start_time if await node.agent.confirm() else np.inf)
+        waits.put(time.monotonic() - start_time if await node.reconciler.confirm() else np.inf)
 
     async def send_batches():
         configs = [create_node_config(config, directory, f"server-{port}", port) for port in ports]

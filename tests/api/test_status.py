@@ -6,7 +6,7 @@ from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.membership import Members, NodeInfo
 from coengage.log.status import ErasureStatus, LogStatus, StorageHealth, combine_log_status
-from coengage.publication.records import BuildStatus, ControllerStatus, Holding, ServerReport, VersionRecord
+from coengage.publication.records import BuildStatus, ControllerStatus, ServerReport, ShardLoadState, VersionRecord
 from coengage.roles.server.app.health import ClusterState, list_problems
 from coengage.roles.server.app.monitoring_routes import ReadinessCheck
 
@@ -15,7 +15,7 @@ NAMES = "storage-0", "storage-1", "storage-2", "server-0", "server-1", "server-2
 NO_MAJORITY = {"1 of 3 storage nodes can save events, 2 needed": ("writes",)}
 
 
-def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy="flag", **fields):
+def find_problems(down=(), unregistered=(), faults=(), load_states=(), stale_policy="flag", **fields):
     """Return the stopped operations by problem. server-1 is the only replica of shard 1."""
     cluster = {"storage_nodes": [f"{name}:1" for name in NAMES[:3]]}
     config = parse_config({"cluster": cluster, "serving": {"stale_policy": stale_policy, "shards": 2}})
@@ -23,8 +23,10 @@ def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy
     for name in set(NAMES) - set(unregistered):
         node = NodeInfo(name, name.partition("-")[0], f"{name}:1", 0, dict(faults).get(name))
         (members.down if name in down else members.live).append(node)
-    all_holdings = {f"server-{index}": {1: Holding(index % 2, "ready")} for index in range(3)} | dict(holdings)
-    reports = [ServerReport(name, "", versions) for name, versions in all_holdings.items()]
+    all_load_states = {f"server-{index}": {1: ShardLoadState(index % 2, "ready")} for index in range(3)} | dict(
+        load_states
+    )
+    reports = [ServerReport(name, "", versions) for name, versions in all_load_states.items()]
     leader = None if "controller-0" in down else "controller-0"
     controller = ControllerStatus(leader, CURRENT, None, BuildStatus(), reports)
     return dict(list_problems(ClusterState(config, controller, members, **fields)))
@@ -49,13 +51,13 @@ def find_problems(down=(), unregistered=(), faults=(), holdings=(), stale_policy
             {"down": ["controller-0"], "unregistered": ["worker-0"]},
             {"no controller": ("builds",), "no worker": ("builds",), "controller-0 is down": ()},
         ),
-        ({"holdings": {"server-0": {1: Holding(0)}}}, {}),
+        ({"load_states": {"server-0": {1: ShardLoadState(0)}}}, {}),
         (
-            {"holdings": {"server-0": {1: Holding(0, error="no memory")}}},
+            {"load_states": {"server-0": {1: ShardLoadState(0, error="no memory")}}},
             {"server-0 is failing: version 1 shard 0: no memory": ()},
         ),
         (
-            {"holdings": {"server-1": {1: Holding(1, "ready"), 2: Holding(1, error="no memory")}}},
+            {"load_states": {"server-1": {1: ShardLoadState(1, "ready"), 2: ShardLoadState(1, error="no memory")}}},
             {"server-1 cannot load version 2: no memory": ()},
         ),
         ({"log": LogStatus(1, 1, 1, {}, erasure=ErasureStatus(0, 2, due_at=1e11))}, {}),
@@ -77,14 +79,17 @@ def test_problems_name_the_node_and_the_stopped_operations(situation, expected):
 
 
 async def test_readiness_needs_the_other_shards_only_at_start(monkeypatch):
-    reports = [ServerReport("a", "", {1: Holding(0, "ready")}), ServerReport("b", "", {1: Holding(1, "mapped")})]
+    reports = [
+        ServerReport("a", "", {1: ShardLoadState(0, "ready")}),
+        ServerReport("b", "", {1: ShardLoadState(1, "mapped")}),
+    ]
     controller = ControllerStatus(None, CURRENT, None, BuildStatus(), reports)
     monkeypatch.setattr("coengage.roles.server.app.monitoring_routes.read_status", AsyncMock(return_value=controller))
     context = AsyncMock()
     readiness = ReadinessCheck(context)
     with pytest.raises(UnavailableError, match="no server for shard 1"):
         await readiness.check_ready()
-    reports[1].holdings[1] = Holding(1, "ready")
+    reports[1].load_states[1] = ShardLoadState(1, "ready")
     probe = context.retriever.confirm_snapshot.return_value.probe_other_shards
     probe.side_effect = [UnavailableError("no replica of shard 1 answered"), None]
     with pytest.raises(UnavailableError, match="no replica of shard 1"):

@@ -47,12 +47,12 @@ async def test_stalled_archive_stops_neither_ingest_nor_merges_nor_cuts(log, s3_
     monkeypatch.setattr(schedule, "PASS_INTERVAL", 0.1)
     await log.add_bundle(100)
     s3_server.process.send_signal(signal.SIGSTOP)
-    maintenance = schedule.run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: ALL_OFFSETS)
+    maintenance = schedule.run_maintenance(log.config, log.etcd, log.files, log.leader_condition, lambda: ALL_OFFSETS)
     async with run_in_background(maintenance):
         try:
             await log.append_events(100, backfill=True)
             await wait_until_async(is_merged, "a merge")
-            async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+            async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
                 assert cut.row_count == 200
             await wait_until_async(is_reported, "the archive's error", timeout=120)
         finally:
@@ -80,7 +80,9 @@ async def test_storage_node_is_killed_after_its_upload(log, storage, monkeypatch
 
 async def test_reads_are_exact_while_leaders_change_during_merges_moves_and_erasures(log, monkeypatch):
     async def run_term():
-        maintenance = schedule.run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: ALL_OFFSETS)
+        maintenance = schedule.run_maintenance(
+            log.config, log.etcd, log.files, log.leader_condition, lambda: ALL_OFFSETS
+        )
         async with run_in_background(maintenance):
             for _ in range(generator.randrange(1, 6)):
                 await log.append_events(300, backfill=True, timestamp=1)

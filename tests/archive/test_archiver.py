@@ -43,7 +43,7 @@ async def test_covered_events_move_with_their_descriptors_and_totals(log, monkey
     assert [segment.last_offset for segment in (await read_catalog(log.etcd)).event_segments] == [live_offset]
     await wait_until_async(log.has_only_committed_files, "removal of the local copies")
     await log.check_archived_files()
-    async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+    async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
         for slots in range(256), range(20, 21), range(100, 177):
             assert await read_cut(cut, slots) == log.get_expected_rows(slots)
     assert await log.read_hides() == {"hidden": True}
@@ -61,7 +61,7 @@ async def test_erasure_reaches_the_archive_and_waits_for_a_build(log, monkeypatc
     await log.append_merged_events(100, user_id="user-2")
     bundles = [await log.add_bundle(2000), await log.add_bundle(1000, user_id="user-2")]
     await log.append_merged_events(5, user_id="user-1", backfill=False)
-    async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+    async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
         expected_rows = log.get_expected_rows()
         await log.delete_user("user-1")
         await log.append_events(1, user_id="user-1", timestamp=FUTURE_MS)
@@ -237,7 +237,7 @@ async def test_move_of_a_segment_that_an_erasure_has_replaced_is_rejected(log):
     stale_catalog = await read_catalog(log.etcd)
     await log.delete_user("user-1")
     await log.compact_log()
-    leader = archiver.Archiver(log.config, log.etcd, log.fence, log.clock)
+    leader = archiver.Archiver(log.config, log.etcd, log.leader_condition, log.clock)
     await leader.maintain_archive(stale_catalog, log.addresses, ALL_OFFSETS)
     assert (await log.check_archived_files(), leader.last_error) == (set(), None)
 

@@ -8,7 +8,7 @@ from coengage import Client
 from coengage.cli.node_files import override_config, write_config
 from coengage.config import load_config
 from coengage.core.errors import CoengageError
-from coengage.roles.controller.coordinator import MAX_TERM_FAILURES
+from coengage.roles.controller.job_scheduler import MAX_TERM_FAILURES
 from tests.support.cluster import LocalCluster
 from tests.support.waiting import wait_until
 

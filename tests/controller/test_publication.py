@@ -1,4 +1,4 @@
-"""The publication loop and the version agents together, on real etcd."""
+"""The switch driver and the version reconcilers together, on real etcd."""
 
 import asyncio
 import os
@@ -15,10 +15,10 @@ from coengage.core.files import FileReference
 from coengage.core.resources import Memory
 from coengage.etcd.client import Delete, EtcdClient, Put
 from coengage.publication import lease as version_lease
-from coengage.publication import publisher
+from coengage.publication import switch
 from coengage.publication.commands import read_status
 from coengage.publication.progress import BuildError
-from coengage.publication.records import Publication, ServerReport, Snapshot
+from coengage.publication.records import PublicationState, ServerReport, Snapshot
 from coengage.publication.store import (
     MARK_CHANGED,
     PUBLICATION_KEY,
@@ -30,8 +30,8 @@ from coengage.publication.store import (
 )
 from coengage.roles.controller.build_runner import check_manifest
 from coengage.roles.controller.leadership import LeadershipLostError, acquire_leadership
-from coengage.roles.server.versions import agent as version_agent
 from coengage.roles.server.versions import files as version_files
+from coengage.roles.server.versions import reconciler as version_reconciler
 from coengage.roles.server.versions import shard_loader
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
@@ -41,15 +41,15 @@ from tests.support.waiting import wait_until, wait_until_async
 @pytest.fixture
 async def cluster(etcd_config, etcd, tmp_path, first_port, monkeypatch):
     timeouts = {
-        publisher: ["LEASE_WAIT_SECONDS", "EVICTION_TIMEOUT", "REASSIGNMENT_TIMEOUT", "REJECTION_TIMEOUT"],
+        switch: ["LEASE_WAIT_SECONDS", "EVICTION_TIMEOUT", "REASSIGNMENT_TIMEOUT", "REJECTION_TIMEOUT"],
         version_lease: ["LEASE_SECONDS"],
-        version_agent: ["UNLOAD_DELAY", "IDLE_POLL_INTERVAL"],
+        version_reconciler: ["UNLOAD_DELAY", "IDLE_POLL_INTERVAL"],
         version_files: ["MODIFICATION_CHECK_INTERVAL"],
     }
     for module, names in timeouts.items():
         for name in names:
             monkeypatch.setattr(module, name, getattr(module, name) / 4)
-    monkeypatch.setattr("coengage.roles.controller.publication.MEMBERSHIP_POLL_INTERVAL", 0)
+    monkeypatch.setattr("coengage.roles.controller.switch_driver.MEMBERSHIP_POLL_INTERVAL", 0)
     async with PublicationCluster(etcd_config, etcd, tmp_path, first_port) as cluster:
         yield cluster
 
@@ -78,22 +78,22 @@ async def test_version_is_not_served_until_every_shard_is_ready(cluster):
     publication = asyncio.create_task(cluster.publish_graph("second"))
     await wait_for(lambda: any(route.ready for route in slow.host.routes.get(2, ())), "one ready shard")
     for server in servers * 10:
-        assert await server.agent.confirm() and server.shared.read().version == 1
+        assert await server.reconciler.confirm() and server.shared.read().version == 1
         await asyncio.sleep(0.05)
     slow.host.replay_allowed.set()
     assert await publication == 2
     for server in servers:
-        assert await server.agent.confirm() and server.shared.read().version == 2
+        assert await server.reconciler.confirm() and server.shared.read().version == 2
     assert fast.host.shards.keys() == {1, 2}
     await wait_for(lambda: fast.host.shards.keys() == {2}, "version 1 to be unloaded")
 
 
 async def test_busy_server_keeps_its_lease_until_the_switch_time_or_a_confirmation(cluster, monkeypatch):
     monkeypatch.setattr(version_lease, "LEASE_SECONDS", 600)
-    monkeypatch.setattr(publisher, "LEASE_WAIT_SECONDS", 660)
+    monkeypatch.setattr(switch, "LEASE_WAIT_SECONDS", 660)
     idle, busy = await start_servers(cluster, "ab")
-    monkeypatch.setattr("coengage.roles.controller.publication.SWITCH_DELAY", 600)
-    monkeypatch.setattr(version_agent, "SWITCH_DELAY", 600)
+    monkeypatch.setattr("coengage.roles.controller.switch_driver.SWITCH_DELAY", 600)
+    monkeypatch.setattr(version_reconciler, "SWITCH_DELAY", 600)
     busy.pacer.is_busy = lambda: True
     idle.host.replay_allowed.clear()
     publication = asyncio.create_task(cluster.publish_graph("second"))
@@ -103,13 +103,13 @@ async def test_busy_server_keeps_its_lease_until_the_switch_time_or_a_confirmati
     await wait_for(lambda: not idle.shared.read().has_lease(), "the announcement")
     await asyncio.sleep(1)
     assert busy.shared.read().has_lease() and not publication.done()
-    assert await busy.agent.confirm()
+    assert await busy.reconciler.confirm()
     assert await publication == 2
 
 
 async def test_busy_server_keeps_no_third_image_when_a_load_precedes_an_unload(cluster, monkeypatch):
     (server,) = await start_servers(cluster, "a", shard_count=1)
-    monkeypatch.setattr(version_agent, "UNLOAD_DELAY", 5)
+    monkeypatch.setattr(version_reconciler, "UNLOAD_DELAY", 5)
     server.pacer.is_busy = lambda: True
     await cluster.publish_graph("second", shard_count=1)
     server.host.replay_allowed.clear()
@@ -166,7 +166,7 @@ async def test_running_builds_files_are_prefetched_and_removed_if_it_fails(clust
     await etcd.txn([], puts)
     expected = {server.directory / file.name for file in manifest.get_serving_files(server.host.shards[1])}
     await wait_for(lambda: all(path.exists() for path in expected), "the prefetch")
-    assert await server.agent.confirm() and server.host.shards.keys() == {1}
+    assert await server.reconciler.confirm() and server.host.shards.keys() == {1}
     assert {path for path in (server.directory / "second").rglob("*") if path.is_file()} == expected
     await etcd.txn([], [Delete(put.key) for put in puts])
     await wait_for(lambda: not (server.directory / "second").exists(), "the cleanup")
@@ -184,7 +184,7 @@ async def test_disconnected_server_has_no_lease_after_a_commit(cluster, etcd_con
             patch.setattr(client, "get", refuse_request)
             assert await cluster.publish_graph("second", shard_count=1) == 2
             state = isolated.shared.read()
-            assert state.version == 1 and not state.has_lease() and not await isolated.agent.confirm()
+            assert state.version == 1 and not state.has_lease() and not await isolated.reconciler.confirm()
         await wait_for_version([isolated], 2)
         await cancel_task(isolated.task)
 
@@ -240,14 +240,14 @@ async def test_damage_to_the_only_files_changes_no_served_byte(cluster, tmp_path
 
 async def test_lost_shard_is_reported(cluster, tmp_path):
     server, _ = await start_servers(cluster, "ab")
-    assert not cluster.loop.publisher.is_shard_lost
+    assert not cluster.loop.switch.is_shard_lost
     shutil.rmtree(tmp_path / "worker/first")
     await cancel_task(server.task)  # Its memory is a copy too.
     shutil.rmtree(server.directory / "first")
     server = cluster.start_server("a")
-    await wait_for(lambda: cluster.loop.publisher.is_shard_lost, "the lost shard")
+    await wait_for(lambda: cluster.loop.switch.is_shard_lost, "the lost shard")
     await wait_for_version([server], await cluster.publish_graph("second"))
-    assert not cluster.loop.publisher.is_shard_lost
+    assert not cluster.loop.switch.is_shard_lost
 
 
 async def test_remaining_servers_take_over_a_shard_without_servers(cluster):
@@ -271,7 +271,7 @@ async def test_malformed_graph_is_rejected(cluster):
     with pytest.raises(BuildError, match="malformed"):
         await cluster.publish_graph("bad", edit_manifest=lambda manifest: manifest.model_copy(update={"item_count": 7}))
     for server in servers:
-        assert await server.agent.confirm() and server.host.shards.keys() == {1}
+        assert await server.reconciler.confirm() and server.host.shards.keys() == {1}
     assert await cluster.publish_graph("good") == 3
 
 
@@ -326,12 +326,12 @@ async def test_controller_with_its_clock_ahead_does_not_age_the_graph(cluster, m
 
 
 async def test_confirmations_during_a_switch_skip_the_reports(cluster, etcd_config, monkeypatch):
-    monkeypatch.setattr(version_agent, "SWITCH_REPORT_INTERVAL", 600)
+    monkeypatch.setattr(version_reconciler, "SWITCH_REPORT_INTERVAL", 600)
     async with EtcdClient(etcd_config) as client:
         server = cluster.start_server("a", client)
         await wait_for_version([server], await cluster.publish_graph("first", shard_count=1))
         with monkeypatch.context() as patch:
-            patch.setattr(cluster.loop.publisher, "_have_leases_ended", lambda version: False)
+            patch.setattr(cluster.loop.switch, "_have_leases_ended", lambda version: False)
             publication = asyncio.create_task(cluster.publish_graph("second", shard_count=1))
 
             async def has_acknowledged():
@@ -340,10 +340,10 @@ async def test_confirmations_during_a_switch_skip_the_reports(cluster, etcd_conf
             await wait_until_async(has_acknowledged, "the acknowledgement")
             patch.setattr(client, "txn", Mock(wraps=client.txn))
             for _ in range(3):
-                assert await server.agent.confirm()
+                assert await server.reconciler.confirm()
                 assert server.shared.read().version == 1 and not server.shared.read().has_lease()
             assert client.txn.called and REPORTS_PREFIX not in str(client.txn.call_args_list)
-        assert await publication == 2 and await server.agent.confirm() and server.shared.read().version == 2
+        assert await publication == 2 and await server.reconciler.confirm() and server.shared.read().version == 2
         await cancel_task(server.task)
 
 
@@ -352,7 +352,7 @@ async def test_read_of_the_publication_returns_no_evicted_report(etcd):
     await etcd.txn([], [Put(report_key, encode_record(ServerReport("a", ""))), MARK_CHANGED])
     reports = (await reader.read_snapshot()).reports
     for eviction_count in (0, 1):
-        publication = Publication(last_version=1, eviction_count=eviction_count)
+        publication = PublicationState(last_version=1, eviction_count=eviction_count)
         writes = [Put(PUBLICATION_KEY, encode_record(publication)), *[Delete(report_key)] * eviction_count]
         revision = (await etcd.txn([], writes)).revision
         assert await reader.read_publication() == Snapshot(publication, revision, {} if eviction_count else reports)

@@ -57,8 +57,8 @@ def test_hold_leaves_time_for_builds_and_never_makes_the_graph_stale():
     [(0, 3600, True), (0, 3 * 3600, False), (50, 3600, False), (51, 3600, True)],
 )
 async def test_graph_passes_at_the_deadline_or_if_its_cut_has_a_retraction(retraction_offset, published_age, is_held):
-    publisher = Mock(is_shard_lost=False, retraction_offset=retraction_offset)
-    loop = Mock(publisher=publisher, has_new_retraction=retraction_offset > 0, get_newest_age=lambda: published_age)
+    switch = Mock(is_shard_lost=False, retraction_offset=retraction_offset)
+    loop = Mock(switch=switch, has_new_retraction=retraction_offset > 0, get_newest_age=lambda: published_age)
     loop.publication.current.graph = SERVED
     gate = QualityGate(Config(), None, None, loop)
     gate._has_large_import = AsyncMock(return_value=False)

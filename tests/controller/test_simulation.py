@@ -5,20 +5,20 @@ from collections import Counter
 import pytest
 
 from coengage.publication import lease as version_lease
-from coengage.publication import publisher
+from coengage.publication import switch
 from tests.support.publication_simulation import run_schedules
 
 SCHEDULE_COUNT = 10_000
 
 # Rule -> (module, source text, replacement, expected violation)
 MUTATIONS = {
-    "wait for all acknowledgements": (publisher, "report.acknowledged_version == version", "True", "backward"),
-    "ignore old acknowledgements": (publisher, "acknowledged_version == version", "acknowledged_version", "backward"),
-    "wait out evicted leases": (publisher, "self._now >= self._evicted_lease_deadline and all", "all", "backward"),
-    "allow for clock rates": (publisher, "LEASE_SECONDS * 1.1", "LEASE_SECONDS", "backward"),
-    "cover every shard": (publisher, 'any(holding.phase == "ready" for holding in group)', "True", "incomplete"),
+    "wait for all acknowledgements": (switch, "report.acknowledged_version == version", "True", "backward"),
+    "ignore old acknowledgements": (switch, "acknowledged_version == version", "acknowledged_version", "backward"),
+    "wait out evicted leases": (switch, "self._now >= self._evicted_lease_deadline and all", "all", "backward"),
+    "allow for clock rates": (switch, "LEASE_SECONDS * 1.1", "LEASE_SECONDS", "backward"),
+    "cover every shard": (switch, 'any(load_state.phase == "ready" for load_state in group)', "True", "incomplete"),
     "never reuse a version": (
-        publisher,
+        switch,
         "publication.last_version + 1",
         "publication.current.version + 1 if publication.current else 1",
         "reused",
@@ -33,7 +33,7 @@ MUTATIONS = {
         "backward",
     ),
     "release later waiters only with a lease": (version_lease, "now < self.deadline", "True", "backward"),
-    "serve only when ready": (version_lease, ' and holding.phase == "ready"', "", "unready"),
+    "serve only when ready": (version_lease, ' and load_state.phase == "ready"', "", "unready"),
 }
 
 
@@ -52,12 +52,14 @@ def test_simulation_detects_removed_rule(rule):
     assert source.count(original) == 1
     namespace = {
         "__name__": module.__name__,
-        "Publisher": publisher.Publisher,
+        "SwitchStateMachine": switch.SwitchStateMachine,
         "VersionLease": version_lease.VersionLease,
     }
     exec(source.replace(original, replacement), namespace)
     with pytest.raises(AssertionError, match=violation) as failure:
         run_schedules(
-            range(SCHEDULE_COUNT), publisher_class=namespace["Publisher"], lease_class=namespace["VersionLease"]
+            range(SCHEDULE_COUNT),
+            switch_class=namespace["SwitchStateMachine"],
+            lease_class=namespace["VersionLease"],
         )
     print(rule, failure.value)

@@ -43,7 +43,7 @@ async def test_only_the_leader_deletes_and_only_files_that_no_manifest_or_runnin
     expected = await list_names(cluster) | {"running/part"}
     for name in "running/part", "interrupted/part", "current/downloaded-copy":
         await write_file(cluster, name)
-    deposed = replace(cluster.leadership, fence=Compare(LEADER_KEY, "create_revision", "==", 0))
+    deposed = replace(cluster.leadership, leader_condition=Compare(LEADER_KEY, "create_revision", "==", 0))
     await WorkerCleanup(deposed, cluster.files, cluster.loop, 2).delete_unused_files([cluster.worker], ["running"])
     assert len(await list_names(cluster)) == len(expected) + 2
     cleanup = WorkerCleanup(cluster.leadership, cluster.files, cluster.loop, 2)
@@ -126,8 +126,8 @@ async def test_version_without_worker_copies_loads_from_a_server_or_else_counts_
     async with asyncio.timeout(60):
         second = cluster.start_server("second")
         await cluster.loop.wait_until(lambda publication: publication.current.version in second.host.shards)
-        assert not cluster.loop.publisher.is_shard_lost
+        assert not cluster.loop.switch.is_shard_lost
         for server in cluster.server, second:
             await cancel_task(server.task)
         cluster.start_server("third")
-        await cluster.loop.wait_until(lambda _: cluster.loop.publisher.is_shard_lost)
+        await cluster.loop.wait_until(lambda _: cluster.loop.switch.is_shard_lost)

@@ -105,9 +105,9 @@ MUTATIONS = {
     ),
     "early_acknowledgement": Mutation(
         "monotonic_versions",
-        "roles/server/versions/agent.py",
+        "roles/server/versions/reconciler.py",
         "await wait_for_event(self._read_requested, delay)",
-        "self._lease.acknowledged_version = publication.candidate.version; self._publish_state(); "
+        "self._lease.acknowledged_version = publication.pending.version; self._publish_state(); "
         "await asyncio.sleep(uuid.uuid4().int % 2)",
         create_workload=BusyWorkload,
     ),

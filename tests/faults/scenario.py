@@ -33,7 +33,7 @@ async def wait_for_switch(deployment):
     async with asyncio.timeout(RECOVERY_TIMEOUT), EtcdClient(deployment.nodes[0].config) as etcd:
         reader = SnapshotReader(etcd, REQUEST_TIMEOUT)
         while not reader.snapshot.publication.switching:
-            await asyncio.sleep(0.005 if reader.snapshot.publication.candidate else 0.1)
+            await asyncio.sleep(0.005 if reader.snapshot.publication.pending else 0.1)
             with contextlib.suppress(UnavailableError):
                 await reader.read_snapshot()
 

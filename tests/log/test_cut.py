@@ -32,7 +32,7 @@ async def test_cut_is_unchanged_by_later_writes_and_compaction(log, monkeypatch)
     await log.delete_user("user-1")
     offset = await log.append_events(2, user_id="user-1")
     expected_rows = {slots: log.get_expected_rows(slots) for slots in (get_shard_slots(index, 5) for index in range(5))}
-    async with open_cut(log.config, log.etcd, log.fence, 0) as cut:
+    async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
         assert offset <= cut.log_offset < await log.append_events(100)
         await log.delete_user("user-2")
         await log.compact_log()
@@ -67,17 +67,17 @@ async def test_history_window_never_starts_after_the_published_cut(log):
         ("1h", offsets[2], 0),
     ]:
         config = override_config(log.config, build={"history_window": window})
-        async with open_cut(config, log.etcd, log.fence, published_offset) as cut:
+        async with open_cut(config, log.etcd, log.leader_condition, published_offset) as cut:
             assert await read_cut(cut) == log.get_expected_rows(after_offset=after_offset)
 
 
 async def test_controller_with_its_clock_ahead_expires_nothing(log, monkeypatch):
     config = override_config(log.config, build={"history_window": "1h"}, log={"retention": "1h"})
-    log.compactor = Compactor(config, log.etcd, log.fence, log.clock)
+    log.compactor = Compactor(config, log.etcd, log.leader_condition, log.clock)
     offset, time_ms = await log.append_events(10), 1000 * time.time()
     shift_clock(monkeypatch, 36_000)
     await log.compact_log(offset)
-    async with open_cut(config, log.etcd, log.fence, offset) as cut:
+    async with open_cut(config, log.etcd, log.leader_condition, offset) as cut:
         assert await read_cut(cut) == log.get_expected_rows()
         assert cut.cut_time_ms == pytest.approx(time_ms, abs=60_000)
 

@@ -63,7 +63,7 @@ async def full_log(log, monkeypatch):
 
 
 def wait_for_merge_space(log):
-    return asyncio.wait_for(merge_space.wait_for_merge_space(log.config, log.etcd, log.fence), 60)
+    return asyncio.wait_for(merge_space.wait_for_merge_space(log.config, log.etcd, log.leader_condition), 60)
 
 
 async def test_cut_waits_until_merges_have_freed_the_disks_despite_an_interrupted_build(full_log, monkeypatch):

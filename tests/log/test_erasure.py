@@ -37,7 +37,7 @@ async def finish_pass(log, retained_offset):
     deletion_offset = (await read_catalog(log.etcd)).deletion_segments[-1].last_offset
 
     async def is_purged():
-        log.compactor = Compactor(log.config, log.etcd, log.fence, log.clock)  # Each step has a new leader.
+        log.compactor = Compactor(log.config, log.etcd, log.leader_condition, log.clock)  # Each step has a new leader.
         await log.compact_log(retained_offset)
         return (await read_erasure_state(log.etcd)).purged_offset == deletion_offset
 
@@ -46,7 +46,7 @@ async def finish_pass(log, retained_offset):
 
 async def measure_erasure(log, node_count=3):
     listings = dict(list((await log.list_files()).items())[:node_count])
-    monitor = ErasureMonitor(log.config, log.etcd, log.files, log.fence)
+    monitor = ErasureMonitor(log.config, log.etcd, log.files, log.leader_condition)
     return await monitor.measure_erasure(await read_catalog(log.etcd), listings)
 
 
@@ -68,7 +68,7 @@ async def test_pass_rewrites_only_the_segments_with_deleted_events(log):
 async def test_deletion_is_pending_until_no_version_and_no_file_has_the_id(log):
     published_offset = await log.append_events(10, user_id=USER_ID)
     await log.compact_log()
-    async with open_cut(log.config, log.etcd, log.fence, 0):
+    async with open_cut(log.config, log.etcd, log.leader_condition, 0):
         offset = await log.writer.append_deletions([USER_ID, "other"])
         await finish_pass(log, published_offset)
         assert await count_stored_rows(log, USER_ID) == 1  # A rollback needs the deletion's ID.

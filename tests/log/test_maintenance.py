@@ -61,7 +61,7 @@ async def test_merge_keeps_every_column(log, monkeypatch, block_width):
 async def test_retention_keeps_what_is_still_needed(log, retention, history_window, pool_window, is_expired):
     sections = {"build": {"history_window": history_window}, "serving": {"pool_window": pool_window}}
     config = override_config(log.config, log={"retention": retention}, **sections)
-    log.compactor = Compactor(config, log.etcd, log.fence, log.clock)
+    log.compactor = Compactor(config, log.etcd, log.leader_condition, log.clock)
     await log.writer.append_hides(["item"])
     published_offset = await log.append_events(10)
     await log.append_events(10)

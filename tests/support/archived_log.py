@@ -27,7 +27,7 @@ class ArchivedLog(RecordedLog):
 
     async def maintain_archive(self, retained_offset=ALL_OFFSETS, config=None, read_aggregates=None):
         """Run one step as a new leader, and return the status's error."""
-        leader = Archiver(config or self.config, self.etcd, self.fence, self.clock, read_aggregates)
+        leader = Archiver(config or self.config, self.etcd, self.leader_condition, self.clock, read_aggregates)
         await leader.maintain_archive(catalog := await read_catalog(self.etcd), self.addresses, retained_offset)
         return leader.get_status(catalog).error
 
@@ -55,7 +55,7 @@ class ArchivedLog(RecordedLog):
         return set(rows["user_id"].to_pylist())
 
     async def count_pending_deletions(self):
-        monitor = ErasureMonitor(self.config, self.etcd, self.files, self.fence)
+        monitor = ErasureMonitor(self.config, self.etcd, self.files, self.leader_condition)
         catalog = await self.collect_garbage()
         return (await monitor.measure_erasure(catalog, await self.list_files())).pending_deletion_count
 

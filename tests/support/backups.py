@@ -41,5 +41,5 @@ def flip_bit(path):
 
 async def empty_log(log):
     for item in (await log.etcd.range("/log/", prefix=True, keys_only=True)).items:
-        if item.key not in ("/log/id", log.fence.key):
+        if item.key not in ("/log/id", log.leader_condition.key):
             await log.etcd.delete(item.key)

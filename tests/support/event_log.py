@@ -50,7 +50,7 @@ async def run_in_background(coroutine):
 
 
 def start_maintenance(log):
-    return run_in_background(run_maintenance(log.config, log.etcd, log.files, log.fence, lambda: 0))
+    return run_in_background(run_maintenance(log.config, log.etcd, log.files, log.leader_condition, lambda: 0))
 
 
 @contextlib.asynccontextmanager
@@ -64,10 +64,10 @@ class RecordedLog:
     def __init__(self, config, etcd, files, writer):
         self.config, self.etcd, self.files, self.writer = config, etcd, files, writer
         self.addresses = config.cluster.storage_nodes
-        self.fence = Compare(LEADER_KEY, "value", "==", b"leader")
+        self.leader_condition = Compare(LEADER_KEY, "value", "==", b"leader")
         self.clock = ClusterClock(config, files)
         self.reader = SegmentReader(files, self.addresses, ALL_SLOTS)
-        self.compactor = Compactor(config, etcd, self.fence, self.clock)
+        self.compactor = Compactor(config, etcd, self.leader_condition, self.clock)
         self._rows = []  # (user_id, item_id, event_type, timestamp, offset, backfill)
         self._deletion_offsets = {}
         self._generator = random.Random(0)
@@ -108,7 +108,7 @@ class RecordedLog:
         )
 
     async def read_all_rows(self):
-        async with open_cut(self.config, self.etcd, self.fence, 0) as cut:
+        async with open_cut(self.config, self.etcd, self.leader_condition, 0) as cut:
             return await read_cut(cut)
 
     async def read_hides(self):

@@ -1,4 +1,4 @@
-"""Version agents and a publication loop in this process, with real etcd, file services and disks."""
+"""Version reconcilers and a switch driver in this process, with real etcd, file services and disks."""
 
 import asyncio
 import contextlib
@@ -11,9 +11,9 @@ from coengage.etcd.membership import Registration
 from coengage.index.shard_files import ShardFiles
 from coengage.publication.store import encode_manifest
 from coengage.roles.controller.leadership import acquire_leadership
-from coengage.roles.controller.publication import PublicationLoop
+from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.roles.server.pacing import Pacer
-from coengage.roles.server.versions.agent import VersionAgent
+from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.cluster_clock import ClockService, ClusterClock
 from coengage.transport.files.client import FileClient
@@ -51,20 +51,20 @@ class RecordingHost:
         self.routes = routes
 
 
-class AgentNode:
+class ServerNode:
     def __init__(self, config, etcd, files):
         self.directory = config.node.data_directory / "files"
         self.directory.mkdir(parents=True, exist_ok=True)
         self.host = RecordingHost()
         self.shared = SharedServingState(config.node.data_directory / "state", create=True)
         self.pacer = Pacer(lambda: 0, 1, config.build.refresh_interval)
-        self.agent = VersionAgent(config, etcd, files, self.directory, self.host, self.shared, self.pacer)
+        self.reconciler = VersionReconciler(config, etcd, files, self.directory, self.host, self.shared, self.pacer)
         self.task = asyncio.create_task(self.run(config, etcd))
 
     async def run(self, config, etcd):
         async with FileService(config, self.directory), asyncio.TaskGroup() as tasks:
             tasks.create_task(Registration(etcd, config, "server").run())
-            await self.agent.run()
+            await self.reconciler.run()
 
 
 async def cancel_task(task):
@@ -91,14 +91,14 @@ class PublicationCluster(contextlib.AsyncExitStack):
         await self.enter_async_context(storage_service)
         self.leadership = leadership = await self.enter_async_context(acquire_leadership(self.etcd, "controller"))
         self.push_async_callback(cancel_task, asyncio.create_task(leadership.renew_lease()))
-        self.loop = PublicationLoop(leadership, ClusterClock(self.config, self.files))
+        self.loop = SwitchDriver(leadership, ClusterClock(self.config, self.files))
         self.push_async_callback(cancel_task, task := asyncio.create_task(self.loop.run()))
         self.controller_task = task
         return self
 
     def start_server(self, name, etcd=None):
         config = create_node_config(self.config, self.directory, name, next(self.ports))
-        server = AgentNode(config, etcd or self.etcd, self.files)
+        server = ServerNode(config, etcd or self.etcd, self.files)
         self.push_async_callback(cancel_task, server.task)
         return server
 

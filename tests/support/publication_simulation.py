@@ -1,4 +1,4 @@
-"""A seeded discrete-event simulation of the production Publisher and VersionLease state machines.
+"""A seeded discrete-event simulation of the production SwitchStateMachine and VersionLease state machines.
 
 A thread of a simulated process is a generator that yields a delay, or an etcd operation whose result
 it receives (None after a timeout, in which case the operation may be applied later).
@@ -11,8 +11,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from coengage.publication.lease import VersionLease
-from coengage.publication.publisher import Proposal, Publisher
-from coengage.publication.records import GraphSummary, Holding, ServerReport, Snapshot
+from coengage.publication.records import GraphSummary, ServerReport, ShardLoadState, Snapshot
+from coengage.publication.switch import Proposal, SwitchStateMachine
 
 FAULT_SECONDS = 25
 MAX_FAULT_DURATION = 12
@@ -37,13 +37,13 @@ class Process:
     reports_lost_until: float = 0
     slow_until: float = 0
     lease: VersionLease | None = None
-    holdings: dict = field(default_factory=dict)
+    load_states: dict = field(default_factory=dict)
 
 
 class Simulation:
-    def __init__(self, seed, publisher_class=Publisher, lease_class=VersionLease):
+    def __init__(self, seed, switch_class=SwitchStateMachine, lease_class=VersionLease):
         self.random = random.Random(seed)
-        self.publisher_class, self.lease_class = publisher_class, lease_class
+        self.switch_class, self.lease_class = switch_class, lease_class
         self.counts = Counter()
         self.now = 0.0
         self.queue, self.sequence = [], itertools.count()
@@ -111,19 +111,19 @@ class Simulation:
                 server.lease.finish_read(snapshot)
                 for min_version in waiters + server.lease.take_leased_waiters(self.read_clock(server)):
                     self.check_response(server, min_version, "confirmed responses")
-                for record in (snapshot.publication.current, snapshot.publication.candidate):
+                for record in (snapshot.publication.current, snapshot.publication.pending):
                     if record and server.name in record.assignments:
-                        self.advance_holding(server, record.version, record.assignments[server.name])
-                report = ServerReport(server.name, "", dict(server.holdings), server.lease.acknowledged_version)
+                        self.advance_load_state(server, record.version, record.assignments[server.name])
+                report = ServerReport(server.name, "", dict(server.load_states), server.lease.acknowledged_version)
                 if snapshot.reports.get(server.instance) != report and self.now >= server.reports_lost_until:
                     yield lambda report=report: self.put_report(server.instance, report)
             yield self.random.random()
 
-    def advance_holding(self, server, version, shard):
+    def advance_load_state(self, server, version, shard):
         if self.random.random() < 0.7:
-            server.holdings[version] = Holding(shard, "ready")
+            server.load_states[version] = ShardLoadState(shard, "ready")
             self.ready_shards.add((version, shard))
-        server.holdings.setdefault(version, Holding(shard))
+        server.load_states.setdefault(version, ShardLoadState(shard))
 
     def put_report(self, instance, report):
         snapshot = self.snapshot
@@ -136,14 +136,12 @@ class Simulation:
         self.resume_thread(self.leader, self.run_controller(self.leader))
 
     def run_controller(self, controller):
-        publisher, proposal = self.publisher_class(), None
+        switch, proposal = self.switch_class(), None
         while True:
             if snapshot := (yield lambda: self.snapshot):
                 if proposal is None or proposal.proposal_id == snapshot.publication.settled_proposal_id:
                     proposal = self.draw_proposal(snapshot.publication.previous)
-                if change := publisher.decide_change(
-                    snapshot, self.list_members(), proposal, self.read_clock(controller)
-                ):
+                if change := switch.decide_change(snapshot, self.list_members(), proposal, self.read_clock(controller)):
                     yield lambda base=snapshot, change=change: self.apply_change(controller, base, change)
                     controller.is_alive = controller is self.leader
                     continue
@@ -191,10 +189,10 @@ class Simulation:
                 server.lease.waiters.append(record.version)
 
     def check_response(self, server, min_version, kind):
-        if version := server.lease.get_serving_version(server.holdings):
+        if version := server.lease.get_serving_version(server.load_states):
             assert version >= min_version, "version went backward"
             assert version in self.published_versions, "unpublished version served"
-            assert server.holdings[version].phase == "ready", "unready version served"
+            assert server.load_states[version].phase == "ready", "unready version served"
             self.counts[kind] += 1
 
     def check_recovery(self, min_version):
@@ -202,7 +200,7 @@ class Simulation:
         assert self.now < FAULT_SECONDS + RECOVERY_TIMEOUT, "no recovery"
         min_version = min_version or self.current_version + 1
         self.is_recovered = all(
-            server.lease.get_serving_version(server.holdings) >= min_version
+            server.lease.get_serving_version(server.load_states) >= min_version
             and self.read_clock(server) < server.lease.deadline
             for server in self.servers
         )

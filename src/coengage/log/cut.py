@@ -126,12 +126,12 @@ async def has_deletions(etcd: EtcdClient, after_offset: int) -> bool:
 
 @contextlib.asynccontextmanager
 async def open_cut(
-    config: Config, etcd: EtcdClient, fence: Compare, published_log_offset: int
+    config: Config, etcd: EtcdClient, leader_condition: Compare, published_log_offset: int
 ) -> AsyncIterator[LogCut]:
     """Cut the log at its newest offset. The cut's files are kept until exit, or until the next cut is opened."""
     previous_pin = await etcd.get(PIN_KEY)
     # All files are pinned first, so that none is collected between reading the catalog and pinning its names.
-    pin_revision = await _replace_pin(etcd, fence, previous_pin.mod_revision if previous_pin else 0, [])
+    pin_revision = await _replace_pin(etcd, leader_condition, previous_pin.mod_revision if previous_pin else 0, [])
     try:
         async with FileClient(config) as files:
             now = await ClusterClock(config, files).read_time()
@@ -141,7 +141,7 @@ async def open_cut(
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
         pinned_segments = event_segments + deletion_segments + catalog.retraction_segments
-        pin_revision = await _replace_pin(etcd, fence, pin_revision, pinned_segments)
+        pin_revision = await _replace_pin(etcd, leader_condition, pin_revision, pinned_segments)
         async with FileClient(config) as files:
             reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
             retractions = await read_retractions(reader, catalog.retraction_segments)
@@ -153,14 +153,16 @@ async def open_cut(
             await etcd.txn([is_own_pin], [Delete(PIN_KEY)], idempotent=True, timeout=_UNPIN_TIMEOUT)
 
 
-async def _replace_pin(etcd: EtcdClient, fence: Compare, revision: int, segments: list[Segment]) -> int:
+async def _replace_pin(etcd: EtcdClient, leader_condition: Compare, revision: int, segments: list[Segment]) -> int:
     """Replace the pin of `revision`, so that a delayed duplicate of this write has no effect."""
     value = "\n".join(get_name_revision(segment.name) for segment in segments).encode()
-    conditions = [fence, Compare(PIN_KEY, "mod_revision", "==", revision)]
+    conditions = [leader_condition, Compare(PIN_KEY, "mod_revision", "==", revision)]
     result = await etcd.txn(conditions, [Put(PIN_KEY, value)], idempotent=True)
     if result.succeeded:
         return result.revision
-    result = await etcd.txn([fence, Compare(PIN_KEY, "value", "==", value)], [Range(PIN_KEY)])  # An earlier attempt?
+    result = await etcd.txn(
+        [leader_condition, Compare(PIN_KEY, "value", "==", value)], [Range(PIN_KEY)]
+    )  # An earlier attempt?
     if not result.succeeded:
         raise UnavailableError("cannot pin the log cut: this controller is no longer the leader")
     return result.ranges[0].items[0].mod_revision

@@ -1,12 +1,12 @@
 """Graph ages that don't shrink when a wall clock is set back."""
 
 from coengage.core.clock import read_clock
-from coengage.publication.records import Publication
+from coengage.publication.records import PublicationState
 from coengage.transport.cluster_clock import ClusterClock
 
 
 async def estimate_cut_times(
-    known: dict[str, float], publication: Publication, clock: ClusterClock
+    known: dict[str, float], publication: PublicationState, clock: ClusterClock
 ) -> dict[str, float]:
     """Return the `read_clock` time of each retained graph's cut, by build ID.
 

@@ -9,7 +9,7 @@ from coengage.publication.records import (
     BuildStatus,
     ControllerStatus,
     HoldRequest,
-    Publication,
+    PublicationState,
     RollbackRequest,
     ServerReport,
     Snapshot,
@@ -34,7 +34,7 @@ POLL_INTERVAL = 0.2
 async def read_status(etcd: EtcdClient) -> ControllerStatus:
     ranges = [Range(LEADER_KEY), Range(PUBLICATION_KEY), Range(BUILD_STATUS_KEY), Range(REPORTS_PREFIX, prefix=True)]
     leader, state, build, reports = (await etcd.txn([], ranges)).ranges
-    publication = decode_optional(state, Publication) or Publication()
+    publication = decode_optional(state, PublicationState) or PublicationState()
     items = sorted(reports.items, key=lambda item: item.create_revision)
     servers = Snapshot(reports={item.key: decode_record(item.value, ServerReport) for item in items}).get_servers()
     return ControllerStatus(
@@ -93,7 +93,7 @@ async def roll_back(etcd: EtcdClient, retraction_offset: int = 0) -> VersionReco
         except UnavailableError as error:
             # Not retryable: a second rollback would undo the first.
             raise CoengageError(f"rollback of version={version} is requested, but not confirmed: {error}") from error
-        current = decode_record(state.items[0].value, Publication).current
+        current = decode_record(state.items[0].value, PublicationState).current
         if current and current.version > version:
             if current.graph == status.current.graph:  # It was republished, for example after a retraction.
                 return await roll_back(etcd, retraction_offset)

@@ -1,14 +1,14 @@
 """A server's side of the version switch: a state machine without I/O or clocks.
 
-While a server holds a lease, the controller commits no version (controller/publisher.py). Without
+While a server holds a lease, the controller commits no version (controller/switch.py). Without
 a lease, a request waits for a read of the publication that is sent after the request arrived.
 """
 
 from collections.abc import Mapping
 from typing import Generic, TypeVar
 
-from coengage.publication.publisher import LEASE_SECONDS
-from coengage.publication.records import Holding, Snapshot
+from coengage.publication.records import ShardLoadState, Snapshot
+from coengage.publication.switch import LEASE_SECONDS
 
 Waiter = TypeVar("Waiter")
 
@@ -38,8 +38,8 @@ class VersionLease(Generic[Waiter]):
         # The controller waits only for the servers that have a report.
         is_granted = self._instance in snapshot.reports and not publication.switching
         self.deadline = self._sent_at + LEASE_SECONDS if is_granted else NO_LEASE
-        if publication.switching and publication.candidate:
-            self.acknowledged_version = publication.candidate.version
+        if publication.switching and publication.pending:
+            self.acknowledged_version = publication.pending.version
 
     def take_leased_waiters(self, now: float) -> list[Waiter]:
         """Return the waiters that need no further read, because the last one has granted a lease that still lasts."""
@@ -47,7 +47,7 @@ class VersionLease(Generic[Waiter]):
         del self.waiters[: len(leased)]
         return leased
 
-    def get_serving_version(self, holdings: Mapping[int, Holding]) -> int:
-        """Return the version to answer from, or 0 if the current version is not ready in `holdings`."""
-        holding = holdings.get(self._current_version)
-        return self._current_version if holding and holding.phase == "ready" else 0
+    def get_serving_version(self, load_states: Mapping[int, ShardLoadState]) -> int:
+        """Return the version to answer from, or 0 if the current version is not ready in `load_states`."""
+        load_state = load_states.get(self._current_version)
+        return self._current_version if load_state and load_state.phase == "ready" else 0

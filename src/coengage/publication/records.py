@@ -1,7 +1,9 @@
-"""The values that controllers and servers exchange through etcd."""
+"""The values that controllers and servers exchange through etcd. `rename` keeps the stored names of fields."""
 
 from dataclasses import dataclass, field
 from typing import Literal
+
+import msgspec
 
 from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals
 from coengage.publication.progress import StageProgress
@@ -31,36 +33,33 @@ class GraphSummary:
     quality: GraphQuality = field(default_factory=GraphQuality)
 
 
-@dataclass(frozen=True)
-class VersionRecord:
+class VersionRecord(msgspec.Struct, frozen=True):
     version: int
     graph: GraphSummary
     assignments: dict[str, int]  # Server name -> shard. Entries are added, never changed.
     retraction_offset: int = 0  # The live state of this version reflects the retractions up to this log offset.
 
 
-@dataclass(frozen=True)
-class Publication:
+class PublicationState(msgspec.Struct, frozen=True, rename={"pending": "candidate"}):
     """Written only by the leading controller, by compare-and-swap."""
 
     current: VersionRecord | None = None
     previous: VersionRecord | None = None  # The target of a rollback.
-    candidate: VersionRecord | None = None
-    switching: bool = False  # The switch to `candidate` is announced.
-    last_version: int = 0  # The number of a dropped candidate is never reused.
+    pending: VersionRecord | None = None
+    switching: bool = False  # The switch to `pending` is announced.
+    last_version: int = 0  # The number of a dropped pending version is never reused.
     eviction_count: int = 0
     settled_proposal_id: str = ""
     rejection: str | None = None  # Why the settled proposal was not published.
-    ages: dict[str, float] = field(default_factory=dict)  # Build ID -> seconds since its cut, at this write.
+    ages: dict[str, float] = {}  # Build ID -> seconds since its cut, at this write.
     switch_time: float = 0.0  # While `switching`, the Unix time at which busy servers acknowledge. Only a hint.
 
     def get_records(self) -> list[VersionRecord]:
         """Return the versions whose files must be kept."""
-        return [record for record in (self.current, self.previous, self.candidate) if record]
+        return [record for record in (self.current, self.previous, self.pending) if record]
 
 
-@dataclass(frozen=True)
-class Holding:
+class ShardLoadState(msgspec.Struct, frozen=True):
     """A server's progress on its shard of one version."""
 
     shard: int
@@ -69,14 +68,13 @@ class Holding:
     malformed: bool = False  # The files match their checksums, but fail validation.
 
 
-@dataclass(frozen=True)
-class ServerReport:
+class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings"}):
     """Written by one server process. Only the controller deletes it, which is called an eviction."""
 
     name: str
     address: str
-    holdings: dict[int, Holding] = field(default_factory=dict)  # By version.
-    acknowledged_version: int = 0  # The candidate for whose switch the server gave up its lease.
+    load_states: dict[int, ShardLoadState] = {}  # By version.
+    acknowledged_version: int = 0  # The pending version for whose switch the server gave up its lease.
     leaving: bool = False
 
 
@@ -84,7 +82,7 @@ class ServerReport:
 class Snapshot:
     """The publication and all reports at one etcd revision."""
 
-    publication: Publication = field(default_factory=Publication)
+    publication: PublicationState = field(default_factory=PublicationState)
     publication_revision: int = 0
     reports: dict[str, ServerReport] = field(default_factory=dict)  # By process instance ID, oldest first.
 

@@ -16,7 +16,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient, Put, Range, RangeResult, get_prefix_end
 from coengage.etcd.membership import NodeInfo, list_nodes
-from coengage.publication.records import Publication, ServerReport, Snapshot
+from coengage.publication.records import PublicationState, ServerReport, Snapshot
 
 Record = TypeVar("Record")
 
@@ -163,7 +163,7 @@ class SnapshotReader:
         """Return the current publication with the reports of the last snapshot. None of those has been deleted."""
         result = await self._etcd.range(PUBLICATION_KEY, timeout=self._timeout)
         if (revision := get_mod_revision(result)) != self.snapshot.publication_revision:
-            publication = decode_optional(result, Publication) or Publication()
+            publication = decode_optional(result, PublicationState) or PublicationState()
             if publication.eviction_count == self.snapshot.publication.eviction_count:
                 self.snapshot = replace(self.snapshot, publication=publication, publication_revision=revision)
             else:
@@ -178,7 +178,7 @@ class SnapshotReader:
         ranges = [Range(PUBLICATION_KEY), Range(REPORTS_PREFIX, prefix=True, min_mod_revision=after_revision + 1)]
         result = await self._etcd.txn([], ranges, timeout=self._timeout)
         state, changed_reports = result.ranges
-        publication = decode_optional(state, Publication) or Publication()
+        publication = decode_optional(state, PublicationState) or PublicationState()
         if after_revision == 0:
             self._reports = {}
         elif publication.eviction_count != self.snapshot.publication.eviction_count:

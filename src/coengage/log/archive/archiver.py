@@ -55,17 +55,17 @@ class Archiver:
         self,
         config: Config,
         etcd: EtcdClient,
-        fence: Compare,
+        leader_condition: Compare,
         clock: ClusterClock,
         read_aggregates: AggregateReader | None = None,
     ) -> None:
-        self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
+        self._config, self._etcd, self._leader_condition, self._clock = config, etcd, leader_condition, clock
         self._read_aggregates = read_aggregates
         self._checkpoint: Checkpoint | None = None
         self._checkpoint_error: str | None = None
         self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
-        self._collector = ArchiveCollector(self._archive, etcd, fence)
+        self._collector = ArchiveCollector(self._archive, etcd, leader_condition)
         self.last_error: str | None = None  # Of the last `maintain_archive`.
 
     def get_status(self, catalog: Catalog) -> ArchiveStatus:
@@ -143,18 +143,18 @@ class Archiver:
             await self._commit_segments(state, list(segments.values()), [bundle])
         is_same_pass = Compare(ERASURE_KEY, "value", "==", encode_erasure_state(erasure).value)
         advanced = msgspec.structs.replace(erasure, cursor=bundle.last_offset)
-        await self._etcd.txn([self._fence, is_same_pass], [encode_erasure_state(advanced)], idempotent=True)
+        await self._etcd.txn([self._leader_condition, is_same_pass], [encode_erasure_state(advanced)], idempotent=True)
 
     async def _expire_bundles(self, catalog: Catalog, retained_offset: int) -> None:
         expired = await select_expired_segments(self._config, self._clock, catalog.bundles, retained_offset)
         if directories := [get_directory(bundle) for bundle in expired[:MAX_BUNDLE_INPUTS]]:
-            state = await read_archive_state(self._etcd, self._fence)
+            state = await read_archive_state(self._etcd, self._leader_condition)
             state.mark_directories(directories, catalog.revision)
             await state.commit_changes([Delete(f"{BUNDLES_PREFIX}{name}/", prefix=True) for name in directories])
 
     async def _maintain_checkpoint(self) -> None:
         """Remove a checkpoint that may hold an erased user, and replace a missing or old one."""
-        state = await read_archive_state(self._etcd, self._fence)
+        state = await read_archive_state(self._etcd, self._leader_condition)
         purged_offset = (await read_erasure_state(self._etcd)).purged_offset
         if state.checkpoint and state.checkpoint.log_offset < purged_offset:
             state.replace_checkpoint(None)
@@ -180,7 +180,7 @@ class Archiver:
 
     async def _mark_directory(self, directory: str, revision: int) -> ArchiveState:
         """Record that `directory` gets new files, so that any leader deletes them if they are not committed."""
-        state = await read_archive_state(self._etcd, self._fence)
+        state = await read_archive_state(self._etcd, self._leader_condition)
         state.mark_directories([directory], revision)
         await state.commit_changes()
         return state

@@ -29,13 +29,13 @@ logger = structlog.get_logger(__name__)
 class ArchiveCollector:
     """It must not run concurrently with this leader's writes of bundles."""
 
-    def __init__(self, archive: Archive, etcd: EtcdClient, fence: Compare) -> None:
-        self._archive, self._etcd, self._fence = archive, etcd, fence
+    def __init__(self, archive: Archive, etcd: EtcdClient, leader_condition: Compare) -> None:
+        self._archive, self._etcd, self._leader_condition = archive, etcd, leader_condition
         self._sweep_time = -math.inf
         self.problems: dict[str, str] = {}  # By directory. Each call checks these directories again.
 
     async def collect_garbage(self, catalog: Catalog) -> None:
-        state = await read_archive_state(self._etcd, self._fence)
+        state = await read_archive_state(self._etcd, self._leader_condition)
         directories = {*state.dirty_directories, *self.problems}
         if is_sweep := read_clock() - self._sweep_time >= _SWEEP_INTERVAL:
             directories.update(map(get_directory, catalog.bundles))

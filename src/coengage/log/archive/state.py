@@ -27,7 +27,7 @@ class ArchiveState:
     """A commit requires that the key still has `revision`. So it applies once, and rejects all delayed commits."""
 
     etcd: EtcdClient
-    fences: Sequence[Compare]
+    leader_conditions: Sequence[Compare]
     revision: int
     # The directories that may hold uncommitted or replaced files, with the catalog's revision when each was marked.
     dirty_directories: dict[str, int]
@@ -47,7 +47,9 @@ class ArchiveState:
         """Store this state with `operations`. After an error, the outcome is unknown: read the state again."""
         is_unchanged = Compare(_STATE_KEY, "mod_revision", "==", self.revision)
         put = Put(_STATE_KEY, msgspec.json.encode(_StoredState(self.dirty_directories, self.checkpoint)))
-        result = await self.etcd.txn([*self.fences, is_unchanged, *conditions], [put, *operations], idempotent=True)
+        result = await self.etcd.txn(
+            [*self.leader_conditions, is_unchanged, *conditions], [put, *operations], idempotent=True
+        )
         if not result.succeeded:
             raise CommitRejectedError("the log has changed during a change of its archive")
         self.revision = result.revision
@@ -60,8 +62,8 @@ class ArchiveState:
         await self.commit_changes([put, *map(Delete, keys)], [Compare(key, "version", ">", 0) for key in keys])
 
 
-async def read_archive_state(etcd: EtcdClient, *fences: Compare) -> ArchiveState:
+async def read_archive_state(etcd: EtcdClient, *leader_conditions: Compare) -> ArchiveState:
     if item := await etcd.get(_STATE_KEY):
         stored = msgspec.json.decode(item.value, type=_StoredState)
-        return ArchiveState(etcd, fences, item.mod_revision, stored.dirty_directories, stored.checkpoint)
-    return ArchiveState(etcd, fences, 0, {})
+        return ArchiveState(etcd, leader_conditions, item.mod_revision, stored.dirty_directories, stored.checkpoint)
+    return ArchiveState(etcd, leader_conditions, 0, {})

@@ -34,8 +34,8 @@ logger = structlog.get_logger(__name__)
 
 
 class Compactor:
-    def __init__(self, config: Config, etcd: EtcdClient, fence: Compare, clock: ClusterClock) -> None:
-        self._config, self._etcd, self._fence, self._clock = config, etcd, fence, clock
+    def __init__(self, config: Config, etcd: EtcdClient, leader_condition: Compare, clock: ClusterClock) -> None:
+        self._config, self._etcd, self._leader_condition, self._clock = config, etcd, leader_condition, clock
         self.output_names: set[str] = set()  # Of the running merges.
         self._purged_offset = self._retained_offset = 0
         self._superseding_segments: list[Segment] = []  # The merged attribute segments after the sweep's run.
@@ -88,7 +88,7 @@ class Compactor:
             await self._save_erasure_state(msgspec.structs.replace(state, cursor=segments[-1].last_offset))
 
     async def _save_erasure_state(self, state: ErasureState) -> None:
-        await self._etcd.txn([self._fence], [encode_erasure_state(state)], idempotent=True)
+        await self._etcd.txn([self._leader_condition], [encode_erasure_state(state)], idempotent=True)
 
     async def _expire_segments(self, catalog: Catalog, retained_offset: int) -> Catalog:
         expired = set(await select_expired_segments(self._config, self._clock, catalog.event_segments, retained_offset))
@@ -96,7 +96,7 @@ class Compactor:
             return catalog
         deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in expired]
         for start in range(0, len(deletions), MAX_INPUT_COUNT):
-            await self._etcd.txn([self._fence], deletions[start : start + MAX_INPUT_COUNT], idempotent=True)
+            await self._etcd.txn([self._leader_condition], deletions[start : start + MAX_INPUT_COUNT], idempotent=True)
         return catalog._replace(segments=[segment for segment in catalog.segments if segment not in expired])
 
     async def _replace_runs(
@@ -139,7 +139,7 @@ class Compactor:
                     return
                 outputs.append(output)
             keys = [SEGMENTS_PREFIX + replaced.name for replaced in run]
-            conditions = [self._fence, *(Compare(key, "version", ">", 0) for key in keys)]
+            conditions = [self._leader_condition, *(Compare(key, "version", ">", 0) for key in keys)]
             conditions += [epoch.unchanged_condition for epoch in epochs[1:]]
             puts = [Put(SEGMENTS_PREFIX + output.name, msgspec.msgpack.encode(output)) for output in outputs[1:]]
             await epochs[0].commit_segment(self._etcd, outputs[0], [*puts, *map(Delete, keys)], conditions)

@@ -40,8 +40,8 @@ def encode_erased_offset(offset: int) -> Put:
 
 
 class ErasureMonitor:
-    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, fence: Compare) -> None:
-        self._config, self._etcd, self._fence = config, etcd, fence
+    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, leader_condition: Compare) -> None:
+        self._config, self._etcd, self._leader_condition = config, etcd, leader_condition
         self._reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
         # The catalog of this revision had no ID and no event of the deletions up to this offset.
         self._clean_revision = self._clean_offset = 0
@@ -81,7 +81,7 @@ class ErasureMonitor:
             return erased_offset
         if archive.checkpoint and archive.checkpoint.log_offset < self._clean_offset:
             return erased_offset
-        await self._etcd.txn([self._fence], [encode_erased_offset(self._clean_offset)], idempotent=True)
+        await self._etcd.txn([self._leader_condition], [encode_erased_offset(self._clean_offset)], idempotent=True)
         return self._clean_offset
 
     async def _summarize_segment(self, segment: Segment, after_offset: int) -> tuple[int, int]:

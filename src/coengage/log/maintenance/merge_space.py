@@ -26,7 +26,7 @@ _MERGED_SIZE_RATIO = 0.5  # With a margin: compression typically leaves a third.
 logger = structlog.get_logger(__name__)
 
 
-async def wait_for_merge_space(config: Config, etcd: EtcdClient, fence: Compare) -> None:
+async def wait_for_merge_space(config: Config, etcd: EtcdClient, leader_condition: Compare) -> None:
     """Wait until a majority of the storage nodes has space for both its unmerged segments and their merged copies."""
     deadline = stall_deadline = time.monotonic() + _MAX_DELAY
     min_missing_bytes = math.inf
@@ -40,7 +40,7 @@ async def wait_for_merge_space(config: Config, etcd: EtcdClient, fence: Compare)
                 min_missing_bytes, stall_deadline = missing_bytes, time.monotonic() + STALL_TIMEOUT
             if pin := await etcd.get(PIN_KEY):  # Of an interrupted build.
                 is_unchanged = Compare(PIN_KEY, "mod_revision", "==", pin.mod_revision)
-                await etcd.txn([fence, is_unchanged], [Delete(PIN_KEY)], idempotent=True)
+                await etcd.txn([leader_condition, is_unchanged], [Delete(PIN_KEY)], idempotent=True)
             await asyncio.sleep(_POLL_INTERVAL)
 
 

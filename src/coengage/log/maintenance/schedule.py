@@ -37,7 +37,7 @@ async def run_maintenance(
     config: Config,
     etcd: EtcdClient,
     files: FileClient,
-    fence: Compare,
+    leader_condition: Compare,
     get_retained_offset: Callable[[], int],
     read_aggregates: AggregateReader | None = None,
 ) -> NoReturn:
@@ -46,7 +46,7 @@ async def run_maintenance(
     `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
     """
     async with asyncio.TaskGroup() as tasks:
-        maintenance = _Maintenance(config, etcd, files, fence, tasks, read_aggregates)
+        maintenance = _Maintenance(config, etcd, files, leader_condition, tasks, read_aggregates)
         while True:
             await _log_failure(maintenance.run_pass(get_retained_offset()))
             await asyncio.sleep(maintenance.get_pass_interval())
@@ -67,17 +67,17 @@ class _Maintenance:
         config: Config,
         etcd: EtcdClient,
         files: FileClient,
-        fence: Compare,
+        leader_condition: Compare,
         tasks: asyncio.TaskGroup,
         read_aggregates: AggregateReader | None,
     ) -> None:
-        self._etcd, self._files, self._fence, self._tasks = etcd, files, fence, tasks
+        self._etcd, self._files, self._leader_condition, self._tasks = etcd, files, leader_condition, tasks
         self._addresses = config.cluster.storage_nodes
         self._config, clock = config, ClusterClock(config, files)
-        self._compactor = Compactor(config, etcd, fence, clock)
-        self._archiver = Archiver(config, etcd, fence, clock, read_aggregates)
+        self._compactor = Compactor(config, etcd, leader_condition, clock)
+        self._archiver = Archiver(config, etcd, leader_condition, clock, read_aggregates)
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
-        self._erasure_monitor = ErasureMonitor(config, etcd, files, fence)
+        self._erasure_monitor = ErasureMonitor(config, etcd, files, leader_condition)
         self._compaction_task: asyncio.Task[None] | None = None
         self._archive_task: asyncio.Task[None] | None = None
         self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
@@ -120,5 +120,7 @@ class _Maintenance:
 
     async def _publish_status(self, status: LogStatus) -> None:
         if status != self._status:
-            await self._etcd.txn([self._fence], [Put(STATUS_KEY, msgspec.json.encode(status))], idempotent=True)
+            await self._etcd.txn(
+                [self._leader_condition], [Put(STATUS_KEY, msgspec.json.encode(status))], idempotent=True
+            )
             self._status = status

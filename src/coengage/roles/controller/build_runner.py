@@ -42,9 +42,9 @@ from coengage.roles.controller.aggregate_update import sum_read_rows, update_agg
 from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds
 from coengage.roles.controller.event_budget import choose_default_budget, choose_graph_budget
 from coengage.roles.controller.leadership import Leadership
-from coengage.roles.controller.publication import PUBLICATION_STAGE, PublicationLoop
 from coengage.roles.controller.quality_gate import QualityGate
 from coengage.roles.controller.server_memory import estimate_version_memory
+from coengage.roles.controller.switch_driver import PUBLICATION_STAGE, SwitchDriver
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
 from coengage.roles.controller.worker_disks import WorkerDisks
 
@@ -81,7 +81,7 @@ class BuildRunner:
         config: Config,
         leadership: Leadership,
         scheduler: BuildScheduler,
-        publication_loop: PublicationLoop,
+        switch_driver: SwitchDriver,
     ) -> None:
         self.status = BuildStatus()
         self._progress_time = 0.0
@@ -89,12 +89,12 @@ class BuildRunner:
         self._leadership = leadership
         self._etcd = leadership.etcd
         self._scheduler = scheduler
-        self._publication_loop = publication_loop
+        self._switch_driver = switch_driver
         self._cleanup = WorkerCleanup(
-            leadership, scheduler.exchange.client, publication_loop, config.build.exportable_versions
+            leadership, scheduler.exchange.client, switch_driver, config.build.exportable_versions
         )
         self._disks = WorkerDisks(scheduler, self._cleanup)
-        self._gate = QualityGate(config, self._etcd, scheduler.exchange.client, publication_loop)
+        self._gate = QualityGate(config, self._etcd, scheduler.exchange.client, switch_driver)
 
     async def run_build(self, reason: str, request_id: int) -> None:
         """Build a graph, publish or hold it, and record the outcome in `status`."""
@@ -104,7 +104,7 @@ class BuildRunner:
             self._record_failure(error, request_id)
         else:
             completed_id = self.status.completed_request_id
-            if graph.history_complete and not self._publication_loop.hold:
+            if graph.history_complete and not self._switch_driver.hold:
                 completed_id = max(request_id, await self._find_fulfilled_request(graph))
             self.status = replace(self.status, completed_request_id=completed_id, failure_count=0, last_error=None)
         finally:
@@ -115,7 +115,7 @@ class BuildRunner:
         try:
             await self._publish_graph(graph)
         except BuildError as error:
-            self._publication_loop.hold = None
+            self._switch_driver.hold = None
             self._record_failure(error, 0)
 
     async def delete_unused_builds(self) -> None:
@@ -131,8 +131,8 @@ class BuildRunner:
         self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
 
     async def _publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
-        await self._publication_loop.publish_graph(graph, cut_clock_time)
-        self._publication_loop.hold, version = None, self._publication_loop.publication.last_version
+        await self._switch_driver.publish_graph(graph, cut_clock_time)
+        self._switch_driver.hold, version = None, self._switch_driver.publication.last_version
         logger.info("build published", build_id=graph.build_id, version=version)
         counts = graph.event_count, graph.user_count, graph.item_count
         recent_graphs = [*self.status.recent_graphs, GraphFigures(version, graph.cut_time_ms, *counts, graph.quality)]
@@ -154,14 +154,14 @@ class BuildRunner:
         logger.info("build started", build_id=build_id, reason=reason)
         self.status = replace(self.status, state="building", build_id=build_id, started_at=time.time())
         self._reset_progress()
-        graphs = self._publication_loop.get_published_graphs()
+        graphs = self._switch_driver.get_published_graphs()
         published_offset = graphs[-1].log_offset if graphs else 0
         if not graphs and await read_newest_offset(self._etcd) == 0:
             raise BuildError(CUT_STAGE, "the log has no events")
-        await wait_for_merge_space(self._config, self._etcd, self._leadership.fence)
+        await wait_for_merge_space(self._config, self._etcd, self._leadership.leader_condition)
         cut_clock_time = read_clock()
-        deadline, graph_age = self._config.build.freshness_deadline, self._publication_loop.get_newest_age() or 0.0
-        async with open_cut(self._config, self._etcd, self._leadership.fence, published_offset) as cut:
+        deadline, graph_age = self._config.build.freshness_deadline, self._switch_driver.get_newest_age() or 0.0
+        async with open_cut(self._config, self._etcd, self._leadership.leader_condition, published_offset) as cut:
             if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
                 raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
             await self._disks.prepare_build(build_id, aggregates_id, has_failed=self.status.failure_count > 0)
@@ -206,7 +206,7 @@ class BuildRunner:
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
         if not is_requested and (hold := await self._gate.decide_hold(graph, self.status)):
             logger.warning("graph held back", build_id=graph.build_id, deviations=hold.deviations)
-            self._publication_loop.hold = hold
+            self._switch_driver.hold = hold
             return graph
         try:
             await self._publish_graph(graph, cut_clock_time)
@@ -248,7 +248,7 @@ class BuildRunner:
         return await load_checkpoint(self._config, checkpoint, sorted(self._scheduler.get_free_threads()), directory)
 
     async def _read_served_manifest(self, cut: LogCut) -> Manifest | None:
-        current = self._publication_loop.publication.current
+        current = self._switch_driver.publication.current
         if current is None or cut.is_changed_by_retraction(current.graph.log_offset):
             return None
         return await read_manifest(self._etcd, current.graph.build_id, with_export_files=False)

@@ -21,15 +21,15 @@ class LeadershipLostError(Exception):
 
 @dataclass(frozen=True)
 class Leadership:
-    """One term. Safety rests on `fence`, never on the lease's timing."""
+    """One term. Safety rests on `leader_condition`, never on the lease's timing."""
 
     etcd: EtcdClient
     lease: int
-    fence: Compare
+    leader_condition: Compare
 
     async def write(self, operations: Sequence[Put | Delete], compares: Sequence[Compare] = ()) -> bool:
         """Apply `operations` if this term lasts and `compares` hold. Return whether the last attempt did."""
-        return (await self.etcd.txn([self.fence, *compares], operations, idempotent=True)).succeeded
+        return (await self.etcd.txn([self.leader_condition, *compares], operations, idempotent=True)).succeeded
 
     async def renew_lease(self) -> NoReturn:
         """Renew the lease until it is lost. An etcd outage alone doesn't end the term, or its build."""

@@ -14,9 +14,9 @@ from coengage.etcd.membership import Registration
 from coengage.log.maintenance.schedule import run_maintenance
 from coengage.publication.store import read_aggregates
 from coengage.roles.controller.build_runner import BuildRunner
-from coengage.roles.controller.coordinator import Coordinator
+from coengage.roles.controller.job_scheduler import JobScheduler
 from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
-from coengage.roles.controller.publication import PublicationLoop
+from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
@@ -39,24 +39,29 @@ async def run_node(config: Config) -> None:
 
 
 async def _run_term(config: Config, leadership: Leadership, files: FileClient) -> None:
-    publication_loop = PublicationLoop(leadership, ClusterClock(config, files))
+    switch_driver = SwitchDriver(leadership, ClusterClock(config, files))
 
     def get_retained_offset() -> int:
-        graphs = publication_loop.get_published_graphs() if publication_loop.history_complete else []
+        graphs = switch_driver.get_published_graphs() if switch_driver.history_complete else []
         return min((graph.log_offset for graph in graphs), default=0)
 
     async def read_published_aggregates() -> StoredAggregates | None:
-        graphs = publication_loop.get_published_graphs()
+        graphs = switch_driver.get_published_graphs()
         return await read_aggregates(leadership.etcd, graphs[-1].build_id) if graphs else None
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leadership.renew_lease())
-        tasks.create_task(publication_loop.run())
+        tasks.create_task(switch_driver.run())
         tasks.create_task(
             run_maintenance(
-                config, leadership.etcd, files, leadership.fence, get_retained_offset, read_published_aggregates
+                config,
+                leadership.etcd,
+                files,
+                leadership.leader_condition,
+                get_retained_offset,
+                read_published_aggregates,
             )
         )
         async with start_scheduler(config, leadership.etcd, files) as scheduler:
-            runner = BuildRunner(config, leadership, scheduler, publication_loop)
-            await Coordinator(config, leadership, publication_loop, runner).run()
+            runner = BuildRunner(config, leadership, scheduler, switch_driver)
+            await JobScheduler(config, leadership, switch_driver, runner).run()

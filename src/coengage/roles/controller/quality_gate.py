@@ -8,7 +8,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.log.range_summary import summarize_range
 from coengage.log.retractions import EventRange
 from coengage.publication.records import BuildStatus, GraphFigures, GraphSummary, Hold
-from coengage.roles.controller.publication import PublicationLoop
+from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.files.client import FileClient
 
 MIN_SERVED_EVENTS = 50_000  # A smaller graph changes too fast to be a baseline.
@@ -61,18 +61,18 @@ def get_max_published_age(config: Config, build_seconds: float) -> float:
 
 
 class QualityGate:
-    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, publication_loop: PublicationLoop) -> None:
-        self._config, self._etcd, self._files, self._publication_loop = config, etcd, files, publication_loop
+    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, switch_driver: SwitchDriver) -> None:
+        self._config, self._etcd, self._files, self._switch_driver = config, etcd, files, switch_driver
 
     async def decide_hold(self, graph: GraphSummary, status: BuildStatus) -> Hold | None:
         """Return the hold of a `graph` that no operator has requested, or None if it is to be published."""
-        loop, now = self._publication_loop, time.time()
-        if not self._config.build.quality_gate or not loop.publication.current or loop.publisher.is_shard_lost:
+        loop, now = self._switch_driver, time.time()
+        if not self._config.build.quality_gate or not loop.publication.current or loop.switch.is_shard_lost:
             return None
         max_age = get_max_published_age(self._config, now - (status.started_at or now))
         remaining_seconds = max_age - (loop.get_newest_age() or 0)
         deviations = list_deviations(loop.publication.current.graph, graph, status.recent_graphs)
-        applies_retraction = loop.has_new_retraction and loop.publisher.retraction_offset <= graph.log_offset
+        applies_retraction = loop.has_new_retraction and loop.switch.retraction_offset <= graph.log_offset
         if not deviations or remaining_seconds <= 0 or applies_retraction or await self._has_large_import(graph):
             return None
         return Hold(graph, deviations, max_age, now + remaining_seconds)
@@ -82,5 +82,5 @@ class QualityGate:
             events = EventRange(published_offset + 1, graph.log_offset, backfill_only=backfill_only)
             return (await summarize_range(self._config, self._etcd, self._files, events)).event_count
 
-        published_offset = self._publication_loop.get_published_graphs()[-1].log_offset
+        published_offset = self._switch_driver.get_published_graphs()[-1].log_offset
         return await count_new_events(True) > MIN_IMPORT_SHARE * await count_new_events(False)

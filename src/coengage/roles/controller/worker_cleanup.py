@@ -15,7 +15,7 @@ from coengage.etcd.client import Delete
 from coengage.etcd.membership import list_nodes
 from coengage.publication.store import MANIFESTS_PREFIX, read_aggregates, read_manifest
 from coengage.roles.controller.leadership import Leadership
-from coengage.roles.controller.publication import PublicationLoop
+from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.files.client import FileClient
 
 # A worker loses a version's export files once its free space is below this share of their size. The threshold
@@ -49,19 +49,19 @@ class _BuildFiles(NamedTuple):
 
 class WorkerCleanup:
     def __init__(
-        self, leadership: Leadership, client: FileClient, publication_loop: PublicationLoop, exportable_versions: int
+        self, leadership: Leadership, client: FileClient, switch_driver: SwitchDriver, exportable_versions: int
     ) -> None:
         self._exportable_versions = exportable_versions
         self._leadership = leadership
         self._client = client
-        self._publication_loop = publication_loop
+        self._switch_driver = switch_driver
         self._worker_addresses: dict[str, str] = {}  # By name, when `_builds` were read.
         self._builds: dict[str, _BuildFiles] = {}  # In the order of `get_kept_graphs`.
         self._aggregate_builds: list[_BuildFiles] = []  # Those whose aggregates a later build may read.
 
     async def delete_unused_manifests(self) -> None:
         """Call this only between builds."""
-        keep = {graph.build_id for graph in self._publication_loop.get_kept_graphs()}
+        keep = {graph.build_id for graph in self._switch_driver.get_kept_graphs()}
         chunks = await self._leadership.etcd.range(MANIFESTS_PREFIX, prefix=True, keys_only=True)
         if unused := {_get_build_id(item.key.removeprefix(MANIFESTS_PREFIX)) for item in chunks.items} - keep:
             await self._leadership.write([Delete(f"{MANIFESTS_PREFIX}{name}/", prefix=True) for name in unused])
@@ -75,14 +75,14 @@ class WorkerCleanup:
         addresses = {node.name: node.address for node in await list_nodes(self._leadership.etcd, "worker")}
         if addresses != self._worker_addresses:  # A worker keeps its files when it restarts at another address.
             self._worker_addresses, self._builds = addresses, {}
-        graphs = self._publication_loop.get_kept_graphs()
-        exportable_count = self._exportable_versions + bool(self._publication_loop.hold)
+        graphs = self._switch_driver.get_kept_graphs()
+        exportable_count = self._exportable_versions + bool(self._switch_driver.hold)
         self._builds = {
             graph.build_id: self._builds.get(graph.build_id) or await self._read_build_files(graph.build_id)
             for graph in graphs
         }
         # A candidate may still be rejected, so the aggregates of the newest published cut stay too.
-        published_offset = max((graph.log_offset for graph in self._publication_loop.get_published_graphs()), default=0)
+        published_offset = max((graph.log_offset for graph in self._switch_driver.get_published_graphs()), default=0)
         self._aggregate_builds = [
             self._builds[graph.build_id] for graph in graphs if graph.log_offset >= published_offset
         ]
@@ -143,7 +143,7 @@ class WorkerCleanup:
         return False
 
     async def _delete_files(self, worker: str, names: Collection[str], build_ids: Collection[str] = ()) -> None:
-        # The workers don't check the fence, so an empty write checks it for them.
+        # The workers don't check the leader condition, so an empty write checks it for them.
         if (names or build_ids) and await self._leadership.write([]):
             await self._client.delete(worker, names)
             for build_id in build_ids:

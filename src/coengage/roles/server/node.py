@@ -37,11 +37,11 @@ from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
 from coengage.roles.server.shared_memory import SharedFile
 from coengage.roles.server.storage_outage import StorageOutageCheck
 from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
-from coengage.roles.server.versions.agent import VersionAgent
-from coengage.roles.server.versions.graph_host import GraphHost
 from coengage.roles.server.versions.live_feed import FeedResources
 from coengage.roles.server.versions.live_memory import limit_live_memory
+from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState
+from coengage.roles.server.versions.version_loader import VersionLoader
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
 from coengage.transport.peer_session import create_peer_session
@@ -88,9 +88,9 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
         resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
-        host = GraphHost(config.serving, pool, tailer, resources)
-        agent = VersionAgent(config, etcd, files, directory, host, serving_state, pacer)
-        retriever = Retriever(config, node_state, host.versions, shards, agent.confirm)
+        host = VersionLoader(config.serving, pool, tailer, resources)
+        reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer)
+        retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
         file_service = FileService(config, directory)
         file_service.application.router.add_get(ACTIVITIES_PATH, activities.handle_subscription)
@@ -101,7 +101,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 
         async def confirm_version() -> bool | str:
             """Return True, or the cause of a storage outage, or False."""
-            return await agent.confirm() or await outage_check.find_cause() or False
+            return await reconciler.confirm() or await outage_check.find_cause() or False
 
         def create_handlers() -> Handlers:
             return {
@@ -114,11 +114,11 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         tasks.create_task(limit_live_memory(host, etcd, config.serving.live_memory))
         registration = Registration(etcd, config, "server", pool.get_fault)
         tasks.create_task(registration.run())
-        tasks.create_task(registration.run_when_registered(agent.run))
+        tasks.create_task(registration.run_when_registered(reconciler.run))
 
         await stop_requested.wait()
         context.is_leaving = True
-        await agent.leave()
+        await reconciler.leave()
         await pool.drain()
         raise asyncio.CancelledError  # Makes the task group cancel its tasks.
 

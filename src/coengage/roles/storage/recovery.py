@@ -1,9 +1,9 @@
 """The storage nodes' side of `coengage recover`, which gives up the writes that only absent nodes have."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import replace
 
 import structlog
+from msgspec.structs import replace
 
 from coengage.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
@@ -11,7 +11,7 @@ from coengage.etcd.client import EtcdClient, Operation, Put
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.maintenance.listing import list_segment_files
-from coengage.publication.records import Publication
+from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
 from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes
 from coengage.transport.files.client import FileClient
@@ -39,11 +39,11 @@ def check_recovery(observation: Observation, given_up_indexes: Collection[int], 
         )
 
 
-def skip_versions(publication: Publication, recovery_count: int) -> Publication:
+def skip_versions(publication: PublicationState, recovery_count: int) -> PublicationState:
     """Return `publication` with its current graph under a number above all that a lost history can have issued."""
     version = publication.last_version + SKIPPED_VERSION_COUNT * recovery_count
     current = replace(publication.current, version=version) if publication.current else None
-    return replace(publication, current=current, candidate=None, switching=False, last_version=version)
+    return replace(publication, current=current, pending=None, switching=False, last_version=version)
 
 
 async def prepare_recovery(
@@ -65,7 +65,7 @@ async def prepare_recovery(
             )
             await etcd.delete(SEGMENTS_PREFIX + segment.name)
     logger.warning("the log continues without the storage nodes that were given up", offset=catalog.revision)
-    publication = decode_optional(await etcd.range(PUBLICATION_KEY), Publication) or Publication()
+    publication = decode_optional(await etcd.range(PUBLICATION_KEY), PublicationState) or PublicationState()
     writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count)))]
     if cluster_id := await etcd.get(CLUSTER_ID_KEY):  # Its new revision fences and restarts every running node.
         writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))

@@ -86,22 +86,22 @@ def _apply_storage_health(node: NodeStatus, health: StorageHealth | None) -> Non
 
 def _describe_server(report: ServerReport, current: VersionRecord | None) -> tuple[NodeState, str]:
     detail = "; ".join(
-        f"version {version} shard {holding.shard}: {holding.error or holding.phase}"
-        for version, holding in sorted(report.holdings.items())
+        f"version {version} shard {load_state.shard}: {load_state.error or load_state.phase}"
+        for version, load_state in sorted(report.load_states.items())
     )
-    holding = report.holdings.get(current.version) if current else None
+    load_state = report.load_states.get(current.version) if current else None
     if report.leaving:
         return "leaving", detail
-    if current is None or (holding and holding.phase == "ready"):
+    if current is None or (load_state and load_state.phase == "ready"):
         return "up", detail
-    return "failing" if holding and holding.error else "loading", detail
+    return "failing" if load_state and load_state.error else "loading", detail
 
 
 def describe_unserved_shards(current: VersionRecord | None, reports: list[ServerReport]) -> list[str]:
     if current is None:
         return []
-    holdings = [report.holdings.get(current.version) for report in reports]
-    served_shards = {holding.shard for holding in holdings if holding and holding.phase == "ready"}
+    load_states = [report.load_states.get(current.version) for report in reports]
+    served_shards = {load_state.shard for load_state in load_states if load_state and load_state.phase == "ready"}
     return [f"no server for shard {shard}" for shard in range(current.graph.shard_count) if shard not in served_shards]
 
 
@@ -131,9 +131,9 @@ def _check_serving(state: ClusterState) -> Iterator[Problem]:
     if state.is_pool_degraded:
         yield Problem("pool is degraded")
     for report in reports:
-        for version, holding in report.holdings.items():
-            if holding.error:
-                yield Problem(f"{report.name} cannot load version {version}: {holding.error}")
+        for version, load_state in report.load_states.items():
+            if load_state.error:
+                yield Problem(f"{report.name} cannot load version {version}: {load_state.error}")
 
 
 def _check_builds(state: ClusterState) -> Iterator[Problem]:

@@ -289,7 +289,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _handle_mismatch(self, data: bytes) -> None:
         if not data:
-            self._group.defer_handover(self._leave_direct_mode)
+            self._group.defer_detachment(self._leave_direct_mode)
             return
         self._leave_direct_mode()
         self._template = None

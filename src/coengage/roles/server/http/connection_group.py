@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 MEMORY_BUDGET_BYTES = 512 << 20
 _DRAIN_GRACE_SECONDS = 1.0
-_HANDOVERS_PER_ITERATION = 16  # More than are accepted per iteration.
+_DETACHMENTS_PER_ITERATION = 16  # More than are accepted per iteration.
 _MAX_REFUSED_CONNECTIONS = 64
 
 
@@ -52,7 +52,7 @@ class ConnectionGroup:
         self.is_draining = False
         self.on_queued_requests: Callable[[], None] = lambda: None  # The batcher sets this.
         self._refused: dict[int, asyncio.Transport] = {}  # By connection ID, oldest first.
-        self._handovers: deque[Callable[[], None]] = deque()
+        self._detachments: deque[Callable[[], None]] = deque()
 
     def add_connection(self, connection_id: int, connection: "HttpConnection", transport: asyncio.Transport) -> bool:
         """Return False past `max_connections`. The newest such connections stay open, to deliver their refusals."""
@@ -73,17 +73,17 @@ class ConnectionGroup:
         for connection in list(self.connections.values()):
             connection.forget_template()
 
-    def defer_handover(self, leave_direct_mode: Callable[[], None]) -> None:
+    def defer_detachment(self, leave_direct_mode: Callable[[], None]) -> None:
         """Call `leave_direct_mode` soon. Closing thousands of connections at once would stall all requests."""
-        if not self._handovers:
-            asyncio.get_running_loop().call_soon(self._run_handovers)
-        self._handovers.append(leave_direct_mode)
+        if not self._detachments:
+            asyncio.get_running_loop().call_soon(self._run_detachments)
+        self._detachments.append(leave_direct_mode)
 
-    def _run_handovers(self) -> None:
-        for _ in range(min(len(self._handovers), _HANDOVERS_PER_ITERATION)):
-            self._handovers.popleft()()
-        if self._handovers:
-            asyncio.get_running_loop().call_soon(self._run_handovers)
+    def _run_detachments(self) -> None:
+        for _ in range(min(len(self._detachments), _DETACHMENTS_PER_ITERATION)):
+            self._detachments.popleft()()
+        if self._detachments:
+            asyncio.get_running_loop().call_soon(self._run_detachments)
 
     async def enforce_timeouts(self) -> None:
         """Time is counted in checks, so that a pause of this process is not attributed to its clients."""

@@ -9,7 +9,7 @@ from coengage.core.resources import Memory, compute_version_memory, read_memory
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.publication.commands import read_status
 from coengage.publication.store import BUILD_REQUEST_KEY
-from coengage.roles.server.versions.graph_host import GraphHost
+from coengage.roles.server.versions.version_loader import VersionLoader
 
 _CHECK_INTERVAL = 5.0
 _MIN_LIMIT = 512 << 20
@@ -34,7 +34,7 @@ async def request_successor(etcd: EtcdClient, version: int) -> None:
         await etcd.txn([is_answered], [Put(BUILD_REQUEST_KEY, b"")])
 
 
-async def limit_live_memory(host: GraphHost, etcd: EtcdClient, configured_limit: int) -> NoReturn:
+async def limit_live_memory(host: VersionLoader, etcd: EtcdClient, configured_limit: int) -> NoReturn:
     """Request a build when a version's events reach half of their limit, and refuse further events at the limit."""
     while True:
         await asyncio.sleep(_CHECK_INTERVAL)
@@ -43,7 +43,7 @@ async def limit_live_memory(host: GraphHost, etcd: EtcdClient, configured_limit:
                 await request_successor(etcd, version)
 
 
-def _apply_limit(host: GraphHost, version: int, limit: int) -> float:
+def _apply_limit(host: VersionLoader, version: int, limit: int) -> float:
     """Return the share of their limit that the events of `version` use."""
     loaded = host.versions[version]
     usage = loaded.local_shard.live.users.arena.usage

@@ -31,10 +31,10 @@ def update_routes(routes: list[ShardRoute], version: int, reports: Iterable[Serv
     """
     updated = [ShardRoute()] * len(routes)
     for report in reports:
-        holding = report.holdings.get(version)
-        if holding and holding.phase != "loading" and not report.leaving:
-            mapped, ready = updated[holding.shard]
-            if holding.phase == "ready":
+        load_state = report.load_states.get(version)
+        if load_state and load_state.phase != "loading" and not report.leaving:
+            mapped, ready = updated[load_state.shard]
+            if load_state.phase == "ready":
                 ready = (*ready, report.address)
-            updated[holding.shard] = ShardRoute((*mapped, report.address), ready)
+            updated[load_state.shard] = ShardRoute((*mapped, report.address), ready)
     return [new if new.mapped else old for new, old in zip(updated, routes, strict=True)]

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import time
 import uuid
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
 import structlog
+from msgspec.structs import replace
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
@@ -20,7 +21,7 @@ from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.publication.ages import estimate_cut_times
 from coengage.publication.lease import VersionLease
 from coengage.publication.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
-from coengage.publication.records import GraphSummary, Holding, Publication, ServerReport, Snapshot
+from coengage.publication.records import GraphSummary, PublicationState, ServerReport, ShardLoadState, Snapshot
 from coengage.publication.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record, read_manifest
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.versions.files import VersionFiles
@@ -63,13 +64,13 @@ class VersionHost(Protocol):
 class _HeldVersion:
     version: int
     graph: GraphSummary
-    holding: Holding
+    load_state: ShardLoadState
     routes: list[ShardRoute]
     unload_time: float | None = None
     task: asyncio.Task[None] = field(init=False)
 
 
-class VersionAgent:
+class VersionReconciler:
     def __init__(
         self,
         config: Config,
@@ -155,7 +156,7 @@ class VersionAgent:
                 waiter.set_result(self._is_connected and self._shared.read().version > 0)
             await wait_for_event(self._read_requested, self._get_poll_interval())
 
-    async def _wait_for_switch_time(self, publication: Publication) -> None:
+    async def _wait_for_switch_time(self, publication: PublicationState) -> None:
         """Keep the lease until all servers have read an announcement. To the protocol, this is a slow read."""
         delay = min(publication.switch_time - time.time(), SWITCH_DELAY)
         if publication.switching and delay > 0 and self._shared.read().has_lease() and self._pacer.is_busy():
@@ -168,7 +169,7 @@ class VersionAgent:
     def _get_poll_interval(self) -> float:
         publication = self._snapshot.publication
         current = self._held.get(publication.current.version) if publication.current else None
-        if publication.candidate or (current and current.holding.phase == "mapped") or not self._is_connected:
+        if publication.pending or (current and current.load_state.phase == "mapped") or not self._is_connected:
             return get_active_poll_interval(len(self._snapshot.reports), read_clock() - self._changed_at)
         return get_aligned_delay(IDLE_POLL_INTERVAL)
 
@@ -189,14 +190,14 @@ class VersionAgent:
 
     def _publish_state(self) -> None:
         """Update the request processes' state, and only then the report that acknowledges a switch."""
-        holdings = {version: held.holding for version, held in self._held.items()}
+        load_states = {version: held.load_state for version, held in self._held.items()}
         state = ServingState()
-        if version := self._lease.get_serving_version(holdings):
+        if version := self._lease.get_serving_version(load_states):
             graph = self._held[version].graph
             cut_clock_time = self._cut_times[graph.build_id]
             state = ServingState(version, self._lease.deadline, cut_clock_time, graph.cut_time_ms / 1000)
         self._shared.write(state)
-        report = replace(self._report, holdings=holdings, acknowledged_version=self._lease.acknowledged_version)
+        report = replace(self._report, load_states=load_states, acknowledged_version=self._lease.acknowledged_version)
         if report != self._report:
             self._report = report
             self._report_outdated.set()
@@ -216,20 +217,20 @@ class VersionAgent:
 
     def _start_assigned_versions(self) -> None:
         publication = self._snapshot.publication
-        for record in (publication.current, publication.candidate):
+        for record in (publication.current, publication.pending):
             if record and record.version not in self._held and self._report.name in record.assignments:
-                holding = Holding(record.assignments[self._report.name])
-                held = _HeldVersion(record.version, record.graph, holding, [ShardRoute()] * record.graph.shard_count)
+                load_state = ShardLoadState(record.assignments[self._report.name])
+                held = _HeldVersion(record.version, record.graph, load_state, [ShardRoute()] * record.graph.shard_count)
                 self._held[record.version] = held
                 held.task = self._tasks.create_task(self._hold_version(held))
 
     def _stop_unused_versions(self) -> None:
         publication = self._snapshot.publication
-        used_versions = {record.version for record in (publication.current, publication.candidate) if record}
+        used_versions = {record.version for record in (publication.current, publication.pending) if record}
         for version in self._held.keys() - used_versions:
             held = self._held[version]
             if held.unload_time is None:
-                held.unload_time = read_clock() + (UNLOAD_DELAY if held.holding.phase == "ready" else 0)
+                held.unload_time = read_clock() + (UNLOAD_DELAY if held.load_state.phase == "ready" else 0)
             if held.task.done():
                 del self._held[version]
             elif read_clock() >= held.unload_time and not held.task.cancelling():
@@ -244,23 +245,25 @@ class VersionAgent:
             self._routes = routes
             self._host.set_routes(routes)
 
-    def _set_holding(self, held: _HeldVersion, holding: Holding) -> None:
-        held.holding = holding
+    def _set_load_state(self, held: _HeldVersion, load_state: ShardLoadState) -> None:
+        held.load_state = load_state
         self._publish_state()
 
     async def _hold_version(self, held: _HeldVersion) -> None:
         """Keep `held` loaded until cancelled."""
         retry_delay = MIN_RETRY_DELAY
-        while not held.holding.malformed:
+        while not held.load_state.malformed:
             try:
                 await run_isolated(self._load_version(held))
             except Exception as error:
                 cause = f"{type(error).__name__}: {error}"
                 logger.warning(
-                    "cannot load version", version=held.version, cause=cause, exc_info=not held.holding.error
+                    "cannot load version", version=held.version, cause=cause, exc_info=not held.load_state.error
                 )
                 is_malformed = isinstance(error, MalformedGraphError)
-                self._set_holding(held, Holding(held.holding.shard, error=cause[:1000], malformed=is_malformed))
+                self._set_load_state(
+                    held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)
+                )
             finally:
                 if len(self._held) > 2:  # The next load began before this version was unloaded.
                     await self._pacer.finish_releases()
@@ -272,7 +275,7 @@ class VersionAgent:
             if other is not held and other.graph == held.graph and other.unload_time is not None:
                 await asyncio.wait([other.task])  # It is about to become the standby.
         manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
-        shard = held.holding.shard
+        shard = held.load_state.shard
         loaded = await self._loader.load_shard(manifest, shard, self._find_peers(held.graph, shard))
         async with loaded.resources:
             await self._serve_version(held, loaded)
@@ -280,22 +283,22 @@ class VersionAgent:
     async def _serve_version(self, held: _HeldVersion, loaded: LoadedShard) -> None:
         try:
             await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
-            self._set_holding(held, replace(held.holding, phase="mapped"))
+            self._set_load_state(held, replace(held.load_state, phase="mapped"))
             await self._host.replay(held.version)
-            self._set_holding(held, Holding(loaded.shard, "ready"))
+            self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)
             await asyncio.shield(loaded.restoration)
         finally:
-            was_ready = held.holding.phase == "ready"
-            self._set_holding(held, replace(held.holding, phase="loading"))
+            was_ready = held.load_state.phase == "ready"
+            self._set_load_state(held, replace(held.load_state, phase="loading"))
             await self._host.unload(held.version)
             if was_ready and self._should_keep_standby(held.graph):
                 await self._loader.keep_standby(loaded)
 
     def _should_keep_standby(self, graph: GraphSummary) -> bool:
-        """Return whether `graph` is the target of a rollback, and no candidate needs its memory."""
-        previous, candidate = self._snapshot.publication.previous, self._snapshot.publication.candidate
-        return previous is not None and previous.graph == graph and (candidate is None or candidate.graph == graph)
+        """Return whether `graph` is the target of a rollback, and no pending version needs its memory."""
+        previous, pending = self._snapshot.publication.previous, self._snapshot.publication.pending
+        return previous is not None and previous.graph == graph and (pending is None or pending.graph == graph)
 
     def _list_servers(self) -> list[str]:
         return [report.address for report in self._snapshot.get_servers().values()]

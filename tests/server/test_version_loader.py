@@ -4,17 +4,17 @@ from unittest.mock import AsyncMock, Mock, create_autospec
 
 from coengage.config.serving import ServingConfig
 from coengage.core.tasks import cancel_tasks
-from coengage.roles.server.versions import graph_host
+from coengage.roles.server.versions import version_loader
 from coengage.roles.server.versions.live_feed import LiveFeed
 
 
 async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(monkeypatch):
     feeds = [create_autospec(LiveFeed, instance=True) for _ in range(2)]
-    monkeypatch.setattr(graph_host, "LiveFeed", Mock(side_effect=feeds))
-    monkeypatch.setattr(graph_host, "open_version", AsyncMock())
-    monkeypatch.setattr(graph_host, "LoadedVersion", lambda *_: Mock(get_log_lag=lambda: 0))
+    monkeypatch.setattr(version_loader, "LiveFeed", Mock(side_effect=feeds))
+    monkeypatch.setattr(version_loader, "open_version", AsyncMock())
+    monkeypatch.setattr(version_loader, "LoadedVersion", lambda *_: Mock(get_log_lag=lambda: 0))
     tailer = Mock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=AsyncMock()))
-    host = graph_host.GraphHost(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio))
+    host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio))
     for version, feed in enumerate(feeds, 1):
         feed.has_late_stream.return_value = False
         await host.load(version, Mock(build_id="build", shard_count=1), 0, Path("image"))

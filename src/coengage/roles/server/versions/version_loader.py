@@ -1,4 +1,4 @@
-"""Loads and unloads versions in all processes of a server, as its version agent directs."""
+"""Loads and unloads versions in all processes of a server, as its version reconciler directs."""
 
 import asyncio
 import time
@@ -34,12 +34,19 @@ class _LiveFiles(NamedTuple):
     subscription: Subscription
 
 
-class GraphHost:
+class VersionLoader:
     """Implements VersionHost."""
 
-    def __init__(self, config: ServingConfig, pool: ProcessPool, tailer: LogTailer, resources: FeedResources) -> None:
+    def __init__(
+        self, config: ServingConfig, request_processes: ProcessPool, tailer: LogTailer, resources: FeedResources
+    ) -> None:
         self.versions: dict[int, LoadedVersion] = {}
-        self._config, self._pool, self._tailer, self._resources = config, pool, tailer, resources
+        self._config, self._request_processes, self._tailer, self._resources = (
+            config,
+            request_processes,
+            tailer,
+            resources,
+        )
         self._shards, self._pacer, self._tasks = resources.shards, resources.pacer, resources.tasks
         self._image_paths: dict[int, Path] = {}  # By version.
         self._live_files: dict[Path, _LiveFiles] = {}
@@ -61,7 +68,7 @@ class GraphHost:
             self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, self._resources)
         self._image_paths[version] = image_path
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
-        await self._pool.load_version(files)
+        await self._request_processes.load_version(files)
 
     async def replay(self, version: int) -> None:
         loaded, image_path = self.versions[version], self._image_paths[version]
@@ -71,7 +78,7 @@ class GraphHost:
         if image_path not in self._feed_tasks:
             self._feed_tasks[image_path] = self._tasks.create_task(live.subscription.run(feed.apply_chunk))
         await live.subscription.caught_up.wait()
-        await self._pool.warm_version(version)
+        await self._request_processes.warm_version(version)
         # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
         max_lag = self._config.pool_max_lag / 2
@@ -81,7 +88,9 @@ class GraphHost:
     async def unload(self, version: int) -> None:
         if image_path := self._image_paths.pop(version, None):
             self._feeds[image_path].pause()
-            await asyncio.gather(self._pool.unload_version(version), release_version(self.versions, version))
+            await asyncio.gather(
+                self._request_processes.unload_version(version), release_version(self.versions, version)
+            )
 
     async def release_live_state(self, image_path: Path) -> None:
         if live := self._live_files.pop(image_path, None):
@@ -100,4 +109,4 @@ class GraphHost:
 
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
-        self._pool.set_routes(routes)
+        self._request_processes.set_routes(routes)

@@ -7,19 +7,28 @@ See journal/version-switch.md.
 """
 
 from collections.abc import Collection, Hashable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from coengage.publication.assignment import balance_assignments, extend_assignments
-from coengage.publication.records import GraphSummary, Holding, Publication, ServerReport, Snapshot, VersionRecord
+from coengage.publication.records import (
+    GraphSummary,
+    PublicationState,
+    ServerReport,
+    ShardLoadState,
+    Snapshot,
+    VersionRecord,
+)
 
 LEASE_SECONDS = 5.0  # Longer than an etcd election, so that one refuses no request.
 LEASE_WAIT_SECONDS = LEASE_SECONDS * 1.1  # Allows for different clock rates.
-EVICTION_TIMEOUT = 3.0  # For a server that is not a member, or doesn't react to a candidate.
+EVICTION_TIMEOUT = 3.0  # For a server that is not a member, or doesn't react to a pending version.
 REASSIGNMENT_TIMEOUT = 5.0  # For a shard without a server.
 LOAD_ERROR_TIMEOUT = 5.0  # For a server whose attempts to load fail.
 STRAGGLER_TIMEOUT = 60.0  # For a slow server, at least, once all shards are ready elsewhere.
-REJECTION_TIMEOUT = 20.0  # For a candidate with a shard that no server can load.
-CANDIDATE_TIMEOUT = 3600.0
+REJECTION_TIMEOUT = 20.0  # For a pending version with a shard that no server can load.
+LOAD_TIMEOUT = 3600.0
 
 
 @dataclass(frozen=True)
@@ -32,11 +41,11 @@ class Proposal:
 class Change:
     """One transaction, conditional on leadership and on the snapshot's `publication_revision`."""
 
-    publication: Publication
+    publication: PublicationState
     evicted_instances: tuple[str, ...] = ()
 
 
-class Publisher:
+class SwitchStateMachine:
     """The decisions of one term of leadership."""
 
     def __init__(self) -> None:
@@ -63,7 +72,7 @@ class Publisher:
         extended = replace(
             publication,
             current=self._assign_new_servers(publication.current),
-            candidate=self._assign_new_servers(publication.candidate),
+            pending=self._assign_new_servers(publication.pending),
         )
         self.is_shard_lost = self._detect_lost_shard(extended)
         advanced = self._advance_publication(extended, proposal)
@@ -86,11 +95,11 @@ class Publisher:
     def _should_evict(self, instance: str, report: ServerReport, members: Collection[str]) -> bool:
         if self._servers.get(report.name, report) is not report:
             return True  # The server has restarted.
-        candidate = self._snapshot.publication.candidate
-        ignores_candidate = (
-            candidate is not None and report.name in candidate.assignments and candidate.version not in report.holdings
+        pending = self._snapshot.publication.pending
+        ignores_pending = (
+            pending is not None and report.name in pending.assignments and pending.version not in report.load_states
         )
-        is_unresponsive = report.name not in members or ignores_candidate
+        is_unresponsive = report.name not in members or ignores_pending
         return is_unresponsive and self._measure_duration("unresponsive", instance) >= EVICTION_TIMEOUT
 
     def _assign_new_servers(self, record: VersionRecord | None) -> VersionRecord | None:
@@ -99,85 +108,85 @@ class Publisher:
         assignments = extend_assignments(record.assignments, self._servers, record.graph.shard_count)
         return replace(record, assignments=assignments)
 
-    def _group_holdings(self, record: VersionRecord) -> list[list[Holding]]:
-        """Return the holdings of each shard's servers."""
-        groups: list[list[Holding]] = [[] for _ in range(record.graph.shard_count)]
+    def _group_load_states(self, record: VersionRecord) -> list[list[ShardLoadState]]:
+        """Return the load_states of each shard's servers."""
+        groups: list[list[ShardLoadState]] = [[] for _ in range(record.graph.shard_count)]
         for name, report in self._servers.items():
             shard = record.assignments[name]
-            groups[shard].append(report.holdings.get(record.version) or Holding(shard))
+            groups[shard].append(report.load_states.get(record.version) or ShardLoadState(shard))
         return groups
 
-    def _detect_lost_shard(self, publication: Publication) -> bool:
+    def _detect_lost_shard(self, publication: PublicationState) -> bool:
         current = publication.current
         return current is not None and any(
-            group and all(holding.error and holding.phase == "loading" for holding in group)
-            for record in (current, publication.candidate)
+            group and all(load_state.error and load_state.phase == "loading" for load_state in group)
+            for record in (current, publication.pending)
             if record and record.graph == current.graph
-            for group in self._group_holdings(record)
+            for group in self._group_load_states(record)
         )
 
     def _needs_reassignment(self, record: VersionRecord) -> bool:
         return (
             len(self._servers) >= record.graph.shard_count
-            and not all(self._group_holdings(record))
+            and not all(self._group_load_states(record))
             and self._measure_duration("unassigned", record.version) >= REASSIGNMENT_TIMEOUT
         )
 
-    def _advance_publication(self, publication: Publication, proposal: Proposal | None) -> Publication:
-        current, candidate = publication.current, publication.candidate
+    def _advance_publication(self, publication: PublicationState, proposal: Proposal | None) -> PublicationState:
+        current, pending = publication.current, publication.pending
         if proposal:
             graph = proposal.graph
         elif current and (self._needs_reassignment(current) or current.retraction_offset < self.retraction_offset):
             graph = current.graph
         else:
-            return _drop_candidate(publication)
-        if candidate is None or candidate.graph != graph or self._needs_reassignment(candidate):
+            return _drop_pending(publication)
+        if pending is None or pending.graph != graph or self._needs_reassignment(pending):
             return self._propose_graph(publication, graph)
-        groups = self._group_holdings(candidate)
-        if rejection := self._find_rejection(candidate.version, groups):
+        groups = self._group_load_states(pending)
+        if rejection := self._find_rejection(pending.version, groups):
             return _settle_proposal(publication, proposal, rejection)
         if not self._covers_all_shards(groups):
             # An announcement is never withdrawn, because its acknowledgements would remain.
             return self._propose_graph(publication, graph) if publication.switching else publication
         if not publication.switching:
-            return replace(publication, switching=self._should_announce(candidate.version, groups))
-        if not self._have_leases_ended(candidate.version):
+            return replace(publication, switching=self._should_announce(pending.version, groups))
+        if not self._have_leases_ended(pending.version):
             return publication
         previous = publication.previous if current and current.graph == graph else current
-        return _settle_proposal(replace(publication, current=candidate, previous=previous), proposal, None)
+        return _settle_proposal(replace(publication, current=pending, previous=previous), proposal, None)
 
-    def _propose_graph(self, publication: Publication, graph: GraphSummary) -> Publication:
+    def _propose_graph(self, publication: PublicationState, graph: GraphSummary) -> PublicationState:
         # Servers keep the files of the previous version, so a rollback prefers its assignments.
         previous = publication.previous
         template = previous if previous and previous.graph == graph else publication.current
         assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
         # A rollback may resume the previous version's live state. Any other version replays the log.
         retraction_offset = previous.retraction_offset if previous and template is previous else self.retraction_offset
-        candidate = VersionRecord(publication.last_version + 1, graph, assignments, retraction_offset)
-        return replace(publication, candidate=candidate, switching=False, last_version=candidate.version)
+        pending = VersionRecord(publication.last_version + 1, graph, assignments, retraction_offset)
+        return replace(publication, pending=pending, switching=False, last_version=pending.version)
 
-    def _find_rejection(self, version: int, groups: list[list[Holding]]) -> str | None:
-        if self._measure_duration("candidate", version) >= CANDIDATE_TIMEOUT:
-            return f"the servers did not load version={version} within {CANDIDATE_TIMEOUT:.0f} s"
+    def _find_rejection(self, version: int, groups: list[list[ShardLoadState]]) -> str | None:
+        if self._measure_duration("pending", version) >= LOAD_TIMEOUT:
+            return f"the servers did not load version={version} within {LOAD_TIMEOUT:.0f} s"
         for shard, group in enumerate(groups):
-            if malformed := [holding.error for holding in group if holding.malformed]:
+            if malformed := [load_state.error for load_state in group if load_state.malformed]:
                 return malformed[0]
-            is_unloadable = all(holding.error for holding in group)
+            is_unloadable = all(load_state.error for load_state in group)
             if is_unloadable and self._measure_duration("unloadable", version, shard) >= REJECTION_TIMEOUT:
                 cause = group[0].error if group else f"server_count={len(self._servers)}, shard_count={len(groups)}"
                 return f"no server can load shard={shard}: {cause}"
         return None
 
-    def _covers_all_shards(self, groups: list[list[Holding]]) -> bool:
-        return all(any(holding.phase == "ready" for holding in group) for group in groups)
+    def _covers_all_shards(self, groups: list[list[ShardLoadState]]) -> bool:
+        return all(any(load_state.phase == "ready" for load_state in group) for group in groups)
 
-    def _should_announce(self, version: int, groups: list[list[Holding]]) -> bool:
+    def _should_announce(self, version: int, groups: list[list[ShardLoadState]]) -> bool:
         """Decide whether the switch would be short and keep all servers in service. Safety doesn't depend on it."""
         covered_seconds = self._measure_duration("covered", version)
-        if covered_seconds >= max(STRAGGLER_TIMEOUT, self._measure_duration("candidate", version) / 2):
+        if covered_seconds >= max(STRAGGLER_TIMEOUT, self._measure_duration("pending", version) / 2):
             return True
-        pending = [holding for group in groups for holding in group if holding.phase != "ready"]
-        if not all(holding.error for holding in pending):
+        pending = [load_state for group in groups for load_state in group if load_state.phase != "ready"]
+        if not all(load_state.error for load_state in pending):
             return False
         if pending and self._measure_duration("failing", version) < LOAD_ERROR_TIMEOUT:
             return False
@@ -192,11 +201,13 @@ class Publisher:
         )
 
 
-def _drop_candidate(publication: Publication) -> Publication:
-    return replace(publication, candidate=None, switching=False)
+def _drop_pending(publication: PublicationState) -> PublicationState:
+    return replace(publication, pending=None, switching=False)
 
 
-def _settle_proposal(publication: Publication, proposal: Proposal | None, rejection: str | None) -> Publication:
+def _settle_proposal(
+    publication: PublicationState, proposal: Proposal | None, rejection: str | None
+) -> PublicationState:
     if proposal:
         publication = replace(publication, settled_proposal_id=proposal.proposal_id, rejection=rejection)
-    return _drop_candidate(publication)
+    return _drop_pending(publication)

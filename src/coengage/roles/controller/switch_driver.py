@@ -1,13 +1,13 @@
-"""Runs the Publisher state machine against etcd."""
+"""Runs the SwitchStateMachine state machine against etcd."""
 
 import asyncio
 import time
 import uuid
 from collections.abc import Callable
-from dataclasses import replace
 from typing import NoReturn
 
 import structlog
+from msgspec.structs import replace
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
@@ -19,9 +19,9 @@ from coengage.log.retractions import read_retraction_offset
 from coengage.publication.ages import estimate_cut_times
 from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
 from coengage.publication.progress import BuildError
-from coengage.publication.publisher import Change, Proposal, Publisher
-from coengage.publication.records import GraphSummary, Hold, Publication
+from coengage.publication.records import GraphSummary, Hold, PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, REPORTS_PREFIX, SnapshotReader, encode_record
+from coengage.publication.switch import Change, Proposal, SwitchStateMachine
 from coengage.roles.controller.leadership import Leadership
 from coengage.transport.cluster_clock import ClusterClock
 
@@ -32,11 +32,11 @@ AGE_WRITE_INTERVAL = 10.0
 logger = structlog.get_logger(__name__)
 
 
-class PublicationLoop:
+class SwitchDriver:
     def __init__(self, leadership: Leadership, clock: ClusterClock) -> None:
-        self.publisher = Publisher()
-        self.publication = Publication()
-        self.hold: Hold | None = None  # The Coordinator stores it in the build status.
+        self.switch = SwitchStateMachine()
+        self.publication = PublicationState()
+        self.hold: Hold | None = None  # The JobScheduler stores it in the build status.
         self._leadership = leadership
         self._clock = clock
         self._reader = SnapshotReader(leadership.etcd, timeout=5.0)
@@ -53,7 +53,7 @@ class PublicationLoop:
             self._proposal_changed.clear()
             is_active = False
             try:
-                is_active = await self._advance_publisher()
+                is_active = await self._advance_switch()
             except UnavailableError as error:
                 logger.warning("cannot update the publication", cause=str(error))
             active_interval = SWITCH_POLL_INTERVAL if self.publication.switching else MIN_POLL_INTERVAL
@@ -76,7 +76,7 @@ class PublicationLoop:
         if self.publication.rejection:
             raise BuildError(PUBLICATION_STAGE, self.publication.rejection)
 
-    async def wait_until(self, predicate: Callable[[Publication], bool]) -> None:
+    async def wait_until(self, predicate: Callable[[PublicationState], bool]) -> None:
         """Return after the next read whose publication satisfies `predicate`."""
         while True:
             self._snapshot_read.clear()
@@ -96,7 +96,7 @@ class PublicationLoop:
     @property
     def has_new_retraction(self) -> bool:
         """Whether a retraction follows the newest published cut."""
-        return any(graph.log_offset < self.publisher.retraction_offset for graph in self.get_published_graphs()[-1:])
+        return any(graph.log_offset < self.switch.retraction_offset for graph in self.get_published_graphs()[-1:])
 
     def get_kept_graphs(self) -> list[GraphSummary]:
         """Return the graphs whose files must be kept: a held one, then the current one, then the others."""
@@ -107,23 +107,23 @@ class PublicationLoop:
         graphs = self.get_published_graphs()
         return read_clock() - self._cut_times[graphs[-1].build_id] if graphs else None
 
-    async def _advance_publisher(self) -> bool:
+    async def _advance_switch(self) -> bool:
         """Read the snapshot and apply one decision. Return whether another one is expected soon."""
         if read_clock() - self._members_read_at >= MEMBERSHIP_POLL_INTERVAL:
             self._members = {node.name for node in await list_nodes(self._leadership.etcd, "server")}
-            self.publisher.retraction_offset = await read_retraction_offset(self._leadership.etcd)
+            self.switch.retraction_offset = await read_retraction_offset(self._leadership.etcd)
             self._members_read_at = read_clock()
         snapshot = await self._reader.read_snapshot()
         known_times = self._new_cut_times | self._cut_times
         self._cut_times = await estimate_cut_times(known_times, snapshot.publication, self._clock)
         now = read_clock()
         self.publication = snapshot.publication
-        change = self.publisher.decide_change(snapshot, self._members, self._proposal, now)
+        change = self.switch.decide_change(snapshot, self._members, self._proposal, now)
         self._snapshot_read.set()
         if change is None and self.publication.current and now - self._written_at >= AGE_WRITE_INTERVAL:
             change = Change(self.publication)
         if change is None:
-            return self.publication.candidate is not None
+            return self.publication.pending is not None
         for instance in change.evicted_instances:
             logger.info("evicting server process", server=snapshot.reports[instance].name, instance=instance)
         await self._write_change(change, snapshot.publication_revision)

@@ -28,8 +28,8 @@ from coengage.publication.store import (
 )
 from coengage.roles.controller.build_runner import BuildRunner
 from coengage.roles.controller.leadership import Leadership, LeadershipLostError
-from coengage.roles.controller.publication import PublicationLoop
 from coengage.roles.controller.schedule import Schedule
+from coengage.roles.controller.switch_driver import SwitchDriver
 
 MAX_TERM_FAILURES = 3  # The cause may be this controller, for example if it is cut off from the workers.
 CLEANUP_INTERVAL = 60.0  # For workers that missed the cleanup after a build.
@@ -37,12 +37,12 @@ CLEANUP_INTERVAL = 60.0  # For workers that missed the cleanup after a build.
 logger = structlog.get_logger(__name__)
 
 
-class Coordinator:
+class JobScheduler:
     def __init__(
-        self, config: Config, leadership: Leadership, publication_loop: PublicationLoop, runner: BuildRunner
+        self, config: Config, leadership: Leadership, switch_driver: SwitchDriver, runner: BuildRunner
     ) -> None:
         self._leadership = leadership
-        self._publication_loop = publication_loop
+        self._switch_driver = switch_driver
         self._runner = runner
         self._schedule = Schedule(config.build.refresh_interval)
         self._keys: dict[str, KeyValue] = {}  # Those under CONTROLLER_PREFIX, as of `_revision`.
@@ -54,10 +54,10 @@ class Coordinator:
         self._job: asyncio.Task[None] | None = None
 
     async def run(self) -> NoReturn:
-        await self._publication_loop.wait_until(lambda publication: True)
+        await self._switch_driver.wait_until(lambda publication: True)
         await self._read_keys()
         self._runner.status = replace(self._get_stored_status(), state="idle", stage=None)
-        self._publication_loop.hold = self._runner.status.hold
+        self._switch_driver.hold = self._runner.status.hold
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
         async with self._tasks:
             while True:
@@ -83,7 +83,7 @@ class Coordinator:
         return decode_record(stored.value, BuildStatus) if stored else BuildStatus()
 
     async def _write_status(self) -> None:
-        status = replace(self._runner.status, hold=self._publication_loop.hold)
+        status = replace(self._runner.status, hold=self._switch_driver.hold)
         stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(status)
         if stored is None or stored.value != value:
             is_unchanged = Compare(BUILD_STATUS_KEY, "mod_revision", "==", stored.mod_revision if stored else 0)
@@ -92,24 +92,24 @@ class Coordinator:
     async def _start_job(self) -> None:
         if self._get_rollback_request():
             await self._roll_back()
-        if hold := self._publication_loop.hold:
+        if hold := self._switch_driver.hold:
             await self._settle_hold(hold)
         if self._job and not self._job.done():
             return
-        graph_age = self._publication_loop.get_newest_age()
+        graph_age = self._switch_driver.get_newest_age()
         if graph_age is None:
             self._schedule.observe_log(await read_newest_offset(self._leadership.etcd), read_clock())
         request, status = self._keys.get(BUILD_REQUEST_KEY), self._runner.status
         request_id = request.mod_revision if request else 0
         answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
-        is_shard_lost = self._publication_loop.publisher.is_shard_lost
+        is_shard_lost = self._switch_driver.switch.is_shard_lost
         if reason := self._schedule.get_build_reason(
             read_clock(),
             graph_age,
             request_id > answered_id,
             is_shard_lost,
-            self._publication_loop.history_complete,
-            self._publication_loop.has_new_retraction,
+            self._switch_driver.history_complete,
+            self._switch_driver.has_new_retraction,
         ):
             self._job = self._tasks.create_task(self._run_build(reason, request_id))
         elif read_clock() >= self._cleanup_time:
@@ -118,7 +118,7 @@ class Coordinator:
     async def _run_build(self, reason: str, request_id: int) -> None:
         start_time = read_clock()
         await self._runner.run_build(reason, request_id)
-        if hold := self._publication_loop.hold:
+        if hold := self._switch_driver.hold:
             self._schedule.record_hold(start_time, read_clock() + self._get_remaining_seconds(hold))
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
         error = self._runner.status.last_error
@@ -129,7 +129,7 @@ class Coordinator:
 
     async def _delete_unused_builds(self) -> None:
         self._cleanup_time = read_clock() + CLEANUP_INTERVAL
-        while self._get_stored_status().hold != self._publication_loop.hold:  # A new leader needs the stored graph.
+        while self._get_stored_status().hold != self._switch_driver.hold:  # A new leader needs the stored graph.
             await asyncio.sleep(MAX_ACTIVE_POLL_INTERVAL)
         try:
             await self._runner.delete_unused_builds()
@@ -137,11 +137,11 @@ class Coordinator:
             logger.warning("cannot delete unused builds", cause=str(error))
 
     def _get_remaining_seconds(self, hold: Hold) -> float:
-        return hold.max_published_age - (self._publication_loop.get_newest_age() or 0)
+        return hold.max_published_age - (self._switch_driver.get_newest_age() or 0)
 
     def _is_superseded(self, hold: Hold) -> bool:
         """A cancelled build or a previous leader may have published the held events without recording it."""
-        return self._publication_loop.get_published_graphs()[-1].log_offset >= hold.graph.log_offset
+        return self._switch_driver.get_published_graphs()[-1].log_offset >= hold.graph.log_offset
 
     async def _settle_hold(self, hold: Hold) -> None:
         """End `hold` if it has expired, if an operator has decided, or if its graph may have retracted events."""
@@ -149,7 +149,7 @@ class Coordinator:
         request = decode_record(stored.value, HoldRequest) if stored else None
         is_retracted = hold.graph.log_offset < await read_retraction_offset(self._leadership.etcd)
         if is_retracted or self._is_superseded(hold) or request == HoldRequest(hold.graph.build_id, "discard"):
-            self._publication_loop.hold = None
+            self._switch_driver.hold = None
         elif request == HoldRequest(hold.graph.build_id, "publish") or self._get_remaining_seconds(hold) <= 0:
             await self._cancel_job()
             if not self._is_superseded(hold):
@@ -159,21 +159,21 @@ class Coordinator:
     async def _cancel_job(self) -> None:
         """A cancelled build is still due, so it restarts afterward, unless its commit was already sent."""
         await cancel_tasks(self._job)
-        await self._publication_loop.wait_until(lambda publication: not publication.switching)
+        await self._switch_driver.wait_until(lambda publication: not publication.switching)
 
     def _get_rollback_request(self) -> RollbackRequest | None:
         """Return the request to roll back the current version, if one is pending."""
-        stored, current = self._keys.get(ROLLBACK_REQUEST_KEY), self._publication_loop.publication.current
+        stored, current = self._keys.get(ROLLBACK_REQUEST_KEY), self._switch_driver.publication.current
         request = decode_record(stored.value, RollbackRequest) if stored else None
         return request if current and request == RollbackRequest(current.version) else None
 
     async def _roll_back(self) -> None:
         await self._cancel_job()
-        request, previous = self._get_rollback_request(), self._publication_loop.publication.previous
+        request, previous = self._get_rollback_request(), self._switch_driver.publication.previous
         if request is None or previous is None:
             return  # The cancelled build's commit was already sent.
         try:
-            await self._publication_loop.publish_graph(previous.graph)
+            await self._switch_driver.publish_graph(previous.graph)
             logger.info("rolled back", from_version=request.version, build_id=previous.graph.build_id)
         except BuildError as error:
             logger.error("rollback failed", from_version=request.version, cause=error.cause)
