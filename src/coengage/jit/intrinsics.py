@@ -1,8 +1,8 @@
 """Access to raw memory from kernels, for packed, memory-mapped and shared data.
 
 An address is an int64, and every integer load returns an int64. Nothing is bounds-checked, and the
-caller keeps the memory alive. Loads and stores need no alignment, except the atomic ones.
-Use `view_array` in a loop that should be vectorized: loads by address become slow gathers.
+caller keeps the memory alive. Loads and stores need no alignment.
+Use an array in a loop that should be vectorized: loads by address become slow gathers.
 """
 
 from collections.abc import Callable
@@ -26,7 +26,7 @@ compile_inline = compile_kernel(
 _BYTE, _INT32, _INT64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
 
 
-def cast_pointer(builder: Any, address: Any, element_type: Any = _BYTE) -> Any:
+def _cast_pointer(builder: Any, address: Any, element_type: Any = _BYTE) -> Any:
     return builder.inttoptr(address, element_type.as_pointer())
 
 
@@ -52,10 +52,10 @@ def _define_integer_access(bit_count: int) -> tuple[Any, Any]:
     integer_type = ir.IntType(bit_count)
 
     def emit_load(builder: Any, address: Any) -> Any:
-        return builder.zext(builder.load(cast_pointer(builder, address, integer_type), align=1), _INT64)
+        return builder.zext(builder.load(_cast_pointer(builder, address, integer_type), align=1), _INT64)
 
     def emit_store(builder: Any, address: Any, value: Any) -> None:
-        builder.store(builder.trunc(value, integer_type), cast_pointer(builder, address, integer_type), align=1)
+        builder.store(builder.trunc(value, integer_type), _cast_pointer(builder, address, integer_type), align=1)
 
     return define_intrinsic(types.int64(types.int64), emit_load), define_intrinsic(
         types.void(types.int64, types.int64), emit_store
@@ -65,7 +65,7 @@ def _define_integer_access(bit_count: int) -> tuple[Any, Any]:
 def _emit_prefetch(builder: Any, address: Any) -> None:
     function_type = ir.FunctionType(ir.VoidType(), [_BYTE.as_pointer(), _INT32, _INT32, _INT32])
     function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    builder.call(function, [cast_pointer(builder, address), _INT32(0), _INT32(3), _INT32(1)])
+    builder.call(function, [_cast_pointer(builder, address), _INT32(0), _INT32(3), _INT32(1)])
 
 
 def _emit_likely(builder: Any, condition: Any) -> Any:
@@ -75,55 +75,22 @@ def _emit_likely(builder: Any, condition: Any) -> Any:
 
 
 def _emit_copy(builder: Any, target: Any, source: Any, size: Any) -> None:
-    cgutils.raw_memcpy(builder, cast_pointer(builder, target), cast_pointer(builder, source), size, 1)
+    cgutils.raw_memcpy(builder, _cast_pointer(builder, target), _cast_pointer(builder, source), size, 1)
 
 
 load_u8, store_u8 = _define_integer_access(8)
-load_u16, store_u16 = _define_integer_access(16)
-load_u32, store_u32 = _define_integer_access(32)
+load_u16, _ = _define_integer_access(16)
+load_u32, _ = _define_integer_access(32)
 load_i64, store_i64 = _define_integer_access(64)
-load_acquire = define_intrinsic(
-    types.int64(types.int64),
-    lambda builder, address: builder.load_atomic(cast_pointer(builder, address, _INT64), "acquire", 8),
-)
-store_release = define_intrinsic(
-    types.void(types.int64, types.int64),
-    lambda builder, address, value: builder.store_atomic(value, cast_pointer(builder, address, _INT64), "release", 8),
-)
 prefetch = define_intrinsic(types.void(types.int64), _emit_prefetch)
 copy_bytes = define_intrinsic(types.void(types.int64, types.int64, types.int64), _emit_copy)
-fill_bytes = define_intrinsic(
-    types.void(types.int64, types.int64, types.uint8),
-    lambda builder, address, size, value: cgutils.memset(builder, cast_pointer(builder, address), size, value),
-)
 is_likely = define_intrinsic(types.boolean(types.boolean), _emit_likely)
-
-
-@compile_inline
-def prefetch_pointers(start: int, end: int, stride: int, offset: int) -> None:
-    """Prefetch at `offset` from each address that is stored in `range(start, end, stride)`.
-
-    A prefetch stalls until its address is translated, so TLB misses overlap only in a loop that does nothing else.
-    """
-    while start < end:
-        prefetch(load_i64(start) + offset)
-        start += stride
-
-
-def _emit_cast(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    return builder.inttoptr(arguments[0], context.get_value_type(signature.return_type))
 
 
 def _emit_buffer_address(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
     return builder.ptrtoint(context.make_array(signature.args[0])(context, builder, arguments[0]).data, _INT64)
 
 
-# view_struct(address, dtype) is a mutable record of a structured dtype.
-view_struct = intrinsic(lambda _context, address, dtype: (dtype.dtype(types.int64, dtype), _emit_cast))
-# view_array(address, np.int32) is an aligned pointer that supports indexing.
-view_array = intrinsic(
-    lambda _context, address, scalar: (types.CPointer(scalar.instance_type)(types.int64, scalar), _emit_cast)
-)
 _get_buffer_address = intrinsic(lambda _context, buffer: (types.int64(buffer), _emit_buffer_address))
 
 
@@ -133,6 +100,5 @@ def get_address(buffer: Any) -> int:
     return _get_buffer_address(buffer)
 
 
-# These casts keep a constant or a narrow field from compiling a second specialization of a callee.
+# This cast keeps a constant or a narrow field from compiling a second specialization of a callee.
 to_int64: Callable[[Any], int] = np.int64  # type: ignore[assignment]
-to_bool: Callable[[Any], bool] = np.bool_  # type: ignore[assignment]

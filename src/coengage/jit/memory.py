@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 from coengage.jit.types import Array, get_size
 
@@ -24,11 +24,6 @@ _LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_
 _LIBC.mmap.restype = ctypes.c_void_p
 _LIBC.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 _LIBC.mincore.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p]
-
-
-def define_struct(*integer_fields: str, **typed_fields: DTypeLike) -> np.dtype[np.void]:
-    """Return a structured dtype. `integer_fields` are int64, which includes addresses."""
-    return np.dtype([*((name, np.int64) for name in integer_fields), *typed_fields.items()], align=True)
 
 
 def map_private_memory(size: int) -> mmap.mmap:
@@ -84,30 +79,3 @@ def touch_resident_pages(memory: NDArray[np.uint8]) -> None:
     is_resident = np.zeros(len(pages), np.bool_)
     _LIBC.mincore(memory.ctypes.data, len(memory), is_resident.ctypes.data)
     pages[is_resident].sum()
-
-
-class Allocator:
-    """Keeps the arrays alive whose addresses it hands out."""
-
-    def __init__(self) -> None:
-        self._arrays: list[NDArray[Any]] = []
-
-    def pin(self, array: NDArray[Any]) -> int:
-        self._arrays.append(array)
-        return array.ctypes.data
-
-    def allocate(self, size: int) -> int:
-        """Return the address of `size` zero bytes, aligned to a cache line."""
-        address = self.pin(np.zeros(size + CACHE_LINE_SIZE, np.uint8))
-        return address + -address % CACHE_LINE_SIZE
-
-    def create_struct(self, dtype: np.dtype[np.void], **fields: float) -> int:
-        return self.pin(fill_struct(dtype, **fields))
-
-
-def fill_struct(dtype: np.dtype[np.void], **fields: float) -> NDArray[np.void]:
-    """Return an array of one record. Fields that are not given are zero."""
-    struct = np.zeros(1, dtype)
-    for name, value in fields.items():
-        struct[name] = value
-    return struct

@@ -11,10 +11,8 @@ SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _INT, _LONG = types.int32, types.int64
 
 epoll_wait = types.ExternalFunction("epoll_wait", _INT(_INT, _LONG, _INT, _INT))
-epoll_ctl = types.ExternalFunction("epoll_ctl", _INT(_INT, _INT, _INT, _LONG))
 recv = types.ExternalFunction("recv", _LONG(_INT, _LONG, _LONG, _INT))
 send = types.ExternalFunction("send", _LONG(_INT, _LONG, _LONG, _INT))
 writev = types.ExternalFunction("writev", _LONG(_INT, _LONG, _INT))
 shutdown = types.ExternalFunction("shutdown", _INT(_INT, _INT))
 clock_gettime = types.ExternalFunction("clock_gettime", _INT(_INT, _LONG))
-locate_errno = types.ExternalFunction("__errno_location", _LONG())
