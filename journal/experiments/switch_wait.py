@@ -1,7 +1,7 @@
 """How long requests without `min_version` wait for confirmations at a switch, behind the network of log_contention.py.
 
-Real version agents and storage nodes take part. Each agent checks its lease every 10 ms, as a request process does for
-each batch. Run it as root, under `unshare --net`.
+Real version reconcilers and storage nodes take part. Each server checks its lease every 10 ms, as a request
+process does for each batch. Run it as root, under `unshare --net`.
 """
 
 import asyncio
@@ -22,21 +22,21 @@ from coengage.etcd.client import EtcdClient
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.transport.files.client import FileClient
 from journal.experiments.log_contention import create_network, start_storage_nodes
-from tests.support.publication_cluster import AgentNode, PublicationCluster, create_node_config
+from tests.support.publication_cluster import PublicationCluster, ServerNode, create_node_config
 
 BATCH_INTERVAL, WINDOW_SECONDS, PROCESS_COUNT = 0.01, 10, 16
 
 structlog.configure(wrapper_class=structlog.make_filtering_bound_logger("error"))
 
 
-def run_agents(config, directory, ports, waits):
+def run_servers(config, directory, ports, waits):
     async def confirm_batch(node):
         start_time = time.monotonic()
         waits.put(time.monotonic() - start_time if await node.reconciler.confirm() else np.inf)
 
     async def send_batches():
         configs = [create_node_config(config, directory, f"server-{port}", port) for port in ports]
-        nodes = [AgentNode(node_config, EtcdClient(node_config), FileClient(node_config)) for node_config in configs]
+        nodes = [ServerNode(node_config, EtcdClient(node_config), FileClient(node_config)) for node_config in configs]
         for node in nodes:
             node.pacer.is_busy = lambda: True
         while True:
@@ -83,7 +83,7 @@ def main(servers, switches, round_trip):
         waits = context.Queue()
         for index in range(PROCESS_COUNT):
             ports = range(5000 + index, 5000 + servers, PROCESS_COUNT)
-            (process := context.Process(target=run_agents, args=(config, directory, ports, waits))).start()
+            (process := context.Process(target=run_servers, args=(config, directory, ports, waits))).start()
             stack.callback(process.join)
             stack.callback(process.kill)
         time.sleep(12)

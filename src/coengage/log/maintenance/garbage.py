@@ -19,7 +19,7 @@ logger = structlog.get_logger(__name__)
 
 
 class GarbageCollector:
-    """It needs no fence: a file that is garbage once stays garbage."""
+    """It needs no leader condition: a file that is garbage once stays garbage."""
 
     def __init__(self, etcd: EtcdClient, files: FileClient, merge_output_names: Collection[str]) -> None:
         """The caller keeps `merge_output_names` current. Any other uncommitted output of a merge is abandoned."""
