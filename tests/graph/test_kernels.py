@@ -5,10 +5,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.core.rows import compute_offsets
+from coengage.core.rows import NO_INDEX, compute_offsets
 from coengage.graph.lists import sum_rows, take_rows
 from coengage.graph.packing import pack_lists, pack_operand, unpack_lists
-from coengage.graph.products import NO_INDEX, References, multiply_capped
+from coengage.graph.products import References, multiply_capped
 from coengage.graph.selection import select_top
 from coengage.graph.single_block import create_operand
 from coengage.graph.sorting import find_distinct, sort_lexically

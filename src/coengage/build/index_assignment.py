@@ -18,11 +18,10 @@ from coengage.config import Config
 from coengage.config.events import get_weight_unit
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.errors import InvalidInputError
-from coengage.core.rows import compute_offsets
+from coengage.core.rows import NO_INDEX, compute_offsets
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
 from coengage.graph.influence import get_established_degree
 from coengage.graph.pagerank import NodeType
-from coengage.graph.products import NO_INDEX
 from coengage.graph.retention import EventLimit, find_limit
 from coengage.graph.weights import LogSummary
 from coengage.index.formats import MAX_ITEM_COUNT

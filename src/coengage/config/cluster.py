@@ -16,6 +16,10 @@ PORTS_PER_NODE = 4
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]*$"
 
 
+def compute_majority(node_count: int) -> int:
+    return node_count // 2 + 1
+
+
 class ClusterConfig(Section):
     storage_nodes: tuple[Address, ...] = ()
     """The "host:port" of every storage node, in the same order on all nodes."""
@@ -33,7 +37,7 @@ class ClusterConfig(Section):
 
     @property
     def majority(self) -> int:
-        return len(self.storage_nodes) // 2 + 1
+        return compute_majority(len(self.storage_nodes))
 
 
 class NodeConfig(Section):

@@ -8,6 +8,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
+NO_INDEX = 0xFFFFFFFF  # An absent uint32 value: a node index, a cluster code or a degree. Stored formats contain it.
 
 
 def compute_offsets(lengths: ArrayLike) -> NDArray[np.int64]:

@@ -14,6 +14,7 @@ import msgspec
 import structlog
 
 from coengage.config import Config
+from coengage.config.cluster import compute_majority
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.checksums import DamagedValueError
@@ -150,7 +151,7 @@ class EtcdGateway:
             call.last_failure = str(error)
             call.unresolved_count -= 1
             call.foreign_indexes.add(index)
-            if len(call.foreign_indexes) > len(self._urls) // 2:
+            if len(call.foreign_indexes) >= compute_majority(len(self._urls)):
                 raise
         except DamagedValueError as error:
             call.last_failure = str(error)

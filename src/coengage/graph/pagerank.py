@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists, Rows
+from coengage.core.rows import NO_INDEX, NeighborLists, Rows
 from coengage.graph.budgets import ListBudget, get_lengths
 from coengage.graph.lists import concatenate_lists, repeat_rows, scale_rows, sum_rows, take_rows, truncate_rows
 from coengage.graph.packing import pack_operand
-from coengage.graph.products import NO_INDEX, Operand, References, multiply_capped
+from coengage.graph.products import Operand, References, multiply_capped
 
 CROSS_TYPE_PROBABILITY = 0.25  # That a step follows a U-I edge, at a node that also has same-type edges.
 

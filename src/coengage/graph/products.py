@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.row_ranges import RowRanges
-from coengage.core.rows import NeighborLists
+from coengage.core.rows import NO_INDEX, NeighborLists
 from coengage.graph.lists import concatenate_lists, create_empty_lists, slice_rows, sum_rows
 from coengage.graph.packing import CODE_WEIGHTS, MIN_ENTRY_BYTES, get_entry_format
 from coengage.graph.selection import Candidates, allocate_candidates, write_top
@@ -17,7 +17,6 @@ from coengage.graph.sorting import Integers, find_distinct
 from coengage.jit.compile import compile_kernel
 from coengage.jit.intrinsics import compile_helper, compile_inline, load_u8, load_u32, prefetch
 
-NO_INDEX = 0xFFFFFFFF
 _PREFETCH_DISTANCE = 6  # In rows.
 
 

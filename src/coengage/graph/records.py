@@ -9,10 +9,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists, Rows
+from coengage.core.rows import NO_INDEX, NeighborLists, Rows
 from coengage.graph.lists import concatenate_lists, get_entry_rows, take_rows
 from coengage.graph.pagerank import NodeType, SourceNodes
-from coengage.graph.products import NO_INDEX
 from coengage.graph.sorting import Integers, find_distinct, sort_lexically
 
 _MIN_RECORD_COUNT = 300_000

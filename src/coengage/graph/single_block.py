@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.row_gather import select_rows
-from coengage.core.rows import NeighborLists, Rows
+from coengage.core.rows import NO_INDEX, NeighborLists, Rows
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget
 from coengage.graph.coengagement import ItemSample, compute_item_edges, compute_user_edges, group_engagements
@@ -17,7 +17,7 @@ from coengage.graph.influence import get_established_degree
 from coengage.graph.lists import take_rows
 from coengage.graph.packing import concatenate_rows
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
-from coengage.graph.products import NO_INDEX, Operand
+from coengage.graph.products import Operand
 from coengage.graph.sampling import UserSample, create_item_features, sample_users
 from coengage.graph.sorting import Integers
 from coengage.graph.weights import LogSummary, compute_item_statistics, find_newest_time

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core import rows
 from coengage.graph.trends import TREND_HALF_LIVES_MS
 
 FORMAT_VERSION = 4
@@ -26,7 +27,7 @@ TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", 
 ITEM_IDS, USER_IDS, ITEM_LISTS, USER_LISTS, HISTORIES, CLUSTER_LISTS, HOT_LISTS = range(len(TABLE_NAMES))
 ITEM_COUNTS_NAME = "item_counts"
 
-NO_INDEX = 0xFFFFFFFF  # Also an absent cluster code or an unknown degree.
+NO_INDEX = rows.NO_INDEX
 CODE_COUNT = 4  # A user's home cluster and probe clusters.
 ITEM_CODE_COLUMN, ITEM_DEGREE_COLUMN, ITEM_EXPOSURE_COLUMN = range(3)
 # A 32-bit item key is an index, or else the item count plus the number of an item that the version does not know.

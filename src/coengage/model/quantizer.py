@@ -9,10 +9,11 @@ import faiss
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.rows import NO_INDEX
 from coengage.jit.compile import compile_kernel
 from coengage.model.encoder import normalize_rows
 
-NO_CODE = 0xFFFFFFFF
+NO_CODE = NO_INDEX
 PROBE_COUNT = 4
 MIN_CLUSTER_SIZE, MAX_CLUSTER_SIZE = 64, 256  # Of the mean, which grows with the square root of the user count.
 MAX_CLUSTERS = 250_000

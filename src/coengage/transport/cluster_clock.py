@@ -13,6 +13,7 @@ import structlog
 from aiohttp import web
 
 from coengage.config import Config
+from coengage.config.cluster import compute_majority
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import start_task
@@ -72,7 +73,7 @@ class ClockService:
 class ClusterClock:
     def __init__(self, config: Config, files: FileClient) -> None:
         self._addresses, self._files = config.cluster.storage_nodes, files
-        self._majority = len(self._addresses) // 2 + 1
+        self._majority = compute_majority(len(self._addresses))
         self._lock = asyncio.Lock()
         self._reads: list[asyncio.Task[_Offsets | None]] = []
         self._offsets = _Offsets(0.0, 0.0, 0.0)

@@ -12,14 +12,14 @@ from coengage.build.plan import split_evenly
 from coengage.build.tables import select_columns
 from coengage.build.tuning.sample import ValidationSample
 from coengage.config.ranking import RankingConfig
-from coengage.core.rows import NeighborLists, compute_offsets
+from coengage.core.rows import NO_INDEX, NeighborLists, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths, get_list_budget, get_sampling_budget
 from coengage.graph.coengagement import MAX_DEGREE_WITH_USER_EDGES, compute_item_edges
 from coengage.graph.lists import get_entry_rows, repeat_rows, scale_rows, truncate_rows
 from coengage.graph.packing import pack_operand
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_transition_factors
-from coengage.graph.products import NO_INDEX, Operand, References
+from coengage.graph.products import Operand, References
 from coengage.graph.sampling import (
     create_item_features,
     draw_random_bits,

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import structlog
 
 from coengage.config import Config
+from coengage.config.cluster import compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import Compare, Delete, EtcdClient
@@ -51,7 +52,7 @@ async def _read_majority_missing_bytes(files: FileClient, addresses: Sequence[st
     try:
         for completion in asyncio.as_completed(tasks):
             byte_counts.append(await completion)
-            if byte_counts.count(0) > len(tasks) // 2:
+            if byte_counts.count(0) >= compute_majority(len(tasks)):
                 break
     finally:
         await cancel_tasks(*tasks)

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Sequence
 
+from coengage.config.cluster import compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.rows import Buffer
@@ -30,7 +31,7 @@ class QuorumUploader:
         for upload in uploads:
             self._uploads.add(upload)
             upload.add_done_callback(self._uploads.discard)
-        majority = len(uploads) // 2 + 1
+        majority = compute_majority(len(uploads))
         timeout = _BASE_TIMEOUT + file.size / _MIN_BYTES_PER_SECOND
         copy_count, failures = 0, []
         try:

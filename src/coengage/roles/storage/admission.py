@@ -11,6 +11,7 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
+from coengage.config.cluster import compute_majority
 from coengage.roles.storage.etcd_wal import LogPosition
 from coengage.roles.storage.voters import VoterRecord
 
@@ -48,7 +49,7 @@ class Observation(NamedTuple):
 
     @property
     def majority(self) -> int:
-        return self.node_count // 2 + 1
+        return compute_majority(self.node_count)
 
     @property
     def record(self) -> VoterRecord:
