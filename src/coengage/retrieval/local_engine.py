@@ -18,7 +18,7 @@ from coengage.jit.types import Bytes
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.live.writer import LiveWriter
-from coengage.retrieval.messages import Exchange, Result
+from coengage.retrieval.messages import Exchange, Finished, Result, advance_exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request
 from coengage.retrieval.routing import pack_requests
@@ -42,14 +42,10 @@ class LocalEngine:
     def run(self, exchange: Exchange[Result]) -> Result:
         """Answer the messages of a generator of any of the engines, and return its result."""
         with self._lock:
-            try:
-                messages = next(exchange)
-                while True:
-                    messages = exchange.send(
-                        {shard: self.run(self.engines[shard].answer(messages[shard])) for shard in messages}
-                    )
-            except StopIteration as stop:
-                return stop.value
+            replies = None
+            while not isinstance(step := advance_exchange(exchange, replies), Finished):
+                replies = {shard: self.run(self.engines[shard].answer(message)) for shard, message in step.items()}
+            return step.result
 
     def set_ranking(self, ranking: RankingConfig) -> None:
         with self._lock:

@@ -12,7 +12,7 @@ Messages and replies end with ROW_PADDING bytes.
 """
 
 from collections.abc import Generator, Mapping
-from typing import TypeAlias, TypeVar
+from typing import Generic, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
@@ -114,6 +114,22 @@ def reads_live_state(message: Buffer) -> bool:
     return kind in (RANK_REQUESTS, READ_SEEDS) or (
         kind == READ_IDS and int.from_bytes(message[2:4], "little") == USER_IDS
     )
+
+
+class Finished(NamedTuple, Generic[Result]):
+    result: Result
+
+
+def advance_exchange(
+    exchange: Exchange[Result], replies: Mapping[int, Buffer] | Exception | None
+) -> dict[int, bytes] | Finished[Result]:
+    """Return the messages of the next round, or the result. `replies` is None at first, or a failed round's error."""
+    try:
+        if replies is None:
+            return next(exchange)
+        return exchange.throw(replies) if isinstance(replies, Exception) else exchange.send(replies)
+    except StopIteration as stop:
+        return Finished(stop.value)
 
 
 def exchange_with_peers(messages: dict[int, bytes]) -> Exchange[Mapping[int, Buffer]]:

@@ -7,7 +7,7 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.explanation import explain
-from coengage.retrieval.messages import PROBE_MESSAGE, Exchange
+from coengage.retrieval.messages import PROBE_MESSAGE, Exchange, Finished, advance_exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.options import parse_scenarios
 from coengage.retrieval.requests import Envelope, Request, Responses
@@ -129,12 +129,10 @@ class ServingSnapshot:
 
     async def _run_exchange(self, exchange: Exchange[Result]) -> Result:
         try:
-            messages = next(exchange)
-            while True:
-                replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, messages)
+            replies = None
+            while not isinstance(step := advance_exchange(exchange, replies), Finished):
+                replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, step)
                 self._is_lagging |= is_lagging
-                messages = exchange.send(replies)
-        except StopIteration as stop:
-            return stop.value
+            return step.result
         finally:
             exchange.close()

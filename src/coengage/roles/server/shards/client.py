@@ -8,7 +8,7 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
-from coengage.retrieval.messages import Exchange
+from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.metrics import Counter, SharedMetrics
 from coengage.roles.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
 from coengage.roles.server.shards.peer import (
@@ -169,23 +169,16 @@ class ShardClient:
 
         A failed round raises UnavailableError in `exchange`. `on_lag` precedes replies from a lagging live state.
         """
-        self._resume_exchange(version, exchange, on_lag, None)
+        if not isinstance(step := advance_exchange(exchange, None), Finished):
+            self._start_round(version, step, functools.partial(self._resume_exchange, version, exchange, on_lag))
 
     def _resume_exchange(
-        self, version: int, exchange: Exchange[None], on_lag: Callable[[], None], read_round: _Round | None
+        self, version: int, exchange: Exchange[None], on_lag: Callable[[], None], read_round: _Round
     ) -> None:
-        try:
-            if read_round is None:
-                messages = next(exchange)
-            elif read_round.error:
-                messages = exchange.throw(read_round.error)
-            else:
-                if read_round.is_lagging:
-                    on_lag()
-                messages = exchange.send(read_round.replies)
-        except StopIteration:
-            return
-        self._start_round(version, messages, functools.partial(self._resume_exchange, version, exchange, on_lag))
+        if read_round.is_lagging and not read_round.error:
+            on_lag()
+        if not isinstance(step := advance_exchange(exchange, read_round.error or read_round.replies), Finished):
+            self._start_round(version, step, functools.partial(self._resume_exchange, version, exchange, on_lag))
 
     def _start_round(self, version: int, messages: Mapping[int, Buffer], on_finished: Callable[[_Round], None]) -> None:
         def finish_round(read_round: _Round) -> None:

@@ -4,20 +4,19 @@ import asyncio
 import functools
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
-from typing import Generic, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 import aiohttp
 import structlog
 
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.rows import Buffer
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
 from coengage.retrieval.live.activity_log import ActivityFrame
 from coengage.retrieval.live.writer import LiveWriter
-from coengage.retrieval.messages import Exchange
+from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.versions.activity_streams import ActivitySender, ActivityService, ActivityStream
@@ -45,22 +44,8 @@ class FeedResources(NamedTuple):
     tasks: asyncio.TaskGroup  # An unexpected error in one of its tasks stops the node.
 
 
-class _Finished(NamedTuple, Generic[Result]):
-    result: Result
-
-
-def _advance_exchange(
-    exchange: Exchange[Result], replies: Mapping[int, Buffer] | None
-) -> Mapping[int, Buffer] | _Finished[Result]:
-    """Return the messages of the next round, or the result at the end."""
-    try:
-        return next(exchange) if replies is None else exchange.send(replies)
-    except StopIteration as stop:
-        return _Finished(stop.value)
-
-
 class LiveFeed:
-    """It starts paused."""
+    """A new feed is paused until `resume` is called."""
 
     def __init__(self, loaded: LoadedVersion, resources: FeedResources) -> None:
         """The kernels of `loaded` run in other threads, so nothing else may use it."""
@@ -233,7 +218,7 @@ class LiveFeed:
     async def _run_exchange(self, exchange: Exchange[Result], is_inline: bool) -> Result:
         replies = None
         while True:
-            advance = functools.partial(_advance_exchange, exchange, replies)
-            if isinstance(step := advance() if is_inline else await asyncio.to_thread(advance), _Finished):
+            advance = functools.partial(advance_exchange, exchange, replies)
+            if isinstance(step := advance() if is_inline else await asyncio.to_thread(advance), Finished):
                 return step.result
             replies, _ = await self._resources.shards.read_shards(self._version, step)
