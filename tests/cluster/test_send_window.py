@@ -4,7 +4,7 @@ import socket
 import pytest
 
 from coengage.transport import send_window
-from coengage.transport.send_window import BUSY_WINDOW_BYTES, CHUNK_BYTES, IDLE_WINDOW_BYTES, ByteRate, SendWindow
+from coengage.transport.send_window import CHUNK_BYTES, LARGE_WINDOW_BYTES, SMALL_WINDOW_BYTES, ByteRate, SendWindow
 from tests.support.waiting import wait_until_async
 
 
@@ -25,7 +25,7 @@ class StalledTransport(asyncio.Transport):
         return False
 
 
-@pytest.mark.parametrize(("priority_bytes", "window_bytes"), [(0, IDLE_WINDOW_BYTES), (10**18, BUSY_WINDOW_BYTES)])
+@pytest.mark.parametrize(("priority_bytes", "window_bytes"), [(0, LARGE_WINDOW_BYTES), (10**18, SMALL_WINDOW_BYTES)])
 async def test_transfers_share_a_window_that_depends_on_priority_traffic(monkeypatch, priority_bytes, window_bytes):
     monkeypatch.setattr(send_window, "CHUNK_TIMEOUT", 600)
     traffic, body = ByteRate(), memoryview(bytes(range(251)) * 50_000)
@@ -47,7 +47,7 @@ async def test_transfers_share_a_window_that_depends_on_priority_traffic(monkeyp
 
 
 async def test_chunks_of_a_paused_receiver_leave_the_window():
-    body = memoryview(bytes(IDLE_WINDOW_BYTES + CHUNK_BYTES))
+    body = memoryview(bytes(LARGE_WINDOW_BYTES + CHUNK_BYTES))
     with socket.socket() as idle_socket:
         transport = StalledTransport(idle_socket)
         await asyncio.wait_for(SendWindow(ByteRate()).send_body(transport, transport.write_chunk, body), 30)

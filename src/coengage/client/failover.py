@@ -35,7 +35,7 @@ RETRIEVAL_PREFIXES = ("/v1/recommendations", "/v1/similar-")
 INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
-BUSY_HEDGE_FACTOR = 10
+RESPONSIVE_HEDGE_FACTOR = 10
 SILENT_PROBE_INTERVALS = 3
 
 
@@ -211,7 +211,7 @@ def get_hedge_time(attempt: Attempt, hedge_delay: float, is_bulk: bool) -> float
         silent_since = max(attempt.started_at, attempt.endpoint.probe_answered_at)
         return min(silent_since + timeout, time.monotonic() + hedge_delay)
     silent_since = max(attempt.started_at, attempt.endpoint.received_at)
-    return min(silent_since + hedge_delay, attempt.started_at + BUSY_HEDGE_FACTOR * hedge_delay)
+    return min(silent_since + hedge_delay, attempt.started_at + RESPONSIVE_HEDGE_FACTOR * hedge_delay)
 
 
 async def wait_for_attempts(futures: list[asyncio.Future[Response]], timeout: float) -> set[asyncio.Future[Response]]:

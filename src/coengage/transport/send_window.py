@@ -13,8 +13,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 CHUNK_BYTES = 256 << 10
-IDLE_WINDOW_BYTES, BUSY_WINDOW_BYTES = 16 << 20, 3 << 20
-BUSY_BYTE_RATE = 4e6  # Of priority traffic.
+LARGE_WINDOW_BYTES, SMALL_WINDOW_BYTES = 16 << 20, 3 << 20
+PRIORITY_BYTE_RATE = 4e6  # Priority traffic above this rate selects SMALL_WINDOW_BYTES.
 CHUNK_TIMEOUT = 0.25  # A chunk then leaves the window, so that a paused receiver doesn't block the others.
 _DELAYED_ACK_BYTES = 64 << 10  # A receiver may delay the acknowledgement of one packet.
 _POLL_INTERVAL = 0.001
@@ -67,8 +67,8 @@ class SendWindow:
             await asyncio.sleep(0)  # `write` returns at once while the socket's buffer has room.
 
     def _is_full(self) -> bool:
-        is_busy = self._priority_traffic.get_rate() > BUSY_BYTE_RATE
-        limit = (BUSY_WINDOW_BYTES if is_busy else IDLE_WINDOW_BYTES) // CHUNK_BYTES
+        has_priority_traffic = self._priority_traffic.get_rate() > PRIORITY_BYTE_RATE
+        limit = (SMALL_WINDOW_BYTES if has_priority_traffic else LARGE_WINDOW_BYTES) // CHUNK_BYTES
         if len(self._chunks) >= limit:
             now = time.monotonic()
             self._chunks = [

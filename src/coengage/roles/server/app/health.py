@@ -17,7 +17,7 @@ from coengage.log.status import LogStatus, StorageHealth
 from coengage.publication.progress import INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
 
-NodeState = Literal["up", "loading", "leaving", "failing", "down"]
+HealthState = Literal["up", "loading", "leaving", "failing", "down"]
 Operation = Literal["reads", "writes", "builds"]
 
 
@@ -25,7 +25,7 @@ class NodeStatus(Struct):
     name: str
     role: Role
     address: str
-    state: NodeState
+    state: HealthState
     detail: str = ""
 
 
@@ -60,7 +60,7 @@ class ClusterState:
                 _apply_storage_health(node, self.storage_health[node.address])
         return sorted(nodes, key=lambda node: (get_args(Role).index(node.role), len(node.name), node.name))
 
-    def list_names(self, role: Role, *states: NodeState) -> list[str]:
+    def list_names(self, role: Role, *states: HealthState) -> list[str]:
         return [node.name for node in self.nodes if node.role == role and node.state in states]
 
 
@@ -84,7 +84,7 @@ def _apply_storage_health(node: NodeStatus, health: StorageHealth | None) -> Non
         node.state, node.detail = "down", "does not answer this server"
 
 
-def _describe_server(report: ServerReport, current: VersionRecord | None) -> tuple[NodeState, str]:
+def _describe_server(report: ServerReport, current: VersionRecord | None) -> tuple[HealthState, str]:
     detail = "; ".join(
         f"version {version} shard {load_state.shard}: {load_state.error or load_state.phase}"
         for version, load_state in sorted(report.load_states.items())

@@ -16,7 +16,7 @@ from coengage.log.status import LogStatus
 from coengage.publication.records import GraphFigures, GraphSummary
 from coengage.retrieval.requests import SOURCE_BITS
 from coengage.retrieval.scenario_counts import FIRST_SOURCE_COLUMN, ITEM_COLUMN, RESPONSE_COLUMN, SHORT_RESPONSE_COLUMN
-from coengage.roles.server.app.health import NodeState
+from coengage.roles.server.app.health import HealthState
 from coengage.roles.server.app.status import Status
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.metrics import LATENCY_BOUNDS
@@ -137,7 +137,7 @@ def collect_newest_graph_metrics(graph: GraphFigures | GraphSummary) -> Iterator
 def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
     nodes = GaugeMetricFamily("coengage_nodes", "The cluster's nodes.", labels=["role", "state"])
     node_counts = Counter((node.role, node.state) for node in status.nodes)
-    for labels in itertools.product(get_args(Role), get_args(NodeState)):
+    for labels in itertools.product(get_args(Role), get_args(HealthState)):
         nodes.add_metric(labels, node_counts[labels])
     yield nodes
     stages = GaugeMetricFamily("coengage_build_stage_seconds", "Durations in the latest build.", labels=["stage"])
