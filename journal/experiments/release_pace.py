@@ -9,6 +9,7 @@ from pathlib import Path
 
 from coengage.core.files import describe_file
 from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.image import create_image
 
 FILE_COUNT, CONTENT = 128, os.urandom(4 << 20)
@@ -37,11 +38,12 @@ async def sample_sizes(directory, samples):
 
 
 async def measure_release(directory):
-    pacer, samples = Pacer(lambda: 0, process_count=1, refresh_interval=3600), []
+    pacer, samples = Pacer(lambda: 0, process_count=1), []
+    allocator = SharedFileAllocator(pacer, refresh_interval=3600)
     pacer.is_busy = lambda: True
-    async with create_image(await download_files(directory, "old", pacer), directory, pacer):
+    async with create_image(await download_files(directory, "old", pacer), directory, pacer, allocator):
         sampling = asyncio.create_task(sample_sizes(directory, samples))
-    async with create_image(await download_files(directory, "new", pacer), directory, pacer):
+    async with create_image(await download_files(directory, "new", pacer), directory, pacer, allocator):
         await asyncio.sleep(2)
         assert sampling.cancel()
     drop = max(size - later for start, _, size in samples for end, _, later in samples if 0 < end - start <= 2)

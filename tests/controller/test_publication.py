@@ -31,8 +31,8 @@ from coengage.publication.store import (
 from coengage.roles.controller.build_runner import check_manifest
 from coengage.roles.controller.leadership import LeadershipLostError, acquire_leadership
 from coengage.roles.server.versions import files as version_files
+from coengage.roles.server.versions import held_versions, shard_loader
 from coengage.roles.server.versions import reconciler as version_reconciler
-from coengage.roles.server.versions import shard_loader
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until, wait_until_async
@@ -43,7 +43,8 @@ async def cluster(etcd_config, etcd, tmp_path, first_port, monkeypatch):
     timeouts = {
         switch: ["LEASE_WAIT_SECONDS", "EVICTION_TIMEOUT", "REASSIGNMENT_TIMEOUT", "REJECTION_TIMEOUT"],
         version_lease: ["LEASE_SECONDS"],
-        version_reconciler: ["UNLOAD_DELAY", "IDLE_POLL_INTERVAL"],
+        held_versions: ["UNLOAD_DELAY"],
+        version_reconciler: ["IDLE_POLL_INTERVAL"],
         version_files: ["MODIFICATION_CHECK_INTERVAL"],
     }
     for module, names in timeouts.items():
@@ -109,7 +110,7 @@ async def test_busy_server_keeps_its_lease_until_the_switch_time_or_a_confirmati
 
 async def test_busy_server_keeps_no_third_image_when_a_load_precedes_an_unload(cluster, monkeypatch):
     (server,) = await start_servers(cluster, "a", shard_count=1)
-    monkeypatch.setattr(version_reconciler, "UNLOAD_DELAY", 5)
+    monkeypatch.setattr(held_versions, "UNLOAD_DELAY", 5)
     server.pacer.is_busy = lambda: True
     await cluster.publish_graph("second", shard_count=1)
     server.host.replay_allowed.clear()

@@ -49,7 +49,7 @@ class Server:
             1, cluster.manifest, shard, directory.parent, directory / "live", directory / "freshness"
         )
         self.loaded, writable = (LoadedVersion(location, ServingConfig()) for _ in range(2))
-        self.pacer, clock = Pacer(lambda: 0, 1, 1), Mock(get_time_ms=lambda: self.now_ms)
+        self.pacer, clock = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: self.now_ms)
         self.pacer.choose_thread_count = lambda: 2
         resources = live_feed.FeedResources(
             cluster.manifest.event_weights, clock, self.pacer, self, service, cluster.session, asyncio

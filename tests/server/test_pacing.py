@@ -1,91 +1,107 @@
 import asyncio
-import itertools
 import os
 
 import pytest
 
+from coengage.core.resources import read_core_count
 from coengage.jit.memory import HUGE_PAGE_SIZE, map_aligned_file
-from coengage.roles.server.pacing import BYTES_PER_CORE_SECOND, Pacer
-from tests.support.waiting import wait_until_async
+from coengage.roles.server.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, Pacer
+from coengage.roles.server.versions.allocator import MIN_RELEASE_BYTE_RATE, SharedFileAllocator
+from tests.support.clocks import use_virtual_time
 
-FILE_SIZE = 3 * HUGE_PAGE_SIZE
+PAGE_COUNT = 8
+SECONDS_PER_PAGE = HUGE_PAGE_SIZE / MIN_RELEASE_BYTE_RATE
 
 
 async def create_pacer(is_busy):
-    pacer = Pacer(itertools.count(step=10**9 * is_busy).__next__, process_count=1, refresh_interval=1e6)
-    await asyncio.sleep(0.26)
+    read_time, response_rate = asyncio.get_running_loop().time, BUSY_RESPONSE_RATE * (1.1 if is_busy else 0.9)
+    pacer = Pacer(lambda: response_rate * read_time(), 1, read_time)
+    await asyncio.sleep(1)
     return pacer
 
 
-@pytest.fixture(autouse=True)
-def slow_release(monkeypatch):
-    """Without new allocations, a busy server frees one huge page during a test."""
-    monkeypatch.setattr("coengage.roles.server.pacing.MIN_RELEASE_BYTE_RATE", 1)
-
-
-def create_file(pacer):
-    file = pacer.create_file("pacing-test")
-    file.path.write_bytes(b"\1" * FILE_SIZE)
-    return file
+def create_file(pacer, refresh_interval=3600):
+    allocator = SharedFileAllocator(pacer, refresh_interval)
+    file = allocator.create_file("pacing-test")
+    file.path.write_bytes(b"\1" * PAGE_COUNT * HUGE_PAGE_SIZE)
+    return allocator, file
 
 
 def is_open(file):
     return "pacing-test" in os.path.realpath(file.path)
 
 
-async def wait_for_size(file, size):
-    async def has_shrunk():
-        return file.get_allocated_size() == size
-
-    await wait_until_async(has_shrunk, f"an allocated {size=}")
+def count_freed_pages(file):
+    return PAGE_COUNT - file.get_allocated_size() / HUGE_PAGE_SIZE
 
 
-@pytest.mark.parametrize("is_busy", [False, True])
-async def test_only_a_busy_server_limits_its_downloads(is_busy):
-    pacer = await create_pacer(is_busy)
-    wait = asyncio.create_task(pacer.wait_for_bytes(600 * BYTES_PER_CORE_SECOND * os.cpu_count()))
-    await asyncio.sleep(0.01)
-    assert wait.cancel() == is_busy
+@pytest.mark.parametrize(("is_busy", "expected_seconds"), [(False, 0), (True, 600)])
+@use_virtual_time
+async def test_only_a_busy_server_limits_the_sum_of_its_downloads(is_busy, expected_seconds):
+    pacer, loop = await create_pacer(is_busy), asyncio.get_running_loop()
+    start_time = loop.time()
+    await asyncio.gather(*(pacer.wait_for_bytes(200 * BYTES_PER_CORE_SECOND * read_core_count()) for _ in range(3)))
+    assert loop.time() - start_time == pytest.approx(expected_seconds, abs=0.1)
 
 
+@use_virtual_time
 async def test_idle_server_frees_memory_at_once():
-    pacer = await create_pacer(is_busy=False)
-    pacer.release_memory(file := create_file(pacer))
-
-    async def is_closed():
-        return not is_open(file)
-
-    await wait_until_async(is_closed, "the file to close")
+    allocator, file = create_file(await create_pacer(is_busy=False))
+    allocator.release_file(file)
+    await asyncio.sleep(0.001)
+    assert not is_open(file)
 
 
-async def test_busy_server_frees_unmapped_memory_gradually():
-    file = create_file(pacer := await create_pacer(is_busy=True))
+@use_virtual_time
+async def test_busy_server_frees_no_memory_until_it_is_unmapped():
+    allocator, file = create_file(await create_pacer(is_busy=True))
     memory = map_aligned_file(file.path, writable=False)
-    pacer.release_memory(file)
-    await asyncio.sleep(0.3)
-    assert file.get_allocated_size() == FILE_SIZE
+    allocator.release_file(file)
+    await asyncio.sleep(60)
+    assert count_freed_pages(file) == 0
     assert memory.all()
     del memory
-    await wait_for_size(file, FILE_SIZE - HUGE_PAGE_SIZE)
-    assert is_open(file)
+    await asyncio.sleep(SECONDS_PER_PAGE / 2)
+    assert count_freed_pages(file) == 1
     with pytest.raises(BlockingIOError):
         map_aligned_file(file.path, writable=False)
-    await pacer.finish_releases()
+    await allocator.finish_releases()
+    assert not is_open(file)
+
+
+@use_virtual_time
+async def test_busy_server_frees_memory_at_a_constant_rate():
+    allocator, file = create_file(await create_pacer(is_busy=True))
+    allocator.release_file(file)
+    await asyncio.sleep(SECONDS_PER_PAGE / 2)
+    for expected_count in range(1, PAGE_COUNT):
+        assert count_freed_pages(file) == expected_count
+        await asyncio.sleep(SECONDS_PER_PAGE)
+    assert not is_open(file)
+
+
+@use_virtual_time
+async def test_release_ends_within_a_short_refresh_interval():
+    refresh_interval = PAGE_COUNT * SECONDS_PER_PAGE
+    allocator, file = create_file(await create_pacer(is_busy=True), refresh_interval)
+    allocator.release_file(file)
+    await asyncio.sleep(refresh_interval / 3)
     assert not is_open(file)
 
 
 @pytest.mark.parametrize("steps", [["download"], ["copy"], ["download", "copy"]])
+@use_virtual_time
 async def test_busy_server_frees_as_much_as_the_next_load_allocates(steps):
-    file = create_file(pacer := await create_pacer(is_busy=True))
-    pacer.release_memory(file)
-    await wait_for_size(file, FILE_SIZE - HUGE_PAGE_SIZE)
-    next_file, size = pacer.create_file("next"), 3 * HUGE_PAGE_SIZE // 2
-    if "download" in steps:
-        await pacer.wait_for_bytes(size)
-    if "copy" in steps:  # It reuses the page cache of a download.
+    allocator, file = create_file(pacer := await create_pacer(is_busy=True))
+    allocator.release_file(file)
+    await asyncio.sleep(SECONDS_PER_PAGE / 4)
+    assert count_freed_pages(file) == 1
+    next_file, size = allocator.create_file("next"), 13 * HUGE_PAGE_SIZE // 4
+    download = asyncio.create_task(pacer.wait_for_bytes(size if "download" in steps else 0))
+    if "copy" in steps:  # A copy reuses the page cache of a download.
         next_file.path.write_bytes(bytes(size))
-    await wait_for_size(file, FILE_SIZE - 2 * HUGE_PAGE_SIZE)
-    await asyncio.sleep(0.2)
-    assert file.get_allocated_size() == FILE_SIZE - 2 * HUGE_PAGE_SIZE
-    pacer.release_memory(next_file)
-    await pacer.finish_releases()
+    await asyncio.sleep(SECONDS_PER_PAGE / 2)
+    assert count_freed_pages(file) == 4
+    await download
+    allocator.release_file(next_file)
+    await allocator.finish_releases()

@@ -1,6 +1,49 @@
-"""A wrong wall clock."""
+"""A wrong wall clock, and an event loop with a virtual clock."""
 
+import asyncio
+import functools
+import selectors
 import time
+
+
+class _SkippingSelector(selectors.DefaultSelector):
+    """Adds each timeout to `now` instead of waiting."""
+
+    now = 0.0
+
+    def select(self, timeout=None):
+        events = super().select(None if timeout is None else 0)
+        if timeout and not events:
+            self.now += timeout
+        return events
+
+
+class _VirtualTimeLoop(asyncio.SelectorEventLoop):
+    def __init__(self):
+        self._clock = _SkippingSelector()
+        super().__init__(self._clock)
+
+    def time(self):
+        return self._clock.now
+
+    def run_in_executor(self, _executor, function, *arguments):
+        """Call `function` in the loop's thread, so that it takes no virtual time."""
+
+        async def call_function():
+            return function(*arguments)
+
+        return self.create_task(call_function())
+
+
+def use_virtual_time(test):
+    """Run the coroutine function `test` on a loop whose time advances only, and at once, when all tasks are waiting."""
+
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        with asyncio.Runner(loop_factory=_VirtualTimeLoop) as runner:
+            runner.run(test(**fixtures))
+
+    return run_test
 
 
 def shift_clock(monkeypatch, seconds):

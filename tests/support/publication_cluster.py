@@ -13,6 +13,7 @@ from coengage.publication.store import encode_manifest
 from coengage.roles.controller.leadership import acquire_leadership
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.cluster_clock import ClockService, ClusterClock
@@ -57,8 +58,11 @@ class ServerNode:
         self.directory.mkdir(parents=True, exist_ok=True)
         self.host = RecordingHost()
         self.shared = SharedServingState(config.node.data_directory / "state", create=True)
-        self.pacer = Pacer(lambda: 0, 1, config.build.refresh_interval)
-        self.reconciler = VersionReconciler(config, etcd, files, self.directory, self.host, self.shared, self.pacer)
+        self.pacer = Pacer(lambda: 0, 1)
+        allocator = SharedFileAllocator(self.pacer, config.build.refresh_interval)
+        self.reconciler = VersionReconciler(
+            config, etcd, files, self.directory, self.host, self.shared, self.pacer, allocator
+        )
         self.task = asyncio.create_task(self.run(config, etcd))
 
     async def run(self, config, etcd):

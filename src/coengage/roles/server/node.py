@@ -37,6 +37,7 @@ from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
 from coengage.roles.server.shared_memory import SharedFile
 from coengage.roles.server.storage_outage import StorageOutageCheck
 from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
+from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.live_feed import FeedResources
 from coengage.roles.server.versions.live_memory import limit_live_memory
 from coengage.roles.server.versions.reconciler import VersionReconciler
@@ -74,11 +75,8 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
         etcd = await stack.enter_async_context(EtcdClient(config))
         metrics = SharedMetrics(node_state.metrics_path, settings.process_count)
-        pacer = Pacer(
-            lambda: sum(metrics.read_totals().responses.values()),
-            settings.process_count,
-            config.build.refresh_interval,
-        )
+        pacer = Pacer(lambda: sum(metrics.read_totals().responses.values()), settings.process_count)
+        allocator = SharedFileAllocator(pacer, config.build.refresh_interval)
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
         activities = ActivityService()
         session = await stack.enter_async_context(create_peer_session(config, CONNECT_TIMEOUT))
@@ -88,8 +86,8 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
         resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
-        host = VersionLoader(config.serving, pool, tailer, resources)
-        reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer)
+        host = VersionLoader(config.serving, pool, tailer, resources, allocator)
+        reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator)
         retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
         file_service = FileService(config, directory)

@@ -15,30 +15,33 @@ from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.versions.allocator import SharedFileAllocator
 
 _CHUNK_SIZE = 1 << 20
 _EXTENT_SIZE = 32 << 20  # The files that start in one extent share a call of `allocate_huge_pages`.
 
 
 @contextlib.asynccontextmanager
-async def create_image(files: Sequence[FileReference], directory: Path, pacer: Pacer) -> AsyncIterator[Path]:
+async def create_image(
+    files: Sequence[FileReference], directory: Path, pacer: Pacer, allocator: SharedFileAllocator
+) -> AsyncIterator[Path]:
     """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
     size = compute_image_offsets(files)[-1]
     if size > read_memory().available_bytes:
-        await pacer.finish_releases()
+        await allocator.finish_releases()
     if size > (available_size := read_memory().available_bytes):
         raise UnavailableError(
             f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
             ": lower serving.replicated_memory or raise serving.shards"
         )
-    image = pacer.create_file(Path(files[0].name).parts[0], size)
+    image = allocator.create_file(Path(files[0].name).parts[0], size)
     copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
     try:
         await asyncio.shield(copy)
         yield image.path
     finally:
         await asyncio.gather(copy, return_exceptions=True)  # Its threads must not write to a reused descriptor.
-        pacer.release_memory(image)
+        allocator.release_file(image)
 
 
 def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path, thread_count: int) -> None:

@@ -12,6 +12,7 @@ from coengage.core.resources import read_memory
 from coengage.core.tasks import start_task
 from coengage.index.validation import validate_shard
 from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.image import create_image
 
@@ -36,10 +37,11 @@ class ShardLoader:
         self,
         files: VersionFiles,
         pacer: Pacer,
+        allocator: SharedFileAllocator,
         release_live_state: Callable[[Path], Awaitable[None]],
         standby_duration: float,
     ) -> None:
-        self._files, self._pacer = files, pacer
+        self._files, self._pacer, self._allocator = files, pacer, allocator
         self._release_live_state = release_live_state
         self._standby_duration = standby_duration
         self._standby: LoadedShard | None = None
@@ -53,7 +55,8 @@ class ShardLoader:
         files = manifest.get_serving_files(shard)
         await self._files.fetch_files(manifest, shard, peers)
         async with AsyncExitStack() as resources:
-            image_path = await resources.enter_async_context(create_image(files, self._files.directory, self._pacer))
+            image = create_image(files, self._files.directory, self._pacer, self._allocator)
+            image_path = await resources.enter_async_context(image)
             try:
                 await asyncio.to_thread(validate_shard, manifest, shard, image_path)
             except CorruptFileError as error:

@@ -13,6 +13,7 @@ from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
 from coengage.roles.server.process_pool import ProcessPool
 from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.live_feed import FeedResources, LiveFeed
 from coengage.roles.server.versions.loaded_version import (
     FRESHNESS_BYTES,
@@ -38,16 +39,17 @@ class VersionLoader:
     """Implements VersionHost."""
 
     def __init__(
-        self, config: ServingConfig, request_processes: ProcessPool, tailer: LogTailer, resources: FeedResources
+        self,
+        config: ServingConfig,
+        request_processes: ProcessPool,
+        tailer: LogTailer,
+        resources: FeedResources,
+        allocator: SharedFileAllocator,
     ) -> None:
         self.versions: dict[int, LoadedVersion] = {}
-        self._config, self._request_processes, self._tailer, self._resources = (
-            config,
-            request_processes,
-            tailer,
-            resources,
-        )
-        self._shards, self._pacer, self._tasks = resources.shards, resources.pacer, resources.tasks
+        self._config, self._request_processes, self._tailer = config, request_processes, tailer
+        self._resources, self._allocator = resources, allocator
+        self._shards, self._tasks = resources.shards, resources.tasks
         self._image_paths: dict[int, Path] = {}  # By version.
         self._live_files: dict[Path, _LiveFiles] = {}
         self._feeds: dict[Path, LiveFeed] = {}
@@ -56,7 +58,7 @@ class VersionLoader:
     async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
         if image_path not in self._live_files:
             self._live_files[image_path] = _LiveFiles(
-                self._pacer.create_file(f"live-{manifest.build_id}"),
+                self._allocator.create_file(f"live-{manifest.build_id}"),
                 SharedFile(f"freshness-{manifest.build_id}", FRESHNESS_BYTES),
                 self._tailer.subscribe(get_shard_slots(shard, manifest.shard_count), manifest.log_offset),
             )
@@ -95,7 +97,7 @@ class VersionLoader:
     async def release_live_state(self, image_path: Path) -> None:
         if live := self._live_files.pop(image_path, None):
             live.freshness.close()
-            self._pacer.release_memory(live.state)
+            self._allocator.release_file(live.state)
             async with AsyncExitStack() as cleanup:  # Also if cancelled, because a later image can get the same path.
                 cleanup.push_async_callback(release_version, self._feeds, image_path)
                 if image_path in self._feed_tasks:

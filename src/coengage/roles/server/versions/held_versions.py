@@ -1,0 +1,179 @@
+"""Loads the versions that are assigned to a server, retries failed loads, and unloads replaced versions."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol
+
+import structlog
+from msgspec.structs import replace
+
+from coengage.core.clock import read_clock
+from coengage.core.manifest import Manifest
+from coengage.core.tasks import run_isolated
+from coengage.etcd.client import EtcdClient
+from coengage.publication.records import GraphSummary, ShardLoadState, Snapshot
+from coengage.publication.store import read_manifest
+from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.routes import ShardRoute, update_routes
+from coengage.roles.server.versions.shard_loader import LoadedShard, MalformedGraphError, ShardLoader
+
+UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
+MIN_RETRY_DELAY = 0.25
+MAX_RETRY_DELAY = 4.0
+
+logger = structlog.get_logger(__name__)
+
+
+class VersionHost(Protocol):
+    """The part of a server that answers from versions."""
+
+    async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
+        """Map the shard's image, without needing a peer. Peers may then read graph rows."""
+
+    async def replay(self, version: int) -> None:
+        """Bring the live state up to date, and return when requests can be answered."""
+
+    async def unload(self, version: int) -> None:
+        """Release `version`, which may be partly loaded. Its live state remains for a later load of the same image."""
+
+    async def release_live_state(self, image_path: Path) -> None:
+        """Release the live state of an image that no version uses, if it has one."""
+
+    def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        """Replace the routes of all versions."""
+
+
+@dataclass
+class _HeldVersion:
+    version: int
+    graph: GraphSummary
+    load_state: ShardLoadState
+    routes: list[ShardRoute]
+    unload_time: float | None = None
+    task: asyncio.Task[None] = field(init=False)
+
+
+class HeldVersions:
+    def __init__(
+        self,
+        name: str,
+        etcd: EtcdClient,
+        host: VersionHost,
+        loader: ShardLoader,
+        allocator: SharedFileAllocator,
+        tasks: asyncio.TaskGroup,
+        on_load_state_change: Callable[[], None],
+    ) -> None:
+        self._name, self._etcd, self._host = name, etcd, host
+        self._loader, self._allocator, self._tasks = loader, allocator, tasks
+        self._on_load_state_change = on_load_state_change
+        self._snapshot = Snapshot()
+        self._held: dict[int, _HeldVersion] = {}
+        self._routes: dict[int, list[ShardRoute]] = {}
+
+    def get_load_states(self) -> dict[int, ShardLoadState]:
+        return {version: held.load_state for version, held in self._held.items()}
+
+    def get_graphs(self) -> dict[int, GraphSummary]:
+        return {version: held.graph for version, held in self._held.items()}
+
+    def apply_snapshot(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        self._start_assigned_versions()
+        self._update_routes()
+
+    def _start_assigned_versions(self) -> None:
+        publication = self._snapshot.publication
+        for record in (publication.current, publication.pending):
+            if record and record.version not in self._held and self._name in record.assignments:
+                load_state = ShardLoadState(record.assignments[self._name])
+                held = _HeldVersion(record.version, record.graph, load_state, [ShardRoute()] * record.graph.shard_count)
+                self._held[record.version] = held
+                held.task = self._tasks.create_task(self._hold_version(held))
+
+    def stop_unused_versions(self) -> None:
+        publication = self._snapshot.publication
+        used_versions = {record.version for record in (publication.current, publication.pending) if record}
+        for version in self._held.keys() - used_versions:
+            held = self._held[version]
+            if held.unload_time is None:
+                held.unload_time = read_clock() + (UNLOAD_DELAY if held.load_state.phase == "ready" else 0)
+            if held.task.done():
+                del self._held[version]
+            elif read_clock() >= held.unload_time and not held.task.cancelling():
+                held.task.cancel()
+
+    def _update_routes(self) -> None:
+        reports = self._snapshot.get_servers().values()
+        for held in self._held.values():
+            held.routes = update_routes(held.routes, held.version, reports)
+        routes = {version: held.routes for version, held in self._held.items()}
+        if routes != self._routes:
+            self._routes = routes
+            self._host.set_routes(routes)
+
+    def _set_load_state(self, held: _HeldVersion, load_state: ShardLoadState) -> None:
+        held.load_state = load_state
+        self._on_load_state_change()
+
+    async def _hold_version(self, held: _HeldVersion) -> None:
+        """Keep `held` loaded until cancelled."""
+        retry_delay = MIN_RETRY_DELAY
+        while not held.load_state.malformed:
+            try:
+                await run_isolated(self._load_version(held))
+            except Exception as error:
+                cause = f"{type(error).__name__}: {error}"
+                logger.warning(
+                    "cannot load version", version=held.version, cause=cause, exc_info=not held.load_state.error
+                )
+                is_malformed = isinstance(error, MalformedGraphError)
+                self._set_load_state(
+                    held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)
+                )
+            finally:
+                if len(self._held) > 2:  # The next load began before this version was unloaded.
+                    await self._allocator.finish_releases()
+            await asyncio.sleep(retry_delay)
+            retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
+
+    async def _load_version(self, held: _HeldVersion) -> None:
+        for other in list(self._held.values()):
+            if other is not held and other.graph == held.graph and other.unload_time is not None:
+                await asyncio.wait([other.task])  # It is about to become the standby.
+        manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
+        shard = held.load_state.shard
+        loaded = await self._loader.load_shard(manifest, shard, self._find_peers(held.graph, shard))
+        async with loaded.resources:
+            await self._serve_version(held, loaded)
+
+    async def _serve_version(self, held: _HeldVersion, loaded: LoadedShard) -> None:
+        try:
+            await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
+            self._set_load_state(held, replace(held.load_state, phase="mapped"))
+            await self._host.replay(held.version)
+            self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
+            logger.info("version is ready", version=held.version, shard=loaded.shard)
+            await asyncio.shield(loaded.restoration)
+        finally:
+            was_ready = held.load_state.phase == "ready"
+            self._set_load_state(held, replace(held.load_state, phase="loading"))
+            await self._host.unload(held.version)
+            if was_ready and self._should_keep_standby(held.graph):
+                await self._loader.keep_standby(loaded)
+
+    def _should_keep_standby(self, graph: GraphSummary) -> bool:
+        """Return whether `graph` is the target of a rollback, and no pending version needs its memory."""
+        previous, pending = self._snapshot.publication.previous, self._snapshot.publication.pending
+        return previous is not None and previous.graph == graph and (pending is None or pending.graph == graph)
+
+    def _find_peers(self, graph: GraphSummary, shard: int) -> list[str]:
+        """Return the addresses of the other servers that may have the files of `shard`."""
+        records = [record for record in self._snapshot.publication.get_records() if record.graph == graph]
+        return [
+            report.address
+            for name, report in self._snapshot.get_servers().items()
+            if name != self._name and any(record.assignments.get(name) == shard for record in records)
+        ]
