@@ -45,3 +45,31 @@ A first run of the last two rows gave 25.4 to 26.4, but its baseline had finishe
 
 **Wrong guesses.** That the table's L1 misses were the cost: a table of a quarter of the size saved 0.4 µs, and its collisions cost 1.7.
 That the host disables speculative store bypass: loading eight keys before their stores changed nothing.
+
+## A fault that one process could not show
+
+Renewing a permit asked numba for the compiled kernel, which takes the cache's file lock. With 8 request processes on one machine, a process then
+slept for 50 ms or more whenever another held it. p99 was 39 ms at 5,000 requests/s and 71 ms at 60,000. With the kernel cached (9c93be8), it was 0.6 and 4.4 ms.
+
+## The cluster (89dc674)
+
+`benchmarks.serving` on 10M nodes in 8 shards, on a Zen 3 whose host delayed the CPUs by 36 to 93 CPU-s per series. A cell is responses per CPU-second,
+and then the CPU-µs in request, main and other processes.
+
+| Setup, requests/s | First | Second | Third |
+| --- | --- | --- | --- |
+| Defaults, 5,000 | 4,248: 151+42+39 | 4,080: 150+48+44 | 4,167: 145+49+43 |
+| Defaults, 60,000 | 13,053: 59+13+4 | 12,944: 60+13+5 | 12,960: 60+13+4 |
+| Defaults, 100,000 | 14,592: 54+12+3 | 14,690: 54+12+3 | 13,939: 54+12+7 |
+| Defaults, 130,000 | 14,556: 54+12+2 | 14,346: 55+12+2 | 14,366: 55+12+3 |
+| Defaults, unrouted 90,000 | 11,935: 70+11+3 | 11,989: 69+11+3 | 11,891: 70+11+3 |
+| Untuned, 160,000 | 20,607: 37+10+2 | 21,363: 36+10+2 | 20,312: 37+10+2 |
+| Untuned in 16 shards, 160,000 | 15,710: 43+18+2 | | |
+| Defaults on 1M nodes, 100,000 | | 12,387: 66+11+3 | |
+| Untuned in 1 shard, 160,000 | | | 22,324: 34+4+7 |
+
+Release 0.4.0 ran between the series, but its figures were lost: `--peer` fails with `--python`, because today's client can't decode its similar items.
+
+**The default figure fell,** from 17,300 to 19,500 before. The likely cause is that this graph was not tuned then, and now is. Tuning and item queues add 18 µs in the
+request process, against an aim of 15, and we have not divided that by cause. An earlier profile gave the network 7.5 µs and the head limit 4.7. Both sort
+a selection that needs no order. The other gap is the main processes: `apply_activities` has 35% of their time, and Python with its libraries 36%.
