@@ -86,6 +86,19 @@ The last row shows no gain. The machine had a load average of 60 to 76 then, and
 publication. We did not find out whether CPU or the shared disk delayed them. The later 304-node run (c830669) had the machine to itself, and the earlier one
 shared it with light jobs. A third, on the busy machine, failed: etcd timed out for 70 s during the first build, before any server loaded a version.
 
+## TLS handshakes keep etcd overloaded
+
+Two local runs of 304 nodes for release 0.5.0, in which servers and workers left 4 cores to the other nodes.
+
+On a busy machine, the first never reached full membership in 8 minutes, so priority is not enough. Each member held 1,700 to 2,800
+descriptors, and its profile was led by P-256 and garbage collection. A hedge or a timeout cancels an attempt, which closes its
+connection. The next attempt then costs a slow member a handshake, and the limit per client still allows 1,200 a second in all.
+
+The second had `experiments/etcd-abandoned-reads.patch` (against 19363bf), which lets cancelled reads finish in the background. All nodes were up
+after 70 s, and all phases passed their checks, with 100 failed registrations instead of 16,000. But while the second build ran, only
+1,754 of 6,045 responses were correct and not degraded: 3,068 were degraded, 1,154 refused and 69 timed out. With 30 nodes lost, 203 of 6,048 were degraded.
+The machine was also less busy, so the patch's gain is not isolated. **It is not applied,** because it has not run under the fault tests.
+
 ## What limits the size
 
 etcd's load hardly depends on the phase: it is polling, 1.5 requests/s per node at about 2.5 ms of CPU each on these
