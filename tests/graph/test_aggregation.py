@@ -13,8 +13,8 @@ from coengage.build.memory_source import MemoryEventSource
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import add_log_columns
+from coengage.events.values import decode_values
 from coengage.graph import aggregation, event_sets
-from coengage.graph.values import decode_values
 from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, create_events
 
 EVENT_WEIGHTS = {"click": 1.5, "purchase": 4.0}

@@ -33,7 +33,7 @@ class EventsConfig(Section):
     weights: dict[str, float] = Field(
         default={"click": 1.0, "like": 2.0, "share": 3.0, "purchase": 4.0}, min_length=1, max_length=100
     )
-    """The valid event types and their weights: above 0 for engagements, 0 for impressions, below 0 for dislikes."""
+    """The valid event types and their weights. Events with a weight of 0 or less are saved, but not used."""
     lifetimes: dict[str, PositiveFloat] = Field(default={"purchase": 4.0})
     """How many times longer the event budget keeps a type's events. 1 for the other types."""
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import compute_offsets
 from coengage.events.checksum import hash_columns
+from coengage.events.values import compute_median_value, compute_value_factors, decode_values
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
@@ -22,7 +23,6 @@ from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
 from coengage.graph.retention import mark_listed_types
 from coengage.graph.sorting import sort_lexically
-from coengage.graph.values import compute_median_value, compute_value_factors, decode_values
 from coengage.jit.compile import compile_kernel
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from coengage.core.ids import hash_ids
 from coengage.core.rows import Rows, compute_offsets
 from coengage.events.checksum import hash_columns
+from coengage.events.values import encode_values
 from coengage.graph.sorting import mark_run_starts, sort_lexically
-from coengage.graph.values import encode_values
 from coengage.jit.compile import compile_kernel
 
 
@@ -35,7 +35,7 @@ class Entries(NamedTuple):
     times: NDArray[np.int64]  # The timestamp, clipped to [0, acknowledged_at].
     skews: NDArray[np.int64]  # The timestamp minus `times`.
     epochs: NDArray[np.int64]  # The acknowledgement epoch of the latest copy, or 0 without a history window.
-    values: NDArray[np.uint16]  # The highest code (graph/values.py) among the copies of that epoch.
+    values: NDArray[np.uint16]  # The highest code (events/values.py) among the copies of that epoch.
 
 
 class EventSet(NamedTuple):

@@ -27,6 +27,7 @@ from coengage.events.schema import (
     concatenate_events,
     select_event_columns,
 )
+from coengage.events.values import append_values
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
@@ -39,7 +40,6 @@ from coengage.graph.event_sets import (
 )
 from coengage.graph.retention import EventLimit, compute_levels, mark_listed_types, select_retained
 from coengage.graph.sorting import sort_lexically
-from coengage.graph.values import append_values
 
 RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
 

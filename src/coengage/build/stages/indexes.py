@@ -24,6 +24,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import RetainedEvents
 from coengage.core.rows import Rows, compute_offsets
 from coengage.core.slots import SLOT_COUNT
+from coengage.events.values import compute_median_value
 from coengage.graph.aggregation import fold_pairs
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.event_sets import EventSet, encode_ids, remove_future_copies
@@ -36,7 +37,6 @@ from coengage.graph.trends import (
     count_trends,
     sum_trend_counts,
 )
-from coengage.graph.values import compute_median_value
 from coengage.graph.weights import (
     ItemStatistics,
     compute_decay,

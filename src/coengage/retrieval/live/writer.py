@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_TIMESTAMP, list_sparse_columns
-from coengage.graph.values import compute_value_factors
+from coengage.events.values import compute_value_factors
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
