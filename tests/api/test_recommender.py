@@ -127,3 +127,9 @@ def test_explanation_takes_the_options_of_a_recommendation(recommender):
     options = {"count": 3, "sources": "u2i2i", "seed_items": ["a-0"], "exclude_items": ["a-1"]}
     explanation = recommender.explain(**options)
     assert (explanation["items"], explanation["seeds"]) == (recommender.recommend(**options).items, ["a-0"])
+
+
+def test_fit_accepts_a_log_whose_events_have_no_weight():
+    events = [{"user_id": f"user-{number}", "item_id": "item", "event_type": "impression"} for number in range(5)]
+    recommender = Recommender.fit(events, {"events": {"weights": {"click": 1, "purchase": 4, "impression": 0}}})
+    assert recommender.recommend("user-0", sources="u2i2i").items == []

@@ -58,8 +58,9 @@ def _read_users(store: Store, graph: ListInputs) -> _Users:
         if graph.plan.get_first_index(NodeType.USER, partition) < _MIN_SCANNED_USERS:
             ids = read_columns(store, graph.nodes[NodeType.USER][partition], Nodes).ids
             histories = read_histories(store, graph.histories[partition])
-            starts = histories.offsets[:-1]
-            parts.append(_Users(hash_rows(ids, 0), histories.items[starts], histories.timestamps[starts]))
+            rows = np.flatnonzero(np.diff(histories.offsets))  # A user may have only events without weight.
+            starts = histories.offsets[rows]
+            parts.append(_Users(hash_rows(ids, 0)[rows], histories.items[starts], histories.timestamps[starts]))
     return concatenate_columns(parts)
 
 
