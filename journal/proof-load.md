@@ -63,7 +63,8 @@ avoids a degraded server, but a forwarding server kept using it. It now prefers 
 ## Event counts
 
 The first version's count and checksum equal those that `sum-log` computes for the 802,058,079 imported events. The reference check skips degraded responses, so it timed out,
-and the record of its own events was lost. The next four versions have 8,928, 34,848, 63,936 and 114,336 events beyond the acknowledged load. Each is an exact
+and the record of its own events was lost. The next four versions have 8,928, 34,848, 63,936 and 114,336 events beyond the acknowledged load, and the
+final one has 118,368 of 1,784,115,022. Each is an exact
 multiple of that check's 144 events per batch, which a lost batch of 2,000 would break. Their checksums can't be compared.
 
 ## Least-busy clients
@@ -88,6 +89,13 @@ Routing clients alone had 5.6 / 20.5 ms on eed6772. Beside least-busy clients th
 **Failed series.** On eed6772, every variant gave a p99 of 65 to 78 ms. Each request process then took the kernel cache's file lock four times a second, which 9c93be8 removed.
 During a publication, that commit had a p99 of 128 to 579 ms and up to 99% degraded responses, while hosts stole over 3 cores from each of two servers and one storage node.
 We did not isolate that cause.
+
+## Only the hot lists replicated
+
+The final version had `serving.replicated_memory = "330MB"`: 3% of the lists on each of 32 servers of 6 cores, and sharded item IDs. Routing clients sent 243,000
+requests/s, because one machine was lost. Three runs of 6 s gave 38 / 95, 32 / 78 and 33 / 73 ms, which **misses** 50 ms. Between them, four batches in flight instead of two gave
+35 / 87, and unaligned batches 33 / 73. No response failed or was degraded. A batch still needs two rounds. Requesting only each list's prefix was rejected by reasoning: a
+request that must read deeper would add a third round to its whole batch.
 
 ## Builds
 
