@@ -1,5 +1,5 @@
 apiVersion: v2
 name: coengage
 description: Candidate retrieval from a precomputed co-engagement graph
-version: 0.5.0
-appVersion: 0.5.0
+version: 0.5.1
+appVersion: 0.5.1
