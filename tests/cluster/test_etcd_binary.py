@@ -27,6 +27,7 @@ def write_fake_etcd(directory, version, name="etcd"):
 def test_etcd_on_path_is_used_only_if_supported(tmp_path, monkeypatch, version, is_supported):
     system_path, installed_path = write_fake_etcd(tmp_path, version), Path("installed")
     monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr(etcd_binary, "install_program", lambda *_: installed_path)
     assert etcd_binary.find_etcd(Config()) == (system_path if is_supported else installed_path)
 
@@ -46,12 +47,19 @@ def test_downloads_have_the_same_version_rule(monkeypatch):
 
 @pytest.fixture
 def cache_directory(tmp_path, monkeypatch):
-    """A cache with an earlier release's download. The newest available version is 3.7.3."""
+    """A cache with the download of release 0.5.0. conda-forge has 3.4.16, 3.4.42 and 3.7.3."""
+
+    def install_program(_, package_spec, cached_name):
+        spec = rattler.VersionSpec(package_spec.removeprefix("etcd "))
+        version = next(text for text in ("3.7.3", "3.4.42", "3.4.16") if spec.matches(rattler.Version(text)))
+        return write_fake_etcd(directory, version, cached_name)
+
     directory = tmp_path / "coengage"
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setenv("PATH", str(tmp_path / "bin"))
-    monkeypatch.setattr(etcd_binary, "install_program", lambda *names: write_fake_etcd(directory, "3.7.3", names[-1]))
-    write_fake_etcd(directory, "3.4.16")
+    monkeypatch.setattr("platform.machine", lambda: "x86_64")
+    monkeypatch.setattr(etcd_binary, "install_program", install_program)
+    write_fake_etcd(directory, "3.7.3", "etcd-for-0.5.0")
     return directory
 
 
@@ -60,7 +68,16 @@ async def select_version(config, data_directory):
     return etcd_binary._read_version(await etcd_binary.select_member_etcd(config))
 
 
-async def test_only_a_new_cluster_gets_the_newest_version(tmp_path, monkeypatch, cache_directory):
+@pytest.mark.parametrize(("machine", "expected"), [("x86_64", (3, 4, 16)), ("aarch64", (3, 7, 3))])
+async def test_new_cluster_downloads_the_tested_version_where_it_exists(
+    tmp_path, monkeypatch, cache_directory, machine, expected
+):
+    monkeypatch.setattr("platform.machine", lambda: machine)
+    assert await select_version(Config(), tmp_path / "new") == expected
+
+
+async def test_existing_cluster_keeps_its_minor_version(tmp_path, monkeypatch, cache_directory):
+    write_fake_etcd(tmp_path / "bin", "3.7.3")
     assert await select_version(Config(), tmp_path / "new") == (3, 7, 3)
     write_fake_etcd(tmp_path / "bin", "3.9.0")
     assert await select_version(Config(), tmp_path / "new") == (3, 7, 3)

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import importlib.metadata
 import os
+import platform
 import re
 import shutil
 import subprocess
@@ -23,6 +23,7 @@ from coengage.core.files import write_atomically
 from coengage.core.identity import NEW_ORIGIN, process_membership
 from coengage.etcd.connector import EtcdConnector
 from coengage.roles.storage.etcd_process import ETCD_ENVIRONMENT, get_etcd_directory
+from coengage.roles.storage.etcd_wal import list_log_files
 from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET, get_etcd_url
 
 Version: TypeAlias = tuple[int, ...]  # Empty if unknown.
@@ -31,6 +32,8 @@ Version: TypeAlias = tuple[int, ...]  # Empty if unknown.
 # (https://github.com/etcd-io/etcd/issues/20418). Each range is from its first version to its second, exclusive.
 _UNSUPPORTED_RANGES = [((), (3, 4, 0)), ((3, 4, 20), (3, 4, 42)), ((3, 5, 0), (3, 5, 28)), ((3, 6, 0), (3, 6, 9))]
 _SUPPORTED_VERSIONS = ">=3.4,<3.4.20|>=3.4.42,<3.5|>=3.5.28,<3.6|>=3.6.9"
+_TESTED_VERSION = (3, 4, 16)
+_TESTED_MACHINE = "x86_64"  # conda-forge has no Arm build of _TESTED_VERSION.
 _PEER_TIMEOUT = 1.0
 
 
@@ -49,7 +52,9 @@ async def select_member_etcd(config: Config) -> Path:
         stored_version = msgspec.json.decode(path.read_bytes(), type=_VersionFile).minor_version
     except (OSError, ValueError, msgspec.DecodeError):
         stored_version = ()
-    minor_version = stored_version or await _read_peer_version(config)
+    minor_version = stored_version
+    if not (stored_version and list_log_files(path.parent)):
+        minor_version = await _read_peer_version(config) or stored_version
     if not minor_version and process_membership.identity.origin not in ("", NEW_ORIGIN):
         # Releases before 0.5.0 ran the etcd on PATH if it was within this range, and 3.4.16 otherwise.
         system_version = await asyncio.to_thread(_read_version, shutil.which("etcd"))
@@ -69,14 +74,19 @@ def find_etcd(config: Config, minor_version: Version = ()) -> Path:
                 f"node.etcd_path={configured_path} is not an etcd executable of version {_SUPPORTED_VERSIONS}"
             )
         return configured_path
-    cached_paths = sorted(platformdirs.user_cache_path("coengage").glob("etcd*"), reverse=True) if minor_version else []
-    for path in (shutil.which("etcd"), *cached_paths):
-        if path and _is_supported(path, minor_version):
-            return Path(path)
+    if (system_path := shutil.which("etcd")) and _is_supported(system_path, minor_version):
+        return Path(system_path)
+    is_tested = platform.machine() == _TESTED_MACHINE and minor_version in ((), _TESTED_VERSION[:2])
+    minor_version = _TESTED_VERSION[:2] if is_tested else minor_version
+    for path in sorted(platformdirs.user_cache_path("coengage").glob("etcd*"), reverse=True):
+        if minor_version and _is_supported(path, minor_version):
+            return path
+    if is_tested:
+        version_text = ".".join(map(str, _TESTED_VERSION))
+        return install_program("etcd", f"etcd =={version_text}", f"etcd-{version_text}")
     if minor_text := ".".join(map(str, minor_version)):
         return install_program("etcd", f"etcd {minor_text}.*,({_SUPPORTED_VERSIONS})", f"etcd-{minor_text}")
-    # Each release has its own cache entry, so that an old download doesn't hold new clusters back.
-    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS}", f"etcd-for-{importlib.metadata.version('coengage')}")
+    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS}", "etcd-newest")
 
 
 async def _read_peer_version(config: Config) -> Version:
