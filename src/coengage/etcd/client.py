@@ -1,9 +1,10 @@
 """The etcd client: paginated reads and checksummed values, within one cluster."""
 
+import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -12,6 +13,7 @@ import msgspec
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.identity import process_membership
+from coengage.core.tasks import cancel_tasks
 from coengage.etcd.checksums import DamagedValueError
 from coengage.etcd.cluster_record import (
     CLUSTER_ID_KEY,
@@ -28,6 +30,7 @@ from coengage.etcd.gateway import (
     LeaseExpiredError,
     RequestKind,
     ResponseTooLargeError,
+    Result,
     UnknownOutcomeError,
 )
 from coengage.etcd.messages import (
@@ -40,6 +43,7 @@ from coengage.etcd.messages import (
     Range,
     RangeResult,
     TxnResult,
+    decode_raft_term,
     decode_txn,
     encode_operation,
     get_prefix_end,
@@ -75,6 +79,41 @@ class EtcdClient(EtcdGateway):
         self._cluster_id = ""
         self._cluster_id_revision = 0  # `coengage recover` changes it.
         self._checksum_revision = math.inf  # The cluster record's revision. Older values may lack a checksum.
+        self._highest_revision = 0  # Of the responses that were conditional on `_cluster_id_revision`.
+        self._member_clients: list[EtcdClient] = []
+
+    async def close(self) -> None:
+        for member in self._member_clients:
+            await member.close()
+        await super().close()
+
+    async def read_from_majority(self, read: Callable[["EtcdClient"], Awaitable[Result]]) -> list[Result]:
+        """Return the results of `read` on each member of a majority.
+
+        No checksum shows that a damaged member omits a key, so a deletion that rests on a key's absence needs this.
+        """
+
+        async def read_member(member: EtcdClient) -> Result:
+            member._cluster_id, member._cluster_id_revision = self._cluster_id, self._cluster_id_revision
+            member._checksum_revision, member._highest_revision = self._checksum_revision, self._highest_revision
+            return await read(member)
+
+        await self.read_cluster_id()
+        if not self._member_clients:
+            self._member_clients = [EtcdClient(self._config, [address]) for address in self._addresses]
+        tasks = [asyncio.create_task(read_member(member)) for member in self._member_clients]
+        results, cause = [], ""
+        try:
+            for task in asyncio.as_completed(tasks):
+                try:
+                    results.append(await task)
+                except (UnavailableError, ForeignClusterError) as error:
+                    cause = str(error)
+                if len(results) == self._config.cluster.majority:
+                    return results
+        finally:
+            await cancel_tasks(*tasks)
+        raise UnavailableError(f"only {len(results)} of {len(tasks)} etcd members answered: {cause}")
 
     async def read_cluster_id(self, timeout: float = DEFAULT_TIMEOUT) -> str:
         """Raise ForeignClusterError if this process or its list of storage nodes does not belong to the cluster."""
@@ -195,12 +234,16 @@ class EtcdClient(EtcdGateway):
         kind: RequestKind,
         timeout: float,
     ) -> TxnResult:
+        # A damaged value fails a comparison on one member only. Reading it verifies its checksum.
+        failure_read_count = sum(isinstance(operation, Range) for operation in failure)
+        failure = [*failure, *(Range(compare.key) for compare in compares if compare.target == "value")]
         # Another cluster at the same addresses fails the first comparison, so it applies no write and returns its ID.
         if cluster_id := self._cluster_id:
             compares = [Compare(CLUSTER_ID_KEY, "value", "==", cluster_id.encode()), *compares]
             failure = [*failure, Range(CLUSTER_ID_KEY)]
         if id_revision := self._cluster_id_revision:
             compares = [Compare(CLUSTER_ID_KEY, "mod_revision", "==", id_revision), *compares]
+        known_revision, regressed_member_ids = self._highest_revision, set()
 
         def decode_response(response: Message) -> TxnResult:
             result = decode_txn(response, success, failure, self._checksum_revision)
@@ -209,10 +252,14 @@ class EtcdClient(EtcdGateway):
                     raise DamagedValueError(f"{CLUSTER_ID_KEY} is missing")
                 _check_cluster_id(items[0].value.decode(), cluster_id)
                 if id_revision and items[0].mod_revision != id_revision:
-                    process_membership.is_restart_requested.set()
-                    raise UnknownOutcomeError(
-                        "`coengage recover` has run since this process connected: it must restart"
-                    )
+                    raise _request_restart("`coengage recover` has run since this process connected")
+            if result.revision < known_revision:
+                cause = f"etcd answered with revision={result.revision} after this process saw {known_revision}"
+                regressed_member_ids.add(response["header"]["member_id"])
+                is_majority = len(regressed_member_ids) >= self._config.cluster.majority
+                raise _request_restart(cause) if is_majority else DamagedValueError(cause)
+            if not result.succeeded:
+                del result.ranges[failure_read_count:]
             return result
 
         request = {
@@ -220,7 +267,30 @@ class EtcdClient(EtcdGateway):
             "success": [encode_operation(operation) for operation in success],
             "failure": [encode_operation(operation) for operation in failure],
         }
-        return await self._send_request("kv/txn", request, kind, timeout, decode_response)
+        deadline = time.monotonic() + timeout
+        result = await self._send_request("kv/txn", request, kind, timeout, decode_response)
+        if id_revision and result.revision > self._highest_revision:
+            if len(self._config.cluster.storage_nodes) == 1:
+                await self._wait_until_synced(result.raft_term, kind, deadline - time.monotonic())
+            self._highest_revision = max(self._highest_revision, result.revision)
+        return result
+
+    async def _wait_until_synced(self, raft_term: int, kind: RequestKind, timeout: float) -> None:
+        """A sole member answers before it syncs an entry, but syncs it before it applies a later one.
+
+        That concerns etcd before 3.4.21: https://github.com/etcd-io/etcd/issues/14370.
+        """
+        try:
+            response = await self.call("kv/deleterange", _EMPTY_WRITE.encode(), "idempotent_write", timeout)
+            if decode_raft_term(response) != raft_term:
+                raise UnavailableError("etcd restarted during the request")
+        except UnavailableError as error:
+            raise (UnavailableError if kind == "read" else UnknownOutcomeError)(str(error)) from error
+
+
+def _request_restart(cause: str) -> UnknownOutcomeError:
+    process_membership.is_restart_requested.set()
+    return UnknownOutcomeError(f"{cause}: it must restart")
 
 
 def _halve_pages(reads: Sequence[Range]) -> list[Range]:

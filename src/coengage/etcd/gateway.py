@@ -19,7 +19,7 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.checksums import DamagedValueError
 from coengage.etcd.cluster_record import ForeignClusterError
-from coengage.etcd.connector import EtcdConnector
+from coengage.etcd.connector import MAX_CONNECTIONS, EtcdConnector
 from coengage.etcd.messages import Message
 from coengage.transport.addresses import get_etcd_url
 from coengage.transport.hedging import PeerError, Progress, run_hedged
@@ -36,6 +36,7 @@ _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
 _UNHEDGED_TIMEOUT = 2.0
 _REPORT_INTERVAL = 1.0
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
+_MAX_ABANDONED_READS_PER_MEMBER = MAX_CONNECTIONS // 2
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
 _REFUSAL_CODES = (3, 5, 9, 11)
 
@@ -92,6 +93,7 @@ class EtcdGateway:
         )
         self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
         self._damage_reports: dict[int, asyncio.Task[None]] = {}  # By member index.
+        self._abandoned_reads: list[set[asyncio.Task[tuple[bool, Message]]]] = [set() for _ in self._urls]
 
     async def __aenter__(self) -> Self:
         return self
@@ -100,7 +102,7 @@ class EtcdGateway:
         await self.close()
 
     async def close(self) -> None:
-        await cancel_tasks(*self._damage_reports.values())
+        await cancel_tasks(*self._damage_reports.values(), *itertools.chain(*self._abandoned_reads))
         await self._session.close()
 
     async def call(
@@ -134,12 +136,10 @@ class EtcdGateway:
         call.pending_counts[index] += 1
         call.unresolved_count += 1
         try:
-            async with (
-                asyncio.timeout(_UNHEDGED_TIMEOUT if call.kind == "write" else None),
-                self._session.post(f"{self._urls[index]}/v3/{call.path}", data=call.body) as response,
-            ):
-                message: Message = msgspec.json.decode(await response.read())
-            if response.ok and "error" not in message:
+            async with asyncio.timeout(_UNHEDGED_TIMEOUT if call.kind == "write" else None):
+                post = self._post_read if call.kind == "read" else self._post_body
+                is_ok, message = await post(index, call)
+            if is_ok and "error" not in message:
                 result = call.decode_response(message)
                 self._preferred_index = index
                 return result
@@ -160,6 +160,23 @@ class EtcdGateway:
         call.pending_counts[index] -= 1
         self._avoid_member(index)
         raise call.create_error() if call.kind == "write" and call.unresolved_count else PeerError()
+
+    async def _post_body(self, index: int, call: _Call[Result]) -> tuple[bool, Message]:
+        async with self._session.post(f"{self._urls[index]}/v3/{call.path}", data=call.body) as response:
+            return response.ok, msgspec.json.decode(await response.read())
+
+    async def _post_read(self, index: int, call: _Call[Result]) -> tuple[bool, Message]:
+        """A cancelled read finishes in the background. Closing its connection would cost a slow member a handshake."""
+        task, abandoned_reads = asyncio.create_task(self._post_body(index, call)), self._abandoned_reads[index]
+        try:
+            return await asyncio.shield(task)
+        except asyncio.CancelledError:
+            delay = DEFAULT_TIMEOUT if len(abandoned_reads) < _MAX_ABANDONED_READS_PER_MEMBER else 0
+            abandoned_reads.add(task)
+            task.add_done_callback(abandoned_reads.discard)
+            task.add_done_callback(lambda _: task.cancelled() or task.exception())
+            asyncio.get_running_loop().call_later(delay, task.cancel)
+            raise
 
     def _avoid_member(self, index: int) -> None:
         if self._preferred_index == index:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
-from coengage.etcd.checksums import add_checksum, verify_checksum
+from coengage.etcd.checksums import CHECKSUM_FAILURE, DamagedValueError, add_checksum, verify_checksum
 
 Message: TypeAlias = dict[str, Any]
 
@@ -122,10 +122,15 @@ class TxnResult:
     succeeded: bool
     revision: int
     ranges: list[RangeResult]  # One per Range of the executed branch.
+    raft_term: int = 0
 
 
 def decode_revision(response: Message) -> int:
     return int(response.get("header", {}).get("revision", 0))
+
+
+def decode_raft_term(response: Message) -> int:
+    return int(response.get("header", {}).get("raft_term", 0))
 
 
 def _decode_item(item: Message, read: Range, checksum_revision: float) -> KeyValue:
@@ -135,6 +140,9 @@ def _decode_item(item: Message, read: Range, checksum_revision: float) -> KeyVal
         stored_value = base64.b64decode(item.get("value", ""))
         value = verify_checksum(key, stored_value, is_required=mod_revision >= checksum_revision)
     create_revision, version = int(item.get("create_revision", 0)), int(item.get("version", 0))
+    # A key that was written once, such as a segment's descriptor, stores its revision twice.
+    if not 1 <= version <= mod_revision - create_revision + 1 or (version == 1 and mod_revision != create_revision):
+        raise DamagedValueError(f"{key!r} {CHECKSUM_FAILURE}: {create_revision=}, {mod_revision=}, {version=}")
     lease = int(item.get("lease", 0))
     return KeyValue(key.decode(errors="replace"), value, create_revision, mod_revision, version, lease)
 
@@ -143,7 +151,7 @@ def decode_txn(
     response: Message, success: Sequence[Operation], failure: Sequence[Operation], checksum_revision: float
 ) -> TxnResult:
     """Raise DamagedValueError for a wrong checksum, or a missing one in a value written since `checksum_revision`."""
-    result = TxnResult(response.get("succeeded", False), decode_revision(response), [])
+    result = TxnResult(response.get("succeeded", False), decode_revision(response), [], decode_raft_term(response))
     for operation, reply in zip(success if result.succeeded else failure, response.get("responses", ()), strict=True):
         if isinstance(operation, Range):
             page = reply["response_range"]

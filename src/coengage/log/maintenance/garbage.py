@@ -7,13 +7,14 @@ from collections.abc import Collection, Mapping
 import structlog
 
 from coengage.core.errors import UnavailableError
-from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import PIN_KEY, Catalog, read_catalog
+from coengage.etcd.client import EtcdClient, Range
+from coengage.log.catalog import PIN_KEY, SEGMENTS_PREFIX, Catalog, read_catalog
 from coengage.log.epoch import Epoch, end_epoch, get_name_revision, list_epochs
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
 
 EPOCH_TIMEOUT = 180.0  # An epoch without a commit for this long is ended. It exceeds the timeout of a merge.
+_NAMES_PER_READ = 250
 
 logger = structlog.get_logger(__name__)
 
@@ -28,20 +29,15 @@ class GarbageCollector:
 
     async def collect_garbage(self, listings: Mapping[str, Collection[str]]) -> Catalog:
         """Delete the garbage among the file names of each address. Return the catalog that was read for it."""
-        # A name moves from an epoch to the catalog to the pin, so reads in that order can't miss it.
         epochs = await list_epochs(self._etcd)
         catalog = await read_catalog(self._etcd)
-        pin = await self._etcd.get(PIN_KEY)
-        if pin is None or pin.value:
-            kept_names = {segment.name for segment in catalog.segments}
-            pinned_revisions = set(pin.value.decode().splitlines() if pin else ())
-            for directory in (WRITTEN_DIRECTORY, MERGED_DIRECTORY):
-                kept_names.update(epoch.get_next_name(directory) for epoch in epochs)
-            garbage = {
-                address: [name for name in set(names) - kept_names if get_name_revision(name) not in pinned_revisions]
-                for address, names in listings.items()
-            }
-            await asyncio.gather(*(self._delete_files(address, names) for address, names in garbage.items() if names))
+        unlisted_names = set().union(*listings.values()) - {segment.name for segment in catalog.segments}
+        if unlisted_names:
+            votes = await self._etcd.read_from_majority(lambda member: _select_garbage(member, unlisted_names))
+            garbage = {address: set(names).intersection(*votes) for address, names in listings.items()}
+            await asyncio.gather(
+                *(self._delete_files(address, list(names)) for address, names in garbage.items() if names)
+            )
         await self._end_idle_epochs(epochs, listings)
         return catalog
 
@@ -59,3 +55,19 @@ class GarbageCollector:
             is_abandoned = name not in self._merge_output_names and any(name in names for names in listings.values())
             if is_abandoned or now - self._first_seen_times[epoch.revision] >= EPOCH_TIMEOUT:
                 await end_epoch(self._etcd, epoch)
+
+
+async def _select_garbage(member: EtcdClient, names: set[str]) -> set[str]:
+    """Return the `names` for which one etcd member has no epoch, descriptor or pin."""
+    # A name moves from an epoch to the catalog to the pin, so reads in that order can't miss it.
+    epochs, directories = await list_epochs(member), (WRITTEN_DIRECTORY, MERGED_DIRECTORY)
+    candidates = list(names - {epoch.get_next_name(directory) for epoch in epochs for directory in directories})
+    garbage: set[str] = set()
+    for start in range(0, len(candidates), _NAMES_PER_READ):
+        batch = candidates[start : start + _NAMES_PER_READ]
+        result = await member.txn([], [Range(SEGMENTS_PREFIX + name, keys_only=True) for name in batch])
+        garbage.update(name for name, read in zip(batch, result.ranges, strict=True) if not read.items)
+    if (pin := await member.get(PIN_KEY)) is None:
+        return garbage
+    pinned_revisions = set(pin.value.decode().splitlines())
+    return {name for name in garbage if pinned_revisions and get_name_revision(name) not in pinned_revisions}
