@@ -119,32 +119,23 @@ FEEDBACK_EVENTS = st.dictionaries(
 
 
 @given(FEEDBACK_EVENTS)
-def test_values_impressions_and_dislikes_agree_with_a_plain_fold(events):
+def test_values_and_unused_types_agree_with_a_plain_fold(events):
     expected = {}
     for (user, item, time), (event_type, value) in sorted(events.items()):
         (total, _), weight = expected.get((user, item), (0, 0)), FEEDBACK_WEIGHTS[event_type]
         median = statistics.median([other for name, other in events.values() if name == event_type and other] or [1])
         factor = 1 if value is None else max(math.log2(1 + value / median), 1 / 64)
-        if weight < 0 or weight == total == 0:
-            expected[user, item] = weight, time
-        elif weight > 0 and weight > -total:
-            expected[user, item] = max(total, 0) + weight * factor, time
+        if weight > 0:
+            expected[user, item] = total + weight * factor, time
 
     (users, items, times), (types, values) = zip(*events, strict=True), zip(*events.values(), strict=True)
     table = create_events(users, items, types, times).append_column("value", pa.array(values, pa.float64()))
     aggregate, actual = aggregate_table(table, FEEDBACK_WEIGHTS), {}
-    for histories in (aggregate.histories, aggregate.unengaged):
-        for user, (start, end) in zip(aggregate.users.decode_ids(), pairwise(histories.offsets), strict=True):
-            entries = list(zip(*(column[start:end].tolist() for column in histories[1:4]), strict=True))
-            assert entries == sorted(entries, key=lambda entry: (entry[1] == 0, -entry[2]))
-            assert all((weight > 0) == (histories is aggregate.histories) for _, weight, _ in entries)
-            actual |= {(user, aggregate.items.decode_ids()[entry[0]]): pytest.approx(entry[1:]) for entry in entries}
+    histories = aggregate.histories
+    for user, (start, end) in zip(aggregate.users.decode_ids(), pairwise(histories.offsets), strict=True):
+        entries = list(zip(*(column[start:end].tolist() for column in histories[1:4]), strict=True))
+        assert entries and entries == sorted(entries, key=lambda entry: -entry[2])
+        actual |= {(user, aggregate.items.decode_ids()[entry[0]]): pytest.approx(entry[1:]) for entry in entries}
+    assert aggregate.event_count == len(events)
     assert actual == expected
     assert aggregate.event_gains.gains.sum() == pytest.approx(np.log1p(aggregate.histories.weights).sum(), rel=1e-5)
-
-
-@pytest.mark.parametrize("dislike_type", ["dislike", "skip"])
-def test_a_dislike_wins_over_engagements_of_the_same_time(dislike_type):
-    aggregate = aggregate_table(create_events([0] * 3, [0] * 3, ["click", dislike_type, "like"]), FEEDBACK_WEIGHTS)
-    assert aggregate.unengaged.weights.tolist() == [FEEDBACK_WEIGHTS[dislike_type]]
-    assert not aggregate.event_gains.gains.any()

@@ -4,6 +4,7 @@ import bisect
 import functools
 import itertools
 import math
+import zlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -11,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from coengage.config.events import get_type_mask, get_weight_unit
+from coengage.config.events import get_weight_unit
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.index import formats
@@ -54,9 +55,8 @@ def order_items(item_ids, candidates, preferred_items):
 
 class Engagement(NamedTuple):
     item_id: str
-    strength: float  # Negative for a dislike, and 0 for an impression.
+    strength: float
     time_ms: int
-    type_mask: int = 0
     is_tied: bool = False  # With the previous, newer entry of a history.
 
 
@@ -104,29 +104,31 @@ class ReferenceGraph:
             for index, weight in zip(indexes.tolist(), weights.tolist(), strict=True)
         ]
 
-    def read_history(self, user_id):
-        """Return the user's engagements, newest first."""
-        return [entry for entry in self.read_entries(user_id) if entry.strength > 0]
-
-    def read_entries(self, user_id):
-        """Return the user's engagements, dislikes and impressions."""
+    def _read_history_row(self, user_id):
+        """Return the newest time, the items, their details and the appendix."""
         index, _ = self.find_node(formats.USER_IDS, user_id)
         if index is None:
-            return []
+            return 0, [], [], [0]
         arrays, row = self._locate_row(formats.HISTORIES, index)
         newest_time, length_word, _, *words = (
             arrays["data"][slice(*arrays["offsets"][row : row + 2])].view("<u4").tolist()
         )
-        history = []
-        for item, detail in zip(words, words[len(words) // 2 :], strict=False):
+        length = length_word % 2**16
+        return newest_time, words[:length], words[length : 2 * length], words[2 * length :]
+
+    def has_event(self, event):
+        older_count, *words = self._read_history_row(event["user_id"])[3]
+        fingerprint = hash_id(event["item_id"]) + zlib.crc32(event["event_type"].encode()) + event["timestamp"]
+        return fingerprint % 2**32 in words[2 * older_count :]
+
+    def read_history(self, user_id):
+        """Return the user's engagements, newest first."""
+        (newest_time, items, details, _), history = self._read_history_row(user_id), []
+        for item, detail in zip(items, details, strict=True):
             exponent, mantissa = divmod(detail >> 17, 1024)
             age = (1024 + mantissa) << (exponent - 1) if exponent else mantissa
             item_id, strength = self.read_id(formats.ITEM_IDS, item), 2 ** ((detail % 256 - 200) / 12)
-            if len(history) >= length_word % 2**16:
-                strength = -strength if detail % 256 else 0
-            history.append(
-                Engagement(item_id, strength, 1000 * (newest_time - age), (detail >> 8) % 256, (detail >> 16) % 2)
-            )
+            history.append(Engagement(item_id, strength, 1000 * (newest_time - age), (detail >> 16) % 2))
         return history
 
 
@@ -135,8 +137,6 @@ class LiveUser:
     events: set = field(default_factory=set)  # (item, type, timestamp)
     engagements: dict = field(default_factory=dict)  # By item, in the order of their latest events' arrival.
     arrivals: list = field(default_factory=list)  # The Engagement after each event.
-    dislikes: dict = field(default_factory=dict)  # Like `engagements`. An item is in only one of them.
-    type_masks: Counter = field(default_factory=Counter)  # By item.
     inferred_codes: list = field(default_factory=list)
     activity: int = 0
     activity_period: int = 0
@@ -175,7 +175,7 @@ class ReferenceEngine:
         self.live_items.update(item_ids)
 
     def _apply_event(self, event, acknowledged_at):
-        if event["offset"] <= self.manifest.log_offset and self.manifest.event_weights[event["event_type"]] <= 0:
+        if self.manifest.event_weights[event["event_type"]] <= 0:
             return
         user, item_id, weights = (
             self.users.setdefault(event["user_id"], LiveUser()),
@@ -191,10 +191,7 @@ class ReferenceEngine:
         self.live_items.add(item_id)
         history = self.graph.read_history(event["user_id"])
         is_first = all(entry.item_id != item_id for entry in user.arrivals + history)
-        effect = "engaged" if is_read else self._add_event(user, event, weight, time_ms)
-        if effect == "seen" or weight < 0:
-            return
-        user.activity += effect == "engaged"
+        user.activity += is_read or self._add_event(user, event, weight, time_ms)
         user.inferred_codes = user.inferred_codes or self.graph.find_node(formats.ITEM_IDS, item_id)[1]
         is_earned = bool(history) and not self.graph.is_known(item_id)
         factor = self._get_level_factor(event["user_id"], user.activity, is_earned) * math.sqrt(min(weight, 1))
@@ -235,29 +232,17 @@ class ReferenceEngine:
             yield from ((item_id, seed_weight / total_weight * weight / total) for item_id, weight in entries)
 
     def _add_event(self, user, event, weight, time_ms):
-        """Return the event's effect: retry, seen or engaged."""
+        """Return false for a retry."""
         item_id, identity = event["item_id"], (event["item_id"], event["event_type"], event["timestamp"])
-        history = self.graph.read_entries(event["user_id"])
-        stored = next((entry for entry in history if entry.item_id == item_id and entry.strength), Engagement("", 0, 0))
-        type_mask = get_type_mask(event["event_type"], self.manifest.event_weights)
-        if weight and (identity in user.events or (stored.type_mask & type_mask and time_ms < stored.time_ms + 1000)):
-            return "retry"
-        user.type_masks[item_id] |= type_mask
-        earlier = user.engagements.get(item_id) or user.dislikes.get(item_id, stored)
-        type_strength = quantize(math.log1p(abs(weight))) if weight else 0
-        is_overruled = earlier.strength < 0 and (type_strength <= -earlier.strength or time_ms <= earlier.time_ms)
-        if weight == 0 or (weight > 0 and is_overruled):
-            return "seen"
+        if identity in user.events or self.graph.has_event(event):
+            return False
+        history = self.graph.read_history(event["user_id"])
+        stored = next((entry for entry in history if entry.item_id == item_id), Engagement("", 0, 0))
         user.events.add(identity)
-        user.engagements.pop(item_id, None)
-        user.dislikes.pop(item_id, None)
-        if weight < 0:
-            user.dislikes[item_id] = Engagement(item_id, -type_strength, time_ms)
-            return "seen"
+        earlier = user.engagements.pop(item_id, stored)
         if event.get("value") is not None:
             retained = self.manifest.retained_events.get(event["event_type"])
             weight *= np.clip(math.log2(1 + event["value"] / ((retained and retained.median_value) or 1)), 1 / 64, 16)
-        earlier = earlier._replace(strength=max(earlier.strength, 0))
         strength = math.log1p(math.expm1(earlier.strength) + weight)
         user.engagements[item_id] = Engagement(item_id, quantize(strength), max(time_ms, earlier.time_ms))
         count = quantize(
@@ -267,7 +252,7 @@ class ReferenceEngine:
         self.user_counts[item_id] += stored.strength <= 0 and all(entry.item_id != item_id for entry in user.arrivals)
         self.first_times[item_id] = min(self.first_times.get(item_id, math.inf), time_ms // 1000)
         user.arrivals.append(user.engagements[item_id])
-        return "engaged"
+        return True
 
     def _get_codes(self, user_id):
         (_, codes), files = self.graph.find_node(formats.USER_IDS, user_id), self.graph.files

@@ -7,7 +7,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.config.events import get_type_mask, get_weight_unit
+from coengage.config.events import get_type_mask, get_weight_unit, list_engagement_types
+from coengage.core.fingerprints import compute_fingerprints
 from coengage.core.rows import compute_offsets
 from coengage.events.checksum import hash_columns
 from coengage.events.values import compute_median_value, compute_value_factors, decode_values
@@ -22,7 +23,6 @@ from coengage.graph.event_sets import (
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
 from coengage.graph.retention import mark_listed_types
-from coengage.graph.sorting import sort_lexically
 from coengage.jit.compile import compile_kernel
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
@@ -33,7 +33,7 @@ class Histories(NamedTuple):
 
     offsets: NDArray[np.int64]
     items: NDArray[np.uint32]
-    weights: NDArray[np.float32]  # Summed over the pair's distinct engagements. Else a dislike's weight, or 0.
+    weights: NDArray[np.float32]  # Summed over the pair's distinct engagements.
     timestamps: NDArray[np.int64]  # Unix milliseconds of the pair's latest event; 0 if unknown.
     # A bit for each type of the pair's events, by position in the sorted configured types. Later types share bit 7.
     event_types: NDArray[np.uint8] = np.empty(0, np.uint8)
@@ -58,6 +58,13 @@ class EventGains(NamedTuple):
     gains: NDArray[np.float32]  # 0 for a bot.
 
 
+class EventFingerprints(NamedTuple):
+    """Each user's engagements, by which a server recognizes a retry."""
+
+    offsets: NDArray[np.int64]
+    values: NDArray[np.uint32]
+
+
 class Aggregate(NamedTuple):
     users: Vocabulary
     items: Vocabulary
@@ -66,7 +73,7 @@ class Aggregate(NamedTuple):
     event_count: int
     event_checksum: int  # The sum of the distinct events' hashes, modulo CHECKSUM_MODULUS.
     event_gains: EventGains
-    unengaged: Histories  # Each user's disliked items, then those with only impressions.
+    fingerprints: EventFingerprints
 
 
 class _Pairs(NamedTuple):
@@ -101,29 +108,18 @@ def _fold_events(
     entries: Entries,
     event_pairs: NDArray[np.int64],
     weights: NDArray[np.float64],
-    type_weights: NDArray[np.float64],
     type_masks: NDArray[np.uint8],
     weight_unit: float,
     pairs: _Pairs,
 ) -> NDArray[np.float32]:
-    """Fill `pairs`. Return each engagement's weight over the unit plus its pair's earlier weights, or -1.
-
-    A dislike cancels the pair's earlier engagements, and later ones until one has a type that outweighs it.
-    """
-    ratios, has_dislike = np.full(len(weights), -1, np.float32), np.zeros(len(pairs.rows), np.bool_)
+    """Fill `pairs`. Return each engagement's weight over the unit plus its pair's earlier weights."""
+    ratios = np.empty(len(weights), np.float32)
     for row in range(len(weights) - 1, -1, -1):
-        pair, type_weight = event_pairs[row], type_weights[entries.types[row]]
+        pair = event_pairs[row]
+        ratios[row] = weights[row] / (weight_unit + pairs.weights[pair])
+        pairs.rows[pair], pairs.max_weights[pair] = row, max(pairs.max_weights[pair], weights[row])
+        pairs.weights[pair] += weights[row]
         pairs.type_masks[pair] |= type_masks[entries.types[row]]
-        total = pairs.weights[pair]
-        if type_weight < 0 or type_weight == total == 0:
-            pairs.rows[pair], pairs.weights[pair], pairs.max_weights[pair] = row, type_weight, 0
-        elif type_weight > max(-total, 0) and (total >= 0 or entries.times[row] > entries.times[pairs.rows[pair]]):
-            ratios[row] = weights[row] / (weight_unit + max(total, 0))
-            pairs.rows[pair], pairs.weights[pair] = row, max(total, 0) + weights[row]
-            pairs.max_weights[pair] = max(pairs.max_weights[pair], weights[row])
-    for row in range(len(weights) if (type_weights < 0).any() else 0):
-        has_dislike[event_pairs[row]] |= type_weights[entries.types[row]] < 0
-        ratios[row] = -1 if has_dislike[event_pairs[row]] else ratios[row]
     return ratios
 
 
@@ -135,55 +131,49 @@ def _compute_event_weights(entries: Entries, type_weights: NDArray[np.float64]) 
     return type_weights[entries.types] * factors
 
 
-def _compute_user_influence(degrees: NDArray[np.int64], engagements: Entries) -> NDArray[np.float32]:
-    influence, users = np.zeros(len(degrees), np.float32), np.flatnonzero(degrees)
-    event_offsets = np.searchsorted(engagements.users, np.append(users, len(degrees)).astype(np.uint32))
-    influence[users] = compute_influence(compute_offsets(degrees[users]), event_offsets, engagements.times)
-    return influence
-
-
 def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregate:
-    """Aggregate the `events` whose type has a weight. `remove_future_copies` must have been applied."""
+    """Aggregate the `events` whose type has a weight above 0. `remove_future_copies` must have been applied.
+
+    The events of the other configured types add only to `event_count` and `event_checksum`.
+    """
     is_listed = mark_listed_types(events, event_weights)
     ignored_counts = zip(events.types.decode_ids(), np.bincount(events.entries.types[~is_listed]), strict=False)
     ignored_event_counts = {name: int(count) for name, count in ignored_counts if count}
-    events = remove_unused_ids(events.select_entries(is_listed))
-    users, items, types, times, skews = events.entries[:5]
+    events = events.select_entries(is_listed)
+    pair_hashes, timestamps = events.hash_pairs(), events.entries.times + events.entries.skews
+    checksum = int(hash_columns(0, pair_hashes, events.types.hashes[events.entries.types], timestamps).sum())
+    counts = ignored_event_counts, len(timestamps), checksum
 
-    pair_hashes = events.hash_pairs()
-    checksum = int(hash_columns(0, pair_hashes, events.types.hashes[types], times + skews).sum())
-    names = events.types.decode_ids()
+    is_engagement = mark_listed_types(events, list_engagement_types(event_weights))
+    events, pair_hashes = remove_unused_ids(events.select_entries(is_engagement)), pair_hashes[is_engagement]
+    (users, items, types, times), names = events.entries[:4], events.types.decode_ids()
+    fingerprints = compute_fingerprints(events.items.hashes[items], names, types, timestamps[is_engagement])
+    del timestamps
     type_weights = np.array([event_weights[name] for name in names], np.float64)
     type_masks = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
     weights, weight_unit = _compute_event_weights(events.entries, type_weights), float(get_weight_unit(event_weights))
     event_pairs, pair_count = _number_pairs(users, items, len(events.items.hashes))
     pairs = _Pairs._make(np.zeros(pair_count, dtype) for dtype in (np.int64, np.float64, np.float64, np.uint8))
-    ratios = _fold_events(events.entries, event_pairs, weights, type_weights, type_masks, weight_unit, pairs)
+    ratios = _fold_events(events.entries, event_pairs, weights, type_masks, weight_unit, pairs)
 
-    def create_histories(selection: NDArray[np.int64]) -> Histories:
-        rows, weights = pairs.rows[selection], pairs.weights[selection]
-        return Histories(
-            compute_offsets(np.bincount(users[rows], minlength=len(events.users.hashes))),
-            items[rows],
-            (np.sign(weights) * np.abs(weights).clip(_MIN_WEIGHT, _MAX_WEIGHT)).astype(np.float32),
-            times[rows],
-            pairs.type_masks[selection],
-        )
-
-    order = event_pairs[np.sort(pairs.rows, kind="stable")]
-    is_engaged = pairs.weights[order] > 0
-    engaged, unengaged = order[is_engaged], order[~is_engaged]
-    unengaged = unengaged[sort_lexically(users[pairs.rows[unengaged]], (pairs.weights[unengaged] == 0).view(np.uint8))]
-    histories = create_histories(engaged)
-    influence = _compute_user_influence(np.diff(histories.offsets), events.select_entries(ratios >= 0).entries)
-    strengths = (pairs.max_weights[engaged] / max(event_weights.values())).clip(_MIN_WEIGHT, 1)
-    histories = histories._replace(
-        strengths=(strengths * repeat_weights(influence, histories.offsets)).astype(np.float32),
-        hashes=pair_hashes[pairs.rows[engaged]].astype(np.uint32),
+    rows = np.sort(pairs.rows, kind="stable")
+    order, event_offsets = event_pairs[rows], compute_offsets(np.bincount(users))
+    offsets = compute_offsets(np.bincount(users[rows]))
+    influence = compute_influence(offsets, event_offsets, times)
+    strengths = (pairs.max_weights[order] / max(event_weights.values())).clip(_MIN_WEIGHT, 1)
+    histories = Histories(
+        offsets,
+        items[rows],
+        pairs.weights[order].clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32),
+        times[rows],
+        pairs.type_masks[order],
+        (strengths * repeat_weights(influence, offsets)).astype(np.float32),
+        pair_hashes[rows].astype(np.uint32),
     )
-    gains = EventGains(items, times, np.log1p(np.maximum(ratios, 0) * (influence > 0)[users]))
-    counts = ignored_event_counts, len(users), checksum
-    return Aggregate(events.users, events.items, histories, *counts, gains, create_histories(unengaged))
+    gains = EventGains(items, times, np.log1p(ratios * (influence > 0)[users]))
+    return Aggregate(
+        events.users, events.items, histories, *counts, gains, EventFingerprints(event_offsets, fingerprints)
+    )
 
 
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:

@@ -8,7 +8,7 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import SLOT_BITS
-from coengage.graph.aggregation import Histories
+from coengage.graph.aggregation import EventFingerprints, Histories
 from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, write_id
 from coengage.index.formats import (
     CODE_COUNT,
@@ -31,21 +31,14 @@ _INLINE_ID_SHARE = 0.95
 _IDS_PER_BUCKET = 2
 
 
-def encode_item_ids(
-    first_index: int,
-    ids: Rows,
-    codes: NDArray[np.uint32],
-    degrees: NDArray[np.uint32],
-    exposures: NDArray[np.uint32] | None = None,
-) -> Arrays:
-    exposures = degrees if exposures is None else exposures
-    columns = np.stack([np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes), degrees, exposures], axis=1)
+def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> Arrays:
+    columns = np.stack([np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes), degrees], axis=1)
     return _name_tables(first_index, ids.row_count, item_ids=_encode_id_table(ids, columns))
 
 
 def estimate_item_id_size(ids: Rows) -> int:
     """Return the bytes of the cells, codes and directory that `encode_item_ids` writes."""
-    return _choose_cell_size(ids)[1] + (12 + 4 // _IDS_PER_BUCKET) * ids.row_count if ids.row_count else 0
+    return _choose_cell_size(ids)[1] + (8 + 4 // _IDS_PER_BUCKET) * ids.row_count if ids.row_count else 0
 
 
 def encode_item_lists(first_index: int, neighbors: NeighborLists, item_count: int) -> Arrays:
@@ -76,16 +69,14 @@ def encode_user_lists(
     user_neighbors: NeighborLists,
     user_count: int,
     weight_unit: float,
-    unengaged: Histories | None = None,
+    fingerprints: EventFingerprints | None = None,
 ) -> Arrays:
-    entries = [
-        create_history_entries(offsets, items, np.log1p(np.abs(weights) / weight_unit), times_ms, type_masks)
-        for offsets, items, weights, times_ms, type_masks, *_ in filter(None, (histories, unengaged))
-    ]
+    offsets, items, weights, times_ms, type_masks, *_ = histories
+    entries = create_history_entries(offsets, items, np.log1p(weights / weight_unit), times_ms, type_masks)
     return _name_tables(
         first_index,
         len(histories.offsets) - 1,
-        histories=encode_histories(*entries),
+        histories=encode_histories(entries, fingerprints),
         user_lists=encode_lists(user_neighbors, user_count),
     )
 

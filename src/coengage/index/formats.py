@@ -8,8 +8,8 @@ A file holds parts of one or more tables. A part covers a contiguous index range
   has a bit for each item with a row, and its high half is the number of earlier rows.
 - An ID table has fixed-width `cells`, so that reading an ID is one cache miss. A cell holds an encoded ID, or a zero
   header and the 48-bit distance to an encoded ID after the last cell. `directory` maps hash buckets to rows, and
-  `shape` is (cell size, first slot, slot count). A row of `codes` has a user's clusters, or an item's cluster,
-  its degree, and its exposure: the number of users with an event of any type.
+  `shape` is (cell size, first slot, slot count). A row of `codes` has a user's clusters, or an item's cluster
+  and its degree.
 - `item_counts` has the columns of an ItemCounts for the items with the most recent engagements.
 """
 
@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from coengage.core import rows
 from coengage.graph.trends import TREND_HALF_LIVES_MS
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5  # Version 4 lacks the appendixes of histories, and is read without a conversion.
 
 TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", "cluster_lists", "hot_lists")
 ITEM_IDS, USER_IDS, ITEM_LISTS, USER_LISTS, HISTORIES, CLUSTER_LISTS, HOT_LISTS = range(len(TABLE_NAMES))
@@ -29,7 +29,7 @@ ITEM_COUNTS_NAME = "item_counts"
 
 NO_INDEX = rows.NO_INDEX
 CODE_COUNT = 4  # A user's home cluster and probe clusters.
-ITEM_CODE_COLUMN, ITEM_DEGREE_COLUMN, ITEM_EXPOSURE_COLUMN = range(3)
+ITEM_CODE_COLUMN, ITEM_DEGREE_COLUMN = range(2)
 # A 32-bit item key is an index, or else the item count plus the number of an item that the version does not know.
 MAX_ITEM_COUNT = 3 << 30
 ROW_PADDING = 80  # Bytes after the last row, because kernels read 16 entries at a time.

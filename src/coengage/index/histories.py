@@ -1,8 +1,10 @@
-"""The rows of user histories: a HistoryHeader, the uint32 items, and a uint32 detail for each.
+"""The rows of user histories: a HistoryHeader, the uint32 items from the newest, a uint32 detail each, and an appendix.
 
-The engaged items precede the disliked ones, and those with only impressions are last. Each part starts with its newest.
 From its low bit, a detail has the strength's level (8 bits), a bit per event type (8), TIE_FLAG, and the seconds before
 `newest_time` as a float with 10 bits of mantissa and 5 of exponent.
+
+No request reads the appendix. Its uint32 words are the number of items beyond HISTORY_LIMIT, the item and the detail of
+each, and then the fingerprints of all the user's engagements. Rows from before format version 5 have none.
 """
 
 import numpy as np
@@ -10,6 +12,7 @@ from numpy.typing import ArrayLike
 
 from coengage.core.array_file import Arrays
 from coengage.core.rows import compute_offsets
+from coengage.graph.aggregation import EventFingerprints
 from coengage.index.formats import ROW_PADDING
 from coengage.index.strengths import quantize_strength
 from coengage.jit.arrays import as_uint32, define_view
@@ -17,7 +20,7 @@ from coengage.jit.intrinsics import compile_entry, compile_inline
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import find_last_lane
 
-HISTORY_LIMIT = 10_000  # Of the engaged items, and of the others.
+HISTORY_LIMIT = 10_000
 MAX_TIME_MS = 1000 * 0xFFFFFFFF
 LEVEL_MASK = 0xFF
 TYPES_SHIFT = 8
@@ -28,14 +31,14 @@ _MANTISSA_BITS = 10
 
 class HistoryHeader(Struct):
     newest_time: UInt32  # Unix seconds.
-    length: UInt16  # Of the engaged items.
-    max_level: UInt16  # Of the engaged items.
-    dislike_end: UInt16
-    total_length: UInt16
+    length: UInt16
+    max_level: UInt16
+    unused: UInt16
+    total_length: UInt16  # In format version 4, it includes further entries, for types with a weight of 0 or less.
 
 
 class HistoryEntries(Struct):
-    """Entries in CSR form. A dislike has the strength of its weight's magnitude, and an impression has 0."""
+    """Entries in CSR form."""
 
     offsets: Array[int]
     items: Array[UInt32]
@@ -61,16 +64,38 @@ def get_detail(history: Bytes, position: int) -> int:
 
 
 @compile_inline
+def _get_age_shift(detail: int) -> int:
+    return max((detail >> (_AGE_SHIFT + _MANTISSA_BITS)) - 1, 0)
+
+
+@compile_inline
 def get_entry_time(history: Bytes, detail: int) -> int:
     """Return Unix seconds that are late by at most a thousandth of the time before the newest entry."""
-    code = detail >> _AGE_SHIFT
-    shift = max((code >> _MANTISSA_BITS) - 1, 0)
+    code, shift = detail >> _AGE_SHIFT, _get_age_shift(detail)
     return view_history_header(history, 0).newest_time - ((code - (shift << _MANTISSA_BITS)) << shift)
 
 
 @compile_inline
-def _get_length(entries: HistoryEntries, row: int) -> int:
-    return min(entries.offsets[row + 1] - entries.offsets[row], HISTORY_LIMIT)
+def has_entry_time(history: Bytes, detail: int, time: int) -> bool:
+    """Return whether Unix second `time` is rounded to the time in `detail`."""
+    return 0 <= get_entry_time(history, detail) - time < 1 << _get_age_shift(detail)
+
+
+@compile_inline
+def get_appendix(history: Bytes, row_size: int) -> Array[UInt32]:
+    start = HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * view_history_header(history, 0).total_length
+    return as_uint32(history[start:row_size])
+
+
+@compile_inline
+def get_older_entries(appendix: Array[UInt32]) -> Array[UInt32]:
+    """Return the item and the detail of each entry beyond HISTORY_LIMIT."""
+    return appendix[1 : 1 + 2 * appendix[0]] if len(appendix) else appendix
+
+
+@compile_inline
+def get_fingerprints(appendix: Array[UInt32]) -> Array[UInt32]:
+    return appendix[1 + 2 * appendix[0] :] if len(appendix) else appendix
 
 
 @compile_inline
@@ -86,25 +111,29 @@ def _encode_detail(entries: HistoryEntries, entry: int, level: int, newest_time:
 
 
 @compile_entry
-def _pack_histories(data: Bytes, engaged: HistoryEntries, unengaged: HistoryEntries) -> None:
-    for row in range(len(engaged.offsets) - 1):
-        header, items, length = view_history_header(data, 0), get_history_items(data), _get_length(engaged, row)
-        header.length, header.dislike_end, header.total_length = length, length, length + _get_length(unengaged, row)
-        details, start, unengaged_start = items[header.total_length :], engaged.offsets[row], unengaged.offsets[row]
-        header.newest_time = _get_time(engaged, start) if length else 0
-        for entry in range(unengaged_start, unengaged_start + header.total_length - length):
-            header.newest_time = max(header.newest_time, _get_time(unengaged, entry))
-        for position in range(length):
-            entry, level = start + position, quantize_strength(engaged.strengths[start + position])
-            is_tied = position > 0 and engaged.times_ms[entry] == engaged.times_ms[entry - 1]
-            items[position], header.max_level = engaged.items[entry], max(header.max_level, level)
-            details[position] = _encode_detail(engaged, entry, level, header.newest_time) | TIE_FLAG * is_tied
-        for position in range(length, header.total_length):
-            entry = unengaged_start + position - length
-            level = quantize_strength(unengaged.strengths[entry]) if unengaged.strengths[entry] else 0
-            items[position], header.dislike_end = unengaged.items[entry], position + 1 if level else header.dislike_end
-            details[position] = _encode_detail(unengaged, entry, level, header.newest_time)
-        data = data[HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * header.total_length :]
+def _pack_histories(data: Bytes, row_offsets: Array[int], entries: HistoryEntries, fingerprints: Array[UInt32]) -> None:
+    for row in range(len(entries.offsets) - 1):
+        history, start, end = data[row_offsets[row] :], entries.offsets[row], entries.offsets[row + 1]
+        header, items = view_history_header(history, 0), get_history_items(history)
+        header.length = header.total_length = length = min(end - start, HISTORY_LIMIT)
+        header.newest_time = _get_time(entries, start) if length else 0
+        appendix = get_appendix(history, row_offsets[row + 1] - row_offsets[row])
+        if len(appendix):
+            appendix[0] = end - start - length
+        older_entries, target = get_older_entries(appendix), get_fingerprints(appendix)
+        for position in range(length + len(older_entries) // 2):
+            entry, level = start + position, quantize_strength(entries.strengths[start + position])
+            is_tied = position > 0 and entries.times_ms[entry] == entries.times_ms[entry - 1]
+            detail = _encode_detail(entries, entry, level, header.newest_time) | TIE_FLAG * is_tied
+            if position < length:
+                items[position], items[length + position] = entries.items[entry], detail
+                header.max_level = max(header.max_level, level)
+            else:
+                older_entries[0], older_entries[1] = entries.items[entry], detail
+                older_entries = older_entries[2:]
+        for index in range(len(target)):
+            target[index] = fingerprints[index]
+        fingerprints = fingerprints[len(target) :]
 
 
 def create_history_entries(*columns: ArrayLike) -> HistoryEntries:
@@ -112,11 +141,15 @@ def create_history_entries(*columns: ArrayLike) -> HistoryEntries:
     return HistoryEntries(**{name: Array.convert(field.__args__[0], column) for (name, field), column in fields})
 
 
-def encode_histories(engaged: HistoryEntries, unengaged: HistoryEntries | None = None) -> Arrays:
-    if unengaged is None:
-        unengaged = create_history_entries(np.zeros(len(engaged.offsets)), [], [], [], [])
-    lengths = sum(np.diff(entries.offsets.values).clip(max=HISTORY_LIMIT) for entries in (engaged, unengaged))
-    row_offsets = compute_offsets(HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * lengths)
+def encode_histories(entries: HistoryEntries, fingerprints: EventFingerprints | None = None) -> Arrays:
+    """Without `fingerprints`, the rows have no appendix."""
+    lengths = np.diff(entries.offsets.values)
+    if fingerprints:
+        sizes = HISTORY_ENTRY_SIZE * lengths + get_size(UInt32) * (1 + np.diff(fingerprints.offsets))
+    else:
+        sizes = HISTORY_ENTRY_SIZE * lengths.clip(max=HISTORY_LIMIT)
+    row_offsets = compute_offsets(HISTORY_HEADER_SIZE + sizes)
     data = np.zeros(row_offsets[-1] + ROW_PADDING, np.uint8)
-    _pack_histories(Array(UInt8, data), engaged, unengaged)
+    values = Array.convert(UInt32, fingerprints.values if fingerprints else [])
+    _pack_histories(Array(UInt8, data), Array(int, row_offsets), entries, values)
     return {"offsets": row_offsets, "data": data}

@@ -28,7 +28,9 @@ from coengage.index.histories import (
     HISTORY_ENTRY_SIZE,
     HISTORY_HEADER_SIZE,
     HISTORY_LIMIT,
+    get_appendix,
     get_history_items,
+    get_older_entries,
     view_history_header,
 )
 from coengage.index.lists import MAX_LIST_LENGTH, NARROW_INDEX_BITS, WIDE_INDEX_BITS, get_entry_offset, view_list_header
@@ -130,14 +132,18 @@ def _find_invalid_list(offsets: Array[int], data: Bytes, index_limit: int, index
 def _find_invalid_history(offsets: Array[int], data: Bytes, index_limit: int) -> int:
     for row in range(len(offsets) - 1):
         header, items = view_history_header(data, offsets[row]), get_history_items(data[offsets[row] :])
-        length = header.total_length
-        if (
-            not header.length <= header.dislike_end <= length <= header.length + HISTORY_LIMIT <= 2 * HISTORY_LIMIT
-            or HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * length != offsets[row + 1] - offsets[row]
-        ):
+        length, size = header.total_length, offsets[row + 1] - offsets[row]
+        if header.length > min(length, HISTORY_LIMIT) or HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * length > size:
+            return row
+        appendix = get_appendix(data[offsets[row] :], size)
+        if len(appendix) and 2 * appendix[0] >= len(appendix):
             return row
         for position in range(length):
             if items[position] >= index_limit:
+                return row
+        older_entries = get_older_entries(appendix)
+        for position in range(0, len(older_entries), 2):
+            if older_entries[position] >= index_limit:
                 return row
     return -1
 

@@ -24,7 +24,6 @@ from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
     MAX_BLOCK_COUNT,
     MAX_LIVE_EVENTS,
-    copy_live_keys,
     find_key,
     get_block,
     get_block_events,
@@ -65,7 +64,7 @@ class SeedSelector(Struct):
     newest_items: Array[Engagement]  # MAX_QUEUE_SEEDS elements, of which `select_seeds` fills `newest_count`.
     newest_count: int
     engagements: Array[Engagement]  # Scratch: a user's live items, newest first.
-    live_keys: Array[UInt32]  # Scratch: their keys, in any order, then those of the live dislikes.
+    live_keys: Array[UInt32]  # Scratch: their keys, in any order.
 
 
 def create_seed_selector() -> SeedSelector:
@@ -73,7 +72,7 @@ def create_seed_selector() -> SeedSelector:
     return SeedSelector(
         newest_items=allocate_array(Engagement, MAX_QUEUE_SEEDS),
         engagements=allocate_array(Engagement, capacity),
-        live_keys=allocate_array(UInt32, capacity + MAX_LIVE_EVENTS),
+        live_keys=allocate_array(UInt32, capacity),
     )
 
 
@@ -160,9 +159,6 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
     max_level = max(
         header.max_level, get_block(live.users.arena, profile.block_position).max_level if live_count else 0
     )
-    arena = live.users.arena
-    dislike_position = get_block(arena, profile.block_position).dislike_position
-    key_count = live_count + copy_live_keys(arena, dislike_position, selector.live_keys[live_count:])
     live_row, history_row, seed_count, previous_time_ms = 0, 0, 0, -1
     newer_strength, total_strength, min_weight, selector.newest_count = 0.0, 0.0, 0.0, 0
     while live_row < live_count or history_row < header.length:
@@ -173,7 +169,7 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
             is_tied, previous_time_ms, live_row = time_ms == previous_time_ms, time_ms, live_row + 1
         else:
             key, level, is_tied = get_history_items(history)[history_row], detail & LEVEL_MASK, detail & TIE_FLAG != 0
-            is_superseded, history_row = find_key(selector.live_keys, 0, key_count, key) < key_count, history_row + 1
+            is_superseded, history_row = find_key(selector.live_keys, 0, live_count, key) < live_count, history_row + 1
         newer_strength = newer_strength if is_tied else total_strength
         if selector.newest_count < MAX_QUEUE_SEEDS:
             newest = selector.newest_items[selector.newest_count]

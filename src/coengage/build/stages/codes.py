@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import RowFiles, Store
 from coengage.build.stages.edges import read_histories
-from coengage.build.stages.indexes import ItemNodes, Nodes
+from coengage.build.stages.indexes import Nodes
 from coengage.build.stages.lists import ListInputs, ShardFile, split_shards
 from coengage.build.stages.models import (
     Models,
@@ -134,16 +134,13 @@ def _write_id_files(
 ) -> list[ShardFile]:
     (ids, degrees), first_partition, files = nodes, partitions[0], []
     codes[degrees == 0] = NO_CODE
-    item_files = [graph.nodes[node_type][partition] for partition in partitions if node_type == NodeType.ITEM]
-    exposures = np.concatenate([degrees[:0], *(read_columns(store, file, ItemNodes).exposures for file in item_files)])
     for shard, start, end in split_shards(ids, graph.shard_count):
         part = (
             graph.plan.get_first_index(node_type, first_partition) + start,
             slice_ids(ids, start, end),
             codes[start:end],
         )
-        counts = degrees[start:end], exposures[start:end]
-        arrays = encode_user_ids(*part) if node_type == NodeType.USER else encode_item_ids(*part, *counts)
+        arrays = encode_user_ids(*part) if node_type == NodeType.USER else encode_item_ids(*part, degrees[start:end])
         name = f"{node_type.name.lower()}-ids/{first_partition}-{shard}"
         files.append(ShardFile(shard, end - start, store.write_arrays(name, arrays)))
     return files

@@ -81,8 +81,8 @@ class HistoryFiles(NamedTuple):
     item_indexes: FileReference  # The index of each item position that `histories` holds.
 
 
-def read_histories(store: Store, files: HistoryFiles, *, unengaged: bool = False) -> Histories:
-    [histories] = read_messages(store, [files.histories], int(unengaged), Histories)
+def read_histories(store: Store, files: HistoryFiles) -> Histories:
+    [histories] = read_messages(store, [files.histories], 0, Histories)
     [items] = read_messages(store, [files.item_indexes], 0, _ItemIndexes)
     return histories._replace(items=items.indexes[histories.items])
 

@@ -58,14 +58,6 @@ class Nodes(NamedTuple):
     degrees: NDArray[np.uint32]
 
 
-class ItemNodes(NamedTuple):
-    """Its file can also be read as Nodes."""
-
-    ids: Rows
-    degrees: NDArray[np.uint32]
-    exposures: NDArray[np.uint32]  # The users with an event of any type.
-
-
 class ScoredItems(NamedTuple):
     items: NDArray[np.uint32]  # Relative to the partition's first item.
     scores: NDArray[np.float32]
@@ -85,7 +77,6 @@ class _ItemReport(NamedTuple):
     id_bytes: NDArray[np.uint8]
     statistics: ItemStatistics  # Decayed to the sender's `newest_time`.
     trends: TrendCounts  # Decayed to the sender's `last_time`.
-    unengaged_counts: NDArray[np.uint32]
 
 
 class AggregateInputs(NamedTuple):
@@ -97,7 +88,7 @@ class AggregateInputs(NamedTuple):
 
 class AggregateResult(NamedTuple):
     nodes: FileReference
-    histories: FileReference  # The engaged, then the unengaged ones. Items are positions in the concatenated reports.
+    histories: FileReference  # Histories, then EventFingerprints. Items are positions in the concatenated reports.
     reports: FileReference
     user_count: int
     engaged_user_count: int
@@ -143,7 +134,7 @@ def combine_retained_events(results: Sequence[AggregateResult]) -> dict[str, Ret
 def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -> AggregateResult:
     events = remove_future_copies(inputs.events.read_partition(store, partition, inputs.partition_count))
     retained_events = _describe_types(events, inputs)
-    users, items, histories, ignored_event_counts, event_count, event_checksum, event_gains, unengaged = fold_pairs(
+    users, items, histories, ignored_event_counts, event_count, event_checksum, event_gains, fingerprints = fold_pairs(
         events, inputs.event_weights
     )
     del events
@@ -151,12 +142,11 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking, len(items.hashes))
     last_time = int(histories.timestamps.max(initial=0))
     trends = count_trends(event_gains, last_time)
-    unengaged_counts = np.bincount(unengaged.items, minlength=len(items.hashes)).astype(np.uint32)
-    report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends, unengaged_counts)
+    report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)
     return AggregateResult(
         write_columns(store, "user-nodes", partition, Nodes(users.ids, np.diff(histories.offsets).astype(np.uint32))),
-        write_messages(store, "histories", partition, [histories, unengaged]),
+        write_messages(store, "histories", partition, [histories, fingerprints]),
         write_shuffle(store, "item-reports", partition, report, offsets, id_bytes=items.ids.offsets[offsets]),
         len(users.hashes),
         int(np.count_nonzero(np.diff(histories.offsets))),
@@ -240,9 +230,8 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     features, window_count = create_item_features(statistics, pair_count, inputs.ranking, inputs.sampling)
     replies = select_columns(features, indexes.astype(np.int64))
     popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(inputs.aggregates))
-    exposures = degrees + np.bincount(indexes, reports.unengaged_counts).astype(np.uint32)
     return IndexResult(
-        write_columns(store, "item-nodes", partition, ItemNodes(items.ids, degrees, exposures)),
+        write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
         write_shuffle(store, "item-features", partition, replies, report_offsets),
         write_columns(store, "item-statistics", partition, statistics),
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +22,7 @@ from coengage.core.files import FileReference
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
-from coengage.graph.aggregation import Histories
+from coengage.graph.aggregation import EventFingerprints, Histories
 from coengage.graph.budgets import get_lengths
 from coengage.graph.lists import (
     slice_rows,
@@ -39,6 +39,8 @@ from coengage.index.encoders import (
 )
 from coengage.index.formats import POPULAR_LENGTH, ItemCounts
 from coengage.model.quantizer import get_level_sizes
+
+UserRows = TypeVar("UserRows", Histories, EventFingerprints)
 
 
 class ListInputs(NamedTuple):
@@ -70,7 +72,7 @@ def split_shards(ids: Rows, shard_count: int) -> Iterator[tuple[int, int, int]]:
     return ((shard, start, end) for shard, (start, end) in ranges if end > start)
 
 
-def _slice_histories(histories: Histories, start: int, end: int) -> Histories:
+def _slice_histories(histories: UserRows, start: int, end: int) -> UserRows:
     offsets = histories.offsets[start : end + 1]
     return select_columns(histories, slice(offsets[0], offsets[-1]))._replace(offsets=offsets - offsets[0])
 
@@ -80,7 +82,7 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
     neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.USER][NodeType.USER])
     neighbors = truncate_rows(neighbors, get_lengths(nodes.degrees, plan.lists.min_served_users, plan.lists.neighbors))
     histories = read_histories(store, inputs.histories[partition])
-    unengaged = read_histories(store, inputs.histories[partition], unengaged=True)
+    [fingerprints] = read_messages(store, [inputs.histories[partition].histories], 1, EventFingerprints)
     files = []
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
         arrays = encode_user_lists(
@@ -89,7 +91,7 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
             slice_rows(neighbors, start, end),
             plan.get_node_count(NodeType.USER),
             inputs.weight_unit,
-            _slice_histories(unengaged, start, end),
+            _slice_histories(fingerprints, start, end),
         )
         files.append(ShardFile(shard, end - start, store.write_arrays(f"user-lists/{partition}-{shard}", arrays)))
     return files

@@ -1,14 +1,13 @@
 """Each user's events since the log cut, as linked lists of blocks from the newest to the oldest.
 
-Engagements, dislikes and impressions have a list each, so that none evicts the others. A block is an EventBlock,
-`capacity` item keys, as many type masks and, except for impressions, as many LiveEvent records, in order of arrival.
+A block is an EventBlock, `capacity` item keys, and as many LiveEvent records, in order of arrival.
 """
 
 from coengage.index.formats import NO_INDEX
 from coengage.index.tables import Lookup
-from coengage.jit.arrays import as_bytes, as_uint32, copy_elements, define_cast, define_view, order_memory
+from coengage.jit.arrays import as_uint32, copy_elements, define_cast, define_view, order_memory
 from coengage.jit.intrinsics import compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_size
+from coengage.jit.types import Array, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import LANE_COUNT, find_first_lane, load_vector
 from coengage.retrieval.live.id_map import (
     NO_POSITION,
@@ -38,24 +37,19 @@ class EventBlock(Struct):
     inferred_code: UInt32  # The cluster of the user's first item that has one.
     activity: UInt32
     activity_period: UInt32
-    # The newest block of engagements has the positions of the other lists' newest blocks.
-    dislike_position: UInt32
-    impression_position: UInt32
 
 
 class LiveEvent(Struct):
-    fingerprint: UInt32  # Of the timestamp and the type, to recognize a retry.
+    fingerprint: UInt32  # From `compute_fingerprints`, to recognize a retry.
     # The time of the user's newest engagement with the item.
     seconds: UInt32
     milliseconds: UInt16
-    # Of all the user's engagements with the item, or of a dislike. 0 if a later engagement or dislike supersedes it.
-    level: UInt8
+    level: UInt8  # Of all the user's engagements with the item. 0 if a later one supersedes it.
     count_level: UInt8  # What the event added to the item's counters.
 
 
 _HEADER_SIZE = get_size(EventBlock)
-IMPRESSION_SIZE = get_size(UInt32) + get_size(UInt8)
-EVENT_SIZE = IMPRESSION_SIZE + get_size(LiveEvent)
+_EVENT_SIZE = get_size(UInt32) + get_size(LiveEvent)
 _view_block, _as_events = define_view(EventBlock), define_cast(Array[LiveEvent])
 
 
@@ -83,13 +77,8 @@ def get_block_keys(arena: Arena, position: int) -> Array[UInt32]:
 
 
 @compile_inline
-def get_block_masks(arena: Arena, position: int) -> Bytes:
-    return as_bytes(get_block_keys(arena, position)[get_block(arena, position).capacity :])
-
-
-@compile_inline
 def get_block_events(arena: Arena, position: int) -> Array[LiveEvent]:
-    return _as_events(get_block_masks(arena, position)[get_block(arena, position).capacity :])
+    return _as_events(get_block_keys(arena, position)[get_block(arena, position).capacity :])
 
 
 @compile_inline
@@ -120,27 +109,13 @@ def find_live_event(arena: Arena, position: int, key: int) -> tuple[int, int]:
 
 
 @compile_helper
-def copy_live_keys(arena: Arena, position: int, target: Array[UInt32]) -> int:
-    """Copy the keys of a list, and return their number."""
-    count = 0
-    for _ in range(MAX_BLOCK_COUNT):
-        if position == NO_POSITION:
-            break
-        length = get_block(arena, position).length
-        order_memory()
-        copy_elements(target[count:], get_block_keys(arena, position), length)
-        count, position = count + length, get_block(arena, position).previous_position
-    return count
-
-
-@compile_helper
-def reserve_row(arena: Arena, position: int, row_size: int) -> int:
+def reserve_row(arena: Arena, position: int) -> int:
     """Return a list's newest block at `position` if it has room, else a new one, or NO_POSITION if memory is full."""
     old_block = get_block(arena, position)
     if position != NO_POSITION and old_block.length < old_block.capacity:
         return position
     capacity = _MIN_BLOCK_CAPACITY if position == NO_POSITION else min(2 * old_block.capacity, _MAX_BLOCK_CAPACITY)
-    new_position = allocate_bytes(arena, _HEADER_SIZE + row_size * capacity)
+    new_position = allocate_bytes(arena, _HEADER_SIZE + _EVENT_SIZE * capacity)
     if new_position != NO_POSITION:
         block = get_block(arena, new_position)
         block.inferred_code = NO_INDEX
@@ -154,7 +129,7 @@ def reserve_row(arena: Arena, position: int, row_size: int) -> int:
 @compile_helper
 def reserve_event(users: IdMap, user: Lookup, position: int) -> int:
     """Like `reserve_row`, for the user's engagements."""
-    new_position = reserve_row(users.arena, position, EVENT_SIZE)
+    new_position = reserve_row(users.arena, position)
     if new_position not in (position, NO_POSITION):
         node_position = find_position(users, user.encoded_id, user.id_hash)
         if node_position != NO_POSITION:
@@ -165,9 +140,9 @@ def reserve_event(users: IdMap, user: Lookup, position: int) -> int:
 
 
 @compile_inline
-def append_row(arena: Arena, position: int, key: int, type_mask: int) -> None:
+def append_row(arena: Arena, position: int, key: int) -> None:
     """Make the reserved row visible, after its LiveEvent is written."""
     block = get_block(arena, position)
-    get_block_keys(arena, position)[block.length], get_block_masks(arena, position)[block.length] = key, type_mask
+    get_block_keys(arena, position)[block.length] = key
     order_memory()
     block.length += 1

@@ -11,13 +11,16 @@ from coengage.index.histories import (
     HISTORY_LIMIT,
     LEVEL_MASK,
     TYPES_SHIFT,
+    get_appendix,
     get_detail,
     get_entry_time,
+    get_fingerprints,
     get_history_items,
+    has_entry_time,
     view_history_header,
 )
 from coengage.index.strengths import STRENGTHS, quantize_strength
-from coengage.index.tables import Lookup
+from coengage.index.tables import Lookup, find_part
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt32
@@ -36,8 +39,6 @@ from coengage.retrieval.live.items import intern_new_item, set_bit
 from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK, get_uncoded_cluster
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
-    EVENT_SIZE,
-    IMPRESSION_SIZE,
     MAX_BLOCK_COUNT,
     MAX_LIVE_EVENTS,
     LiveEvent,
@@ -50,7 +51,6 @@ from coengage.retrieval.live.user_events import (
     get_block_keys,
     get_event_time_ms,
     reserve_event,
-    reserve_row,
 )
 from coengage.retrieval.messages import Node
 from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
@@ -63,12 +63,10 @@ MAX_REMOVALS_PER_USER = HISTORY_LIMIT + MAX_LIVE_EVENTS + 2
 _MIN_EARNED_FACTOR = 1 / 8  # A new account weighs at least the square of this.
 _MAX_SEARCHED_ITEMS = 32  # Of the live events, and of the history, for an event's previous items.
 _WEIGHTS = np.expm1(STRENGTHS)  # By level.
-_RETRY, _SEEN, _ENGAGED = range(3)  # The effects of an event.
 
 
 class EventType(Struct):
-    weight: Float32  # In units of `get_weight_unit`. Events whose weight is NaN are ignored.
-    fingerprint: UInt32
+    weight: Float32  # In units of `get_weight_unit`. Events count only if it is above 0.
     mask: UInt8  # The type's bit in a history.
 
 
@@ -77,6 +75,7 @@ class EventColumns(Struct):
     item_ids: Bytes
     items: Array[Node]
     timestamps: Array[int]
+    fingerprints: Array[UInt32]
     acknowledged_at: Array[int]
     type_indexes: Array[UInt32]
     types: Array[EventType]
@@ -89,7 +88,7 @@ class Event(Struct):
     event_type: EventType
     weight: float  # With the factor of its value.
     time_ms: int
-    fingerprint: UInt32  # Distinct for one type within 49 days.
+    fingerprint: UInt32
 
 
 class UserWriter(Struct):
@@ -130,23 +129,27 @@ def _has_live_copy(arena: Arena, position: int, event: Event) -> bool:
 
 
 @compile_inline
-def _has_stored_copy(history: Bytes, row: int, event: Event) -> bool:
-    """Return whether the version has read this engagement or dislike, or a later one of its type."""
-    if row == view_history_header(history, 0).dislike_end:
+def _get_history_appendix(graph: Graph, user: Lookup, profile: Profile) -> Array[UInt32]:
+    """The version must have `user`."""
+    part = find_part(graph.histories, user.index)
+    offsets = part.offsets[user.index - part.first_index :]
+    return get_appendix(profile.history, offsets[1] - offsets[0])
+
+
+@compile_helper
+def _has_stored_copy(writer: UserWriter, user: Lookup, profile: Profile, row: int) -> bool:
+    """Return whether the version has read `writer.event`, whose item is at `row` of the history."""
+    history, event = profile.history, writer.event
+    length = view_history_header(history, 0).length
+    if row == length < HISTORY_LIMIT:
         return False
-    detail = get_detail(history, row)
-    has_type = (detail >> TYPES_SHIFT) & event.event_type.mask != 0
-    return has_type and event.time_ms // 1000 <= get_entry_time(history, detail)
-
-
-@compile_inline
-def _read_stored_entry(history: Bytes, row: int) -> tuple[int, int]:
-    """Return the level, which is negative for a dislike, and the time in milliseconds."""
-    header = view_history_header(history, 0)
-    if row == header.dislike_end:
-        return 0, 0
-    detail = get_detail(history, row)
-    return (detail & LEVEL_MASK) * (1 if row < header.length else -1), 1000 * get_entry_time(history, detail)
+    fingerprints = get_fingerprints(_get_history_appendix(writer.graph, user, profile))
+    if len(fingerprints) or row == length:
+        return find_key(fingerprints, 0, len(fingerprints), event.fingerprint) < len(fingerprints)
+    detail = get_detail(history, row)  # Before format version 5, only the newest event of a pair can be recognized.
+    return (detail >> TYPES_SHIFT) & event.event_type.mask != 0 and has_entry_time(
+        history, detail, event.time_ms // 1000
+    )
 
 
 @compile_inline
@@ -156,74 +159,38 @@ def _append_live_event(arena: Arena, position: int, event: Event, time_ms: int, 
     record.seconds, record.milliseconds = divmod(time_ms, 1000)
     record.fingerprint, record.level = event.fingerprint, level
     block.max_time_ms, block.max_level = max(block.max_time_ms, time_ms), max(block.max_level, level)
-    append_row(arena, position, event.key, event.event_type.mask)
+    append_row(arena, position, event.key)
     return record
 
 
 @compile_helper
-def _append_impression(writer: UserWriter, profile: Profile) -> None:
-    arena = writer.live.users.arena
-    block = get_block(arena, profile.block_position)
-    position = reserve_row(arena, block.impression_position, IMPRESSION_SIZE)
-    if position == NO_POSITION:
-        writer.live.status.has_dropped_events = True
-    else:
-        append_row(arena, position, writer.event.key, writer.event.event_type.mask)
-        block.impression_position = position
+def _append_event(writer: UserWriter, user: Lookup, profile: Profile, activity: Activity) -> bool:
+    """Append an engagement, by the rules of graph/aggregation.py, and fill the activity's counts.
 
-
-@compile_helper
-def _append_dislike(writer: UserWriter, profile: Profile, level: int) -> None:
-    arena = writer.live.users.arena
-    block = get_block(arena, profile.block_position)
-    position = reserve_row(arena, block.dislike_position, EVENT_SIZE)
-    if position == NO_POSITION:
-        writer.live.status.has_dropped_events = True
-    else:
-        _append_live_event(arena, position, writer.event, writer.event.time_ms, level)
-        block.dislike_position = position
-
-
-@compile_inline
-def _get_type_level(event: Event) -> int:
-    return quantize_strength(math.log1p(abs(event.event_type.weight)))
-
-
-@compile_helper
-def _append_event(writer: UserWriter, profile: Profile, activity: Activity) -> int:
-    """Append an engagement or a dislike, by the rules of graph/aggregation.py, and fill the activity's counts."""
+    Return false for a retry.
+    """
     arena, history, event = writer.live.users.arena, profile.history, writer.event
-    header, dislike_list = view_history_header(history, 0), get_block(arena, profile.block_position).dislike_position
-    engagement_position, engagement_row = find_live_event(arena, profile.block_position, event.key)
-    dislike_position, dislike_row = find_live_event(arena, dislike_list, event.key)
-    history_row = find_key(get_history_items(history), 0, header.dislike_end, event.key)
-    copy_position = engagement_position if event.weight > 0 else dislike_position
-    if _has_live_copy(arena, copy_position, event) or _has_stored_copy(history, history_row, event):
-        return _RETRY
-    # The record at NO_POSITION has level 0.
-    engagement = get_block_events(arena, engagement_position)[engagement_row]
-    earlier = engagement if engagement.level != 0 else get_block_events(arena, dislike_position)[dislike_row]
-    level, time_ms = _read_stored_entry(history, history_row)
-    if earlier.level != 0:
-        level, time_ms = earlier.level * (1 if engagement.level != 0 else -1), get_event_time_ms(earlier)
-
-    if event.weight < 0:
-        _append_dislike(writer, profile, _get_type_level(event))
-    elif level < 0 and (_get_type_level(event) <= -level or event.time_ms <= time_ms):
-        _append_impression(writer, profile)
-        return _SEEN
-    else:
-        gain = math.log1p(event.weight / (1 + _WEIGHTS[max(level, 0)]))
-        level = quantize_strength(STRENGTHS[max(level, 0)] + gain)
-        record = _append_live_event(arena, profile.block_position, event, max(time_ms, event.time_ms), level)
-        influence = _get_level_factor(writer, profile, writer.established_degree) ** 2
-        record.count_level = activity.count_level = quantize_strength(gain * influence)
-        if engagement_position == NO_POSITION and history_row >= header.length:
-            activity.flags |= FIRST_OF_PAIR
+    length = view_history_header(history, 0).length
+    earlier_position, earlier_row = find_live_event(arena, profile.block_position, event.key)
+    history_row = find_key(get_history_items(history), 0, length, event.key)
+    if _has_live_copy(arena, earlier_position, event) or _has_stored_copy(writer, user, profile, history_row):
+        return False
+    earlier = get_block_events(arena, earlier_position)[earlier_row]  # The record at NO_POSITION is all zeros.
+    level, time_ms = earlier.level, get_event_time_ms(earlier)
+    if level == 0 and history_row < length:
+        detail = get_detail(history, history_row)
+        level, time_ms = detail & LEVEL_MASK, 1000 * get_entry_time(history, detail)
+    elif level == 0:
+        activity.flags |= FIRST_OF_PAIR
+    gain = math.log1p(event.weight / (1 + _WEIGHTS[level]))
+    level = quantize_strength(STRENGTHS[level] + gain)
+    record = _append_live_event(arena, profile.block_position, event, max(time_ms, event.time_ms), level)
+    influence = _get_level_factor(writer, profile, writer.established_degree) ** 2
+    record.count_level = activity.count_level = quantize_strength(gain * influence)
     if earlier.level != 0:
         order_memory()
         earlier.level = 0
-    return _ENGAGED if event.weight > 0 else _SEEN
+    return True
 
 
 @compile_inline
@@ -267,7 +234,7 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     live, event_type, timestamp = writer.live, events.types[events.type_indexes[row]], events.timestamps[row]
     activity, time_ms = _add_activity(writer, profile, key, 0), max(min(timestamp, events.acknowledged_at[row]), 0)
     is_read = row < events.first_unread_row
-    if math.isnan(event_type.weight) or (is_read and event_type.weight <= 0):
+    if not event_type.weight > 0:
         return
     # An earlier event among the same lookups may have added a block.
     profile.block_position = reserve_event(live.users, user, find_newest_block(live.users, user))
@@ -279,16 +246,11 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     event = writer.event
     event.key, event.event_type, event.time_ms = key, event_type, time_ms
     event.weight = event_type.weight * (events.value_factors[row] if len(events.value_factors) else 1.0)
-    event.fingerprint = (timestamp + event_type.fingerprint) & 0xFFFFFFFF
-    if event.weight == 0:
-        _append_impression(writer, profile)
-        return
+    event.fingerprint = events.fingerprints[row]
     period = max(block.activity_period, activity.acknowledged_at // ACTIVITY_PERIOD)
     block.activity, block.activity_period = (block.activity >> min(31, period - block.activity_period)) + 1, period
-    effect = _ENGAGED if is_read else _append_event(writer, profile, activity)
-    block.activity -= effect != _ENGAGED
-    if effect == _SEEN or event.weight < 0:
-        return
+    if not is_read and not _append_event(writer, user, profile, activity):
+        block.activity -= 1
     if is_read or activity.flags & FIRST_OF_PAIR:
         keys = writer.keys[KEYS_PER_ACTIVITY * (writer.activity_count - 1) :]
         _find_previous_items(live.users.arena, profile, keys, time_ms)
@@ -311,7 +273,7 @@ def apply_user_events(writer: UserWriter, events: EventColumns, end_row: int) ->
         user_ids = user_ids[find_profiles(writer.graph, writer.live, user_ids, lookups, writer.profiles) :]
         for number in range(len(lookups)):
             key = events.items[start + number].index
-            if key == NO_INDEX:
+            if key == NO_INDEX and events.types[events.type_indexes[start + number]].weight > 0:
                 key = intern_new_item(writer.live.items, item_ids)
             _apply_event(writer, lookups[number], writer.profiles[number], events, start + number, key)
             item_ids = item_ids[get_encoded_size(item_ids) :]
@@ -322,7 +284,6 @@ def apply_user_events(writer: UserWriter, events: EventColumns, end_row: int) ->
 def _add_removals(writer: UserWriter, profile: Profile) -> None:
     live, position, history = writer.live, profile.block_position, profile.history
     arena = live.users.arena
-    has_dislikes = get_block(arena, position).dislike_position != NO_POSITION
     home_cluster = get_home_cluster(live, profile)
     for cluster in (home_cluster, get_uncoded_cluster(live.pool, profile.id_hash)):
         if cluster != NO_INDEX:
@@ -340,10 +301,7 @@ def _add_removals(writer: UserWriter, profile: Profile) -> None:
             break
         for row in range(get_block(arena, position).length):
             key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]
-            is_newest = event.level != 0 or (
-                has_dislikes and find_live_event(arena, profile.block_position, key) == (position, row)
-            )
-            is_pair = is_newest and find_key(get_history_items(history), 0, length, key) == length
+            is_pair = event.level != 0 and find_key(get_history_items(history), 0, length, key) == length
             activity = _add_activity(writer, profile, key, REMOVAL | FIRST_OF_PAIR if is_pair else REMOVAL)
             activity.event_time, activity.count_level = event.seconds, event.count_level
         position = get_block(arena, position).previous_position

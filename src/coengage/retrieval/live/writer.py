@@ -1,6 +1,5 @@
 """Applies the log, and the activities of all shards, to one server's live state."""
 
-import zlib
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -8,6 +7,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.config.events import get_type_mask, get_weight_unit
+from coengage.core.fingerprints import compute_fingerprints
+from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_TIMESTAMP, list_sparse_columns
 from coengage.events.values import compute_value_factors
@@ -76,7 +77,6 @@ class LiveWriter:
         self._event_types = {
             name: (
                 version_weights.get(name, weight) / get_weight_unit(version_weights),
-                zlib.crc32(name.encode()),
                 get_type_mask(name, version_weights),
             )
             for name, weight in event_weights.items()
@@ -202,17 +202,19 @@ class LiveWriter:
 
     def _encode_events(self, events: pa.Table, now_ms: int, not_before_ms: int) -> Exchange[EventColumns]:
         offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()
-        item_ids = Rows.from_arrow(events["item_id"])
+        item_ids, timestamps = Rows.from_arrow(events["item_id"]), events["timestamp"].to_numpy()
+        type_names, type_indexes = types.dictionary.to_pylist(), types.indices.to_numpy()
         return EventColumns(
             user_ids=Array(UInt8, encode_ids(Rows.from_arrow(events["user_id"]))),
             item_ids=Array(UInt8, encode_ids(item_ids)),
             items=Array(Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids))),
-            timestamps=Array(int, events["timestamp"].to_numpy()),
-            acknowledged_at=Array(int, events["acknowledged_at"].to_numpy().clip(not_before_ms, now_ms)),
-            type_indexes=Array.convert(UInt32, types.indices.to_numpy()),
-            types=Array.convert(
-                EventType, [self._event_types.get(name, (np.nan, 0, 0)) for name in types.dictionary.to_pylist()]
+            timestamps=Array(int, timestamps),
+            fingerprints=Array(
+                UInt32, compute_fingerprints(hash_rows(item_ids, 0), type_names, type_indexes, timestamps)
             ),
+            acknowledged_at=Array(int, events["acknowledged_at"].to_numpy().clip(not_before_ms, now_ms)),
+            type_indexes=Array.convert(UInt32, type_indexes),
+            types=Array.convert(EventType, [self._event_types.get(name, (np.nan, 0)) for name in type_names]),
             value_factors=self._compute_value_factors(events, types),
             first_unread_row=offsets.searchsorted(self._shard.manifest.log_offset, "right"),
         )
