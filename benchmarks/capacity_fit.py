@@ -18,7 +18,7 @@ def load_runs(coefficients):
     """Yield each run's name, scenario and measured values."""
     for name, run in tomllib.loads(RUNS_PATH.read_text()).items():
         parts = Workload(**run["workload"]), Machine(**run.get("machine", {})), Layout(**run.get("layout", {}))
-        yield name, Scenario(*parts, run.get("live_seconds", 0), coefficients), run["measured"]
+        yield name, Scenario(*parts, run.get("live_seconds", 0), coefficients, has_fingerprints=False), run["measured"]
 
 
 def is_fitted(scenario):

@@ -15,7 +15,8 @@ is a retry only if its fingerprint is there. Only the writer reads them, and onl
 second, and counts the older events of a retried batch twice. It remains the rule for graphs of 0.5.0, which have nothing better.
 Fingerprints only for pairs with several events would be smaller, but also ignore that second click.
 
-**Cost.** 4 bytes per event and 4 per user in the servers' memory, where the planner had 5.9 and 126 for these files. The writer hashes each item ID once more.
+**Cost.** 4 bytes per event and 4 per user in the servers' memory, where the planner had 5.9 and 126 for these files.
+For the reference load with 90 days of history, the plan grows from 54 to 72 servers, and with 24 hours from 27 to 30. The writer hashes each item ID once more.
 A distinct event is still ignored with a probability of the user's event count over 2^32.
 
 **Test.** `test_only_a_copy_of_a_stored_event_is_a_retry` and `test_late_event_counts_on_a_graph_of_release_0_5_0` in

@@ -99,6 +99,7 @@ class Scenario:
     layout: Layout
     live_seconds: float = 0  # The span of the log that `live_bytes` covers.
     coefficients: Mapping[str, Terms] = field(default_factory=load_coefficients)
+    has_fingerprints: bool = True  # The recorded runs predate them.
 
     def estimate(self, quantity: str) -> float:
         return sum(self.coefficients[quantity][name] * value for name, value in QUANTITIES[quantity](self).items())
@@ -168,10 +169,16 @@ class Scenario:
         copy_count = min(max(self.layout.worker_count - COPY_COUNT, 0), _OPERAND_READS_PER_ROW)
         return self.estimate("shuffle_bytes") + copy_count * self.estimate("operand_bytes")
 
+    @property
+    def fingerprint_bytes(self) -> float:
+        """The appendixes of the histories, which `user_list_bytes` omits."""
+        return 4 * (self.event_count + self.workload.user_count) * self.has_fingerprints
+
     @cached_property
     def replication(self) -> Replication:
         user_count, item_count = int(self.workload.user_count), int(self.workload.item_count)
-        byte_counts = (int(self.estimate(name)) for name in ("user_list_bytes", "item_id_bytes", "item_list_bytes"))
+        byte_counts = [int(self.estimate(name)) for name in ("user_list_bytes", "item_id_bytes", "item_list_bytes")]
+        byte_counts[0] += int(self.fingerprint_bytes)
         list_length = get_list_budget(user_count + item_count).cluster_items
         sizes = GraphSizes(self.layout.shard_count, user_count, item_count, list_length, *byte_counts)
         default_budget = derive_budget(sizes, self.version_memory, self.workload.attribute_count)
@@ -189,9 +196,9 @@ class Scenario:
     @cached_property
     def shard_bytes(self) -> float:
         """One server's files of one version."""
-        user_bytes = (self.estimate("user_list_bytes") + self.estimate("user_id_bytes")) * self.shard_share
+        user_bytes = self.estimate("user_list_bytes") + self.fingerprint_bytes + self.estimate("user_id_bytes")
         list_bytes = self.estimate("item_list_bytes") * min(self.replication.list_share + self.shard_share, 1)
-        return user_bytes + list_bytes + self.shard_id_bytes + self.estimate("common_bytes")
+        return user_bytes * self.shard_share + list_bytes + self.shard_id_bytes + self.estimate("common_bytes")
 
     @property
     def shard_event_rate(self) -> float:

@@ -92,7 +92,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
     layout, workload = scenario.layout, scenario.workload
     item_count = max(workload.item_count, _MIN_DISK_NODE_COUNT - workload.user_count)
     graph = replace(scenario, workload=replace(workload, item_count=item_count))
-    serving_bytes = sum(graph.estimate(f"{name}_bytes") for name in _SERVING_FILES)
+    serving_bytes = sum(graph.estimate(f"{name}_bytes") for name in _SERVING_FILES) + graph.fingerprint_bytes
     aggregate_bytes = COPY_COUNT * graph.estimate("aggregate_bytes")
     # Two kept versions and a running build. Workers hold two copies of each file, but one of a version's export files.
     worker_bytes = _WORKER_SPACE_FACTOR * (6 * serving_bytes + 4 * graph.estimate("export_bytes") + 2 * aggregate_bytes)
