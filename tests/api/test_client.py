@@ -46,6 +46,10 @@ class ScriptedServer:
     async def handle_request(self, request):
         if request.path == "/healthz":
             return await asyncio.sleep(self.health_delay, web.json_response({}))
+        if request.path == "/v1/time":
+            return web.json_response({"time_ms": time.time_ns() // 1_000_000})
+        if request.path == "/v1/writes/cancel":
+            return web.json_response({})
         if request.path == "/readyz":
             return web.json_response({"status": "ok", "slots": self.slots})
         self.requests.append(request)

@@ -10,6 +10,7 @@ import tomllib
 import uuid
 from decimal import Decimal
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -19,6 +20,7 @@ from coengage.client.json_events import BATCH_ROW_COUNT, send_json_events
 from coengage.events.decoding import decode_events
 from coengage.events.schema import UNKNOWN_TIMESTAMP
 from coengage.events.tables import read_event_table
+from coengage.events.timestamps import get_time_ms
 from tests.support.cluster import LocalCluster
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -97,7 +99,7 @@ async def test_repeated_request_saves_equal_events(cluster):
             return client.send_request(request.method, request.target, request.body)
 
         events = [{"user_id": "cleo", "item_id": "new"}, {"user_id": "cleo", "item_id": "old", "created_at": 1.7e9}]
-        await send_json_events(send_twice, events, False, None, {})
+        await send_json_events(send_twice, events, False, None, {}, AsyncMock(return_value=get_time_ms()))
         saved_events, offset = [], 0
         while offset is not None:
             query = json.dumps({"user_id": "cleo", "after_offset": offset}).encode()

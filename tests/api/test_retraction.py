@@ -49,7 +49,7 @@ def is_served(client, item_id):
 def test_responses_equal_those_of_a_log_without_the_events(cluster, client):
     expected_responses = read_responses(client)
     start_time = datetime.datetime.now(datetime.UTC).isoformat()
-    client.send_events(create_events("wrong"))
+    event_offset = client.send_events(create_events("wrong")).offset
     client.build()
     preview = cluster.run_command("retract", "--start-time", start_time, "--dry-run")
     assert preview == {"event_count": 19, "is_estimate": False, "example_item_ids": ["wrong"] * 5, "offset": None}
@@ -57,7 +57,9 @@ def test_responses_equal_those_of_a_log_without_the_events(cluster, client):
     offset = cluster.run_command("retract", "--start-time", start_time)["offset"]
     wait_until(lambda: client.get_status()["log_offset"] >= offset, "the build that the retraction starts")
     assert read_responses(client) == expected_responses
-    assert f"--last-offset {offset} --start-time 20" in run_cli("retract", "--list", "--url", cluster.url).stdout
+    last_offset = client.list_retractions()[0]["events"]["last_offset"]
+    assert event_offset <= last_offset < offset
+    assert f"--last-offset {last_offset} --start-time 20" in run_cli("retract", "--list", "--url", cluster.url).stdout
     with pytest.raises(CoengageError, match=r"predates the retraction .* --force"):
         client.rollback()
     assert cluster.run_command("rollback", "--force")["event_count"] == len(EVENTS) + 19
@@ -112,7 +114,8 @@ def test_invalid_range_is_refused(client, options, expected_error):
 
 async def test_request_that_fails_to_count_saves_no_retraction(monkeypatch):
     monkeypatch.setattr(retraction_routes, "summarize_range", AsyncMock(side_effect=UnavailableError("no archive")))
-    context, request = AsyncMock(), Mock(received_at=0.0)
+    monkeypatch.setattr(retraction_routes, "_limit_to_arrival", AsyncMock())
+    context, request = AsyncMock(), Mock(received_at=0.0, concurrent_until=0.0, headers={})
     with pytest.raises(UnavailableError, match="no archive"):
         await retraction_routes.retract_events(context, request, retraction_routes.RetractionRequest(1))
     context.log_writer.append_retraction.assert_not_called()

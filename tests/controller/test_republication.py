@@ -20,7 +20,7 @@ async def test_retraction_republishes_the_graph_and_keeps_a_pending_rollback(etc
         cluster.start_server("server")
         for build_id in "previous", "current":
             version = await cluster.publish_graph(build_id, shard_count=1)
-        rollback = asyncio.create_task(roll_back(etcd))
+        rollback = asyncio.create_task(roll_back(etcd, lambda request: etcd.put(request.key, request.value)))
         await wait_for_request(version)
         offset = await etcd.put(NEWEST_RETRACTION_KEY, b"")
         await cluster.loop.wait_until(lambda publication: publication.current.retraction_offset == offset)

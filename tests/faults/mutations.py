@@ -46,8 +46,8 @@ MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
         "log/write/commit_queue.py",
-        "tables.append(rows)",
-        "tables.append(rows[len(rows) == 14 and received_at % 1 < 0.02 :])",
+        "Batch(rows,",
+        "Batch(rows[len(rows) == 14 and origin.received_at % 1 < 0.02 :],",
     ),
     "short_window": Mutation(  # The window limits no cut of the first 40 s.
         "saved_events",

@@ -19,6 +19,7 @@ from coengage.log.cut import read_newest_offset
 from coengage.log.item_reader import read_hidden_items, read_item
 from coengage.log.maintenance import compaction_plan
 from coengage.log.tail.attributes import AttributeTail
+from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter
 from tests.support.backups import back_up, empty_log, restore
@@ -124,9 +125,9 @@ async def test_concurrent_writers_share_the_limit_of_names(log):
 async def test_stalled_upsert_does_not_replace_a_later_one(log):
     await upsert_items(log.writer, [{"item_id": "i", "a": "new"}])
     with pytest.raises(UnavailableError, match="a later change"):
-        await upsert_items(log.writer, [{"item_id": "i", "a": "old"}], received_at=read_clock() - 1)
-    await upsert_items(log.writer, [{"item_id": "j", "a": "old"}], received_at=read_clock() - 1)
-    await log.writer.append_hides(["i"], received_at=read_clock() - 1)
+        await upsert_items(log.writer, [{"item_id": "i", "a": "old"}], origin=WriteOrigin(read_clock() - 1))
+    await upsert_items(log.writer, [{"item_id": "j", "a": "old"}], origin=WriteOrigin(read_clock() - 1))
+    await log.writer.append_hides(["i"], origin=WriteOrigin(read_clock() - 1))
     assert await Replica(log).read_values() == {("i", "a"): ["new"], ("j", "a"): ["old"]}
 
 

@@ -14,6 +14,7 @@ from coengage.log.relay import AppendRelay
 from coengage.log.relay_channel import AppendRequest
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.committer import encode_segment
+from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter, combine_batches
 from tests.support.clocks import shift_clock
@@ -88,7 +89,7 @@ async def test_deletion_and_default_timestamps_ignore_a_servers_wrong_clock(log,
     shift_clock(monkeypatch, clock_error)
     await log.delete_user("user")
     await log.writer.append_events(retry)
-    default_timestamp = log.writer.clock.estimate_time()
+    default_timestamp = (await log.writer.clock.read_agreed_time()).latest_ms
     monkeypatch.undo()
     timestamps = [default_timestamp, get_time_ms() + 5000]
     for timestamp in timestamps:
@@ -108,4 +109,4 @@ async def test_slow_clock_synchronization_does_not_hide_a_deletion(log, monkeypa
     monkeypatch.setattr(log.files, "read_clock", read_clock_late)
     async with LogWriter(log.config, log.etcd, log.files) as writer:
         with pytest.raises(UnavailableError, match="a later change of the same ID"):
-            await writer.append_deletions(["user"], received_at=received_at)
+            await writer.append_deletions(["user"], origin=WriteOrigin(received_at))

@@ -1,7 +1,9 @@
 """The asyncio client. `Client` runs the same code on a background thread."""
 
 import asyncio
+import contextlib
 import importlib.util
+import math
 import os
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -15,6 +17,7 @@ from coengage.client.connection import Endpoint, Request
 from coengage.client.failover import EndpointPool, get_body
 from coengage.client.json_events import send_json_events, send_json_rows
 from coengage.client.routing import ShardRouter
+from coengage.client.write_order import MAX_WRITE_SECONDS, WriteOrder
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.results import (
     MAX_BATCH_USERS,
@@ -51,6 +54,7 @@ PROBE_INTERVAL_SECONDS = 0.8
 MIN_BULK_BYTES = 64 << 10
 MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
+CLOSE_TIMEOUT_SECONDS = 2.0
 BUILD_POLL_SECONDS = 0.2
 BUILD_POLL_TIMEOUT_SECONDS = 60.0  # A build outlives a brief outage of the servers.
 CONCURRENT_BATCHES = 4
@@ -112,6 +116,7 @@ class AsyncClient:
         servers = [Endpoint(url, api_key, os.fspath(ca_file) if ca_file else None) for url in urls]
         self._pool = EndpointPool(servers)
         self._router = ShardRouter(servers)
+        self._write_order = WriteOrder(self._pool)
         self._timeout = timeout
         self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
         self._min_version = 0
@@ -128,7 +133,12 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        self._pool.close()
+        """Close the connections, after a brief attempt to cancel the writes of failed calls."""
+        try:
+            with contextlib.suppress(CoengageError):
+                await self._write_order.cancel_failed_writes(min(self._timeout, CLOSE_TIMEOUT_SECONDS))
+        finally:
+            self._pool.close()
         await asyncio.sleep(0)  # Transports release their sockets in a callback.
 
     async def recommend(
@@ -203,28 +213,42 @@ class AsyncClient:
     ) -> ImportResult:
         """Save events. Large inputs are split into batches, each of which is saved whole or not at all.
 
-        `read_options` are the keywords of ReadOptions. Events without a timestamp get the current time, or with
+        `read_options` are the keywords of ReadOptions. Events without a timestamp get the cluster's time, or with
         `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
         """
         timeout = self._bulk_timeout if backfill else self._timeout
+        responsive_endpoints: list[Endpoint | None] = []  # The server that reported the time gets the first batch.
 
-        async def send_batch(request: Request) -> bytes:
+        async def read_time() -> int:
+            time_ms, endpoint = await self._write_order.read_time(timeout, WRITE_HEDGE_SECONDS)
+            responsive_endpoints.append(endpoint)
+            return time_ms or time.time_ns() // 1_000_000
+
+        async def send_hedged(request: Request, endpoint: Endpoint | None) -> bytes:
             if backfill and len(request.body) >= MIN_BULK_BYTES:
-                return await self._send(request._replace(is_bulk=True), PROBE_INTERVAL_SECONDS, timeout)
+                request = request._replace(is_bulk=True)
+                return (await self._pool.send(request, timeout, PROBE_INTERVAL_SECONDS, endpoint)).body
             # All servers share the log, so hedging while the log is slow only multiplies its load.
             hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
-            body, attempt = await self._pool.send(request, timeout, hedge_delay)
+            body, attempt = await self._pool.send(request, timeout, hedge_delay, endpoint)
             is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
             self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2
             return body
 
+        async def send_batch(request: Request) -> bytes:
+            if backfill:  # A late copy would be outside the offsets that retract the import.
+                async with self._write_order.start_write(request, timeout, WRITE_HEDGE_SECONDS) as write:
+                    return await send_hedged(*write)
+            await self._write_order.cancel_failed_writes(timeout)
+            return await send_hedged(request, responsive_endpoints.pop() if responsive_endpoints else None)
+
         if not IS_FULL_DISTRIBUTION:
-            return await send_json_events(send_batch, events, backfill, on_progress, read_options)
+            return await send_json_events(send_batch, events, backfill, on_progress, read_options, read_time)
         await self._load_importer()
         from coengage.client.importer import Importer
         from coengage.events.read_options import ReadOptions
 
-        importer = Importer(send_batch, backfill, on_progress)
+        importer = Importer(send_batch, read_time, backfill, on_progress)
         return await importer.send_events(events, ReadOptions(**read_options), self.get_event_types)
 
     async def upsert_items(
@@ -277,7 +301,8 @@ class AsyncClient:
 
     async def build(self, on_progress: Callable[[dict[str, Any]], None] | None = None) -> dict[str, Any]:
         """Return once a version that holds all events saved so far is served. `on_progress` receives each status."""
-        request_id = msgspec.json.decode(await self._send(Request("POST", "/v1/builds")))["request_id"]
+        body = await self._send_ordered(Request("POST", "/v1/builds"), hedge_delay=WRITE_HEDGE_SECONDS)
+        request_id = msgspec.json.decode(body)["request_id"]
         while True:
             request = Request("GET", "/v1/status")
             status = self._decode_versioned(
@@ -399,19 +424,25 @@ class AsyncClient:
             await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
             self._is_importer_loaded = True
 
-    async def _send_ordered(self, request: Request, timeout: float | None = None) -> bytes:
-        """Send without hedging: a paused server could apply an abandoned `hide` after a later `unhide`."""
-        endpoint = await self._find_responsive_endpoint()
-        return (await self._pool.send(request, timeout or self._timeout, first=endpoint)).body
+    async def _send_ordered(
+        self, request: Request, timeout: float | None = None, hedge_delay: float = math.inf
+    ) -> bytes:
+        timeout = timeout or self._timeout
+        async with self._write_order.start_write(request, timeout, READ_HEDGE_SECONDS) as (write, endpoint):
+            return (await self._pool.send(write, min(timeout, MAX_WRITE_SECONDS), hedge_delay, endpoint)).body
 
     async def _send_version_command(self, target: str) -> dict[str, Any]:
-        """The request is never retried, because a second rollback undoes the first."""
-        endpoint = await self._find_responsive_endpoint()
-        response = endpoint.send(Request("POST", target))
-        await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
-        if response.cancel():
-            raise UnavailableError(f"no response from {endpoint.url}; check the status before you repeat the command")
-        return self._decode_versioned(get_body(response, endpoint))
+        """The request is never retried, because another server can't tell what its first copy has done."""
+        request = Request("POST", target)
+        async with self._write_order.start_write(request, self._timeout, READ_HEDGE_SECONDS) as (write, first):
+            endpoint = first or await self._find_responsive_endpoint()
+            response = endpoint.send(write)
+            await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
+            if response.cancel():
+                raise UnavailableError(
+                    f"no response from {endpoint.url}; check the status before you repeat the command"
+                )
+            return self._decode_versioned(get_body(response, endpoint))
 
     async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
         total = Acknowledgement(0, 0)

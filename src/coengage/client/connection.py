@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import httptools
 
 from coengage.core.errors import InvalidInputError
+from coengage.core.write_ids import WRITE_ID_HEADER
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
 MAX_CONNECTIONS = 200
@@ -28,6 +29,7 @@ class Request(NamedTuple):
     body: bytes = b""
     content_type: str = "application/json"
     is_bulk: bool = False  # It may take long on a healthy server, so it is hedged only if probes get no response.
+    write_id: str = ""
 
 
 class Response(NamedTuple):
@@ -188,6 +190,8 @@ class Endpoint:
     def send(self, request: Request) -> asyncio.Future[Response]:
         """Start `request`. The future fails with OSError, and cancelling it closes the connection."""
         head = f"{request.method} {self._path_prefix}{request.target} HTTP/1.1\r\n{self._headers}"
+        if request.write_id:
+            head += f"{WRITE_ID_HEADER}: {request.write_id}\r\n"
         if request.method != "GET":
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
         return self._pools[asyncio.get_running_loop()].send(f"{head}\r\n".encode() + request.body)

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 import msgspec
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from coengage.client.connection import Request
 from coengage.core.errors import BatchTooLargeError, InvalidEventError
@@ -15,15 +16,15 @@ from coengage.events.ipc import write_stream
 from coengage.events.item_tables import read_items
 from coengage.events.read_options import EventInput, ItemReadOptions, ReadOptions
 from coengage.events.readers.input_file import InputFile
-from coengage.events.schema import UNKNOWN_TIMESTAMP
+from coengage.events.schema import MIN_TIMESTAMP, UNKNOWN_TIMESTAMP
 from coengage.events.tables import ReadReport, Source, list_sources, read_source
-from coengage.events.timestamps import get_time_ms
 
 BATCH_BYTES = 6 << 20  # An event takes at least 22 bytes, so a batch is within the server's row limit too.
 ITEM_BATCH_BYTES = 2 << 20
 CONCURRENT_FILES = 4
 CONCURRENT_BATCHES = 8
 MAX_INLINE_RECORDS = 1000
+_PENDING_TIMESTAMP = MIN_TIMESTAMP - 1  # Stands for the cluster's time, which is requested only if an event needs it.
 
 Batch = tuple[pa.Table, bytes]  # Rows, and their request body.
 Send = Callable[[Request], Awaitable[bytes]]
@@ -75,9 +76,12 @@ class _Uploader:
 class Importer(_Uploader):
     """Several files are read while several batches are in flight."""
 
-    def __init__(self, send: Send, backfill: bool, on_progress: OnProgress) -> None:
+    def __init__(
+        self, send: Send, read_time: Callable[[], Awaitable[int]], backfill: bool, on_progress: OnProgress
+    ) -> None:
         super().__init__(send, "/v1/events" + "?backfill=true" * backfill, BATCH_BYTES, encode_events, on_progress)
-        self._default_timestamp = UNKNOWN_TIMESTAMP if backfill else get_time_ms()
+        self._default_timestamp = UNKNOWN_TIMESTAMP if backfill else _PENDING_TIMESTAMP
+        self._read_time, self._time_ms, self._time_lock = read_time, 0, asyncio.Lock()
         self._semaphore = asyncio.Semaphore(CONCURRENT_BATCHES)
 
     async def send_events(
@@ -87,6 +91,16 @@ class Importer(_Uploader):
             sources = await asyncio.to_thread(list_sources, events, options)
             await self._send_sources(sources, options, await get_event_types())
         return self._report.create_result(self._total.accepted, self._total.offset)
+
+    async def _send_batch(self, batch: Batch) -> None:
+        rows = batch[0]
+        if pc.any(is_pending := pc.equal(rows["timestamp"], _PENDING_TIMESTAMP)).as_py():
+            async with self._time_lock:
+                self._time_ms = self._time_ms or await self._read_time()
+            index = rows.schema.get_field_index("timestamp")
+            rows = rows.set_column(index, rows.field(index), pc.if_else(is_pending, self._time_ms, rows[index]))
+            batch = rows, self._encode(rows)
+        await super()._send_batch(batch)
 
     async def _send_inline(self, events: EventInput, options: ReadOptions) -> bool:
         """Send few events without a thread and without the cluster's event types. Return False if those are needed."""

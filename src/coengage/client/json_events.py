@@ -5,7 +5,6 @@ import datetime
 import itertools
 import math
 import numbers
-import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -60,10 +59,11 @@ async def send_json_events(
     backfill: bool,
     on_progress: Callable[[ImportProgress], None] | None,
     read_options: Mapping[str, Any],
+    read_time: Callable[[], Awaitable[int]] | None = None,
 ) -> ImportResult:
     # With one default timestamp for all attempts, a retry counts once.
-    target = "/v1/events?" + ("backfill=true" if backfill else f"default_timestamp={time.time_ns() // 1_000_000}")
-    return await send_json_rows(send, target, events, on_progress, read_options)
+    query = "?backfill=true" if backfill else f"?default_timestamp={await read_time()}" if read_time else ""
+    return await send_json_rows(send, "/v1/events" + query, events, on_progress, read_options)
 
 
 async def send_json_rows(

@@ -55,6 +55,11 @@ class Acknowledgement(Struct, frozen=True):
         return Acknowledgement(self.accepted + other.accepted, max(self.offset, other.offset))
 
 
+class CurrentTime(Struct, frozen=True):
+    time_ms: int
+    """Unix milliseconds."""
+
+
 class ImportResult(Acknowledgement, frozen=True):
     skipped: int
     """The invalid rows that `skip_invalid_rows` left out."""

@@ -1,10 +1,11 @@
 """Requests to the leading controller, and its status. Any node can call these."""
 
 import asyncio
-from typing import Literal
+from collections.abc import Awaitable, Callable
+from typing import Literal, TypeAlias
 
 from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
-from coengage.etcd.client import EtcdClient, Range
+from coengage.etcd.client import Compare, EtcdClient, Put, Range
 from coengage.publication.records import (
     BuildStatus,
     ControllerStatus,
@@ -29,6 +30,8 @@ from coengage.publication.store import (
 )
 
 POLL_INTERVAL = 0.2
+# Applies a request at most once, and never after a later one that conflicts with it. It returns the revision.
+SaveRequest: TypeAlias = Callable[[Put], Awaitable[int]]
 
 
 async def read_status(etcd: EtcdClient) -> ControllerStatus:
@@ -46,22 +49,24 @@ async def read_status(etcd: EtcdClient) -> ControllerStatus:
     )
 
 
-async def request_build(etcd: EtcdClient) -> int:
+async def request_build(save_request: SaveRequest) -> int:
     """Request a version that holds every event acknowledged so far, and return the request ID.
 
     It is answered once the build status has a `completed_request_id` or `last_error.request_id` at least as high.
     """
-    return await etcd.put(BUILD_REQUEST_KEY, b"")
+    return await save_request(Put(BUILD_REQUEST_KEY, b""))
 
 
-async def settle_hold(etcd: EtcdClient, action: Literal["publish", "discard"]) -> VersionRecord:
+async def settle_hold(
+    etcd: EtcdClient, save_request: SaveRequest, action: Literal["publish", "discard"]
+) -> VersionRecord:
     """Publish or discard the held graph, and return the version that is then current."""
     status = await read_status(etcd)
     if (hold := status.build.hold) is None:
         raise InvalidInputError(f"cannot {action}: no graph is held back")
     if status.leader is None:
         raise UnavailableError(f"cannot {action}: no controller is running")
-    await etcd.put(HOLD_REQUEST_KEY, encode_record(HoldRequest(hold.graph.build_id, action)))
+    await save_request(Put(HOLD_REQUEST_KEY, encode_record(HoldRequest(hold.graph.build_id, action))))
     while status.build.hold == hold:
         await asyncio.sleep(POLL_INTERVAL)
         status = await read_status(etcd)
@@ -72,7 +77,7 @@ async def settle_hold(etcd: EtcdClient, action: Literal["publish", "discard"]) -
     return status.current
 
 
-async def roll_back(etcd: EtcdClient, retraction_offset: int = 0) -> VersionRecord:
+async def roll_back(etcd: EtcdClient, save_request: SaveRequest, retraction_offset: int = 0) -> VersionRecord:
     """Publish the previous version's files under a new version, unless they predate `retraction_offset`."""
     status = await read_status(etcd)
     if status.current is None or status.previous is None:
@@ -85,20 +90,37 @@ async def roll_back(etcd: EtcdClient, retraction_offset: int = 0) -> VersionReco
     if status.leader is None:
         raise UnavailableError("cannot roll back: no controller is running")
     version = status.current.version
-    await etcd.put(ROLLBACK_REQUEST_KEY, encode_record(RollbackRequest(version)))
+    await save_request(_create_rollback_request(version))
+    try:
+        return await _wait_for_rollback(etcd, status.current, status.previous)
+    except UnavailableError as error:
+        # Not retryable: a second rollback would undo the first.
+        raise CoengageError(f"rollback of version={version} is requested, but not confirmed: {error}") from error
+
+
+def _create_rollback_request(version: int) -> Put:
+    return Put(ROLLBACK_REQUEST_KEY, encode_record(RollbackRequest(version)))
+
+
+async def _wait_for_rollback(etcd: EtcdClient, source: VersionRecord, target: VersionRecord) -> VersionRecord:
+    """Return the version that has replaced the graph of `source` with that of `target`."""
     while True:
         await asyncio.sleep(POLL_INTERVAL)
-        try:
-            state, stored_request = (await etcd.txn([], [Range(PUBLICATION_KEY), Range(ROLLBACK_REQUEST_KEY)])).ranges
-        except UnavailableError as error:
-            # Not retryable: a second rollback would undo the first.
-            raise CoengageError(f"rollback of version={version} is requested, but not confirmed: {error}") from error
-        current = decode_record(state.items[0].value, PublicationState).current
-        if current and current.version > version:
-            if current.graph == status.current.graph:  # It was republished, for example after a retraction.
-                return await roll_back(etcd, retraction_offset)
-            if current.graph != status.previous.graph:
-                raise CoengageError(f"rollback of version={version} was superseded by version={current.version}")
-            return current
-        if cause := decode_record(stored_request.items[0].value, RollbackRequest).error:
-            raise CoengageError(f"rollback of version={version} failed: {cause}")
+        result = await etcd.txn([], [Range(PUBLICATION_KEY), Range(ROLLBACK_REQUEST_KEY)])
+        stored_state, stored_request = (read.items[0] for read in result.ranges)
+        publication = decode_record(stored_state.value, PublicationState)
+        current, previous = publication.current, publication.previous
+        assert current is not None
+        if previous is None or previous.version != target.version:  # Only a change of the graph replaces `previous`.
+            for record in filter(None, (current, previous)):  # Another rollback may already have undone this one.
+                if record.graph == target.graph:
+                    return record
+            raise CoengageError(f"rollback of version={source.version} was superseded by version={current.version}")
+        request = decode_record(stored_request.value, RollbackRequest)
+        if request.version < source.version:
+            raise CoengageError(f"rollback of version={source.version} was replaced by one of an earlier version")
+        if request.error:
+            raise CoengageError(f"rollback of version={source.version} failed: {request.error}")
+        if request.version < current.version:  # The graph was republished, for example after a retraction.
+            is_unchanged = Compare(ROLLBACK_REQUEST_KEY, "mod_revision", "==", stored_request.mod_revision)
+            await etcd.txn([is_unchanged], [_create_rollback_request(current.version)], idempotent=True)

@@ -1,17 +1,17 @@
 """Group commit: the batches that arrive during one commit share the next."""
 
 import asyncio
-import math
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import pyarrow as pa
 import structlog
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.log.write.committer import Committer, SegmentWrite
+from coengage.log.write.origin import WriteOrigin
 
 MAX_QUEUED_BYTES = 64 << 20
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
@@ -19,26 +19,35 @@ _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed c
 logger = structlog.get_logger(__name__)
 
 
+class Batch(NamedTuple):
+    """The rows of one request."""
+
+    rows: pa.Table
+    origin: WriteOrigin
+    offset: asyncio.Future[int]
+
+    def set_outcome(self, outcome: int | Exception) -> None:
+        if self.offset.done():
+            return
+        if isinstance(outcome, int):
+            self.offset.set_result(outcome)
+        else:
+            self.offset.set_exception(outcome)
+
+
 @dataclass
 class Group:
-    """The batches of one commit."""
+    """The batches that wait for one commit."""
 
-    tables: list[pa.Table] = field(default_factory=list)
-    offsets: list[asyncio.Future[int]] = field(default_factory=list)
+    batches: list[Batch] = field(default_factory=list)
     byte_count: int = 0
-    last_arrival_time: float = 0.0
-    received_at: float = math.inf  # The earliest of its batches.
+    last_arrival_time: float = 0.0  # In this queue.
     is_nonempty: asyncio.Event = field(default_factory=asyncio.Event)
     is_full: asyncio.Event = field(default_factory=asyncio.Event)
 
     def set_outcome(self, outcome: int | Exception) -> None:
-        for offset in self.offsets:
-            if offset.done():
-                continue
-            if isinstance(outcome, int):
-                offset.set_result(outcome)
-            else:
-                offset.set_exception(outcome)
+        for batch in self.batches:
+            batch.set_outcome(outcome)
 
 
 class CommitQueue(ABC):
@@ -46,20 +55,17 @@ class CommitQueue(ABC):
         self._max_batch_age = max_batch_age
         self._group = Group()
 
-    def append(self, rows: pa.Table, received_at: float) -> asyncio.Future[int]:
-        self._check_age(received_at)
+    def append(self, rows: pa.Table, origin: WriteOrigin) -> asyncio.Future[int]:
         group = self._group
         if group.byte_count >= MAX_QUEUED_BYTES:
             raise UnavailableError(f"ingest is overloaded: {group.byte_count} bytes are waiting for a commit")
-        group.tables.append(rows)
-        group.offsets.append(asyncio.get_running_loop().create_future())
+        group.batches.append(Batch(rows, origin, asyncio.get_running_loop().create_future()))
         group.byte_count += rows.get_total_buffer_size()
         group.last_arrival_time = read_clock()
-        group.received_at = min(group.received_at, received_at)
         group.is_nonempty.set()
         if group.byte_count >= _FULL_GROUP_BYTES:
             group.is_full.set()
-        return group.offsets[-1]
+        return group.batches[-1].offset
 
     async def run(self) -> NoReturn:
         while True:
@@ -67,8 +73,7 @@ class CommitQueue(ABC):
             try:
                 await self._wait_until_due(group)
                 self._group = Group()
-                self._check_age(group.received_at)
-                group.set_outcome(await self._save_group(group))
+                await self._save_group(group)
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
                     unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))
@@ -81,22 +86,19 @@ class CommitQueue(ABC):
         await group.is_nonempty.wait()
 
     @abstractmethod
-    async def _save_group(self, group: Group) -> int:
-        """Return the offset."""
+    async def _save_group(self, group: Group) -> None:
+        """Set the outcome of each batch, or raise that of the remaining ones."""
 
-    async def _save_segment(self, committer: Committer, group: Group, write: SegmentWrite) -> int:
-        try:
-            async with asyncio.timeout(self._get_deadline(group) - read_clock()):
-                return await committer.save_segment(write)
-        except TimeoutError:
-            raise self._create_timeout_error() from None
+    def _get_deadline(self, batches: Sequence[Batch]) -> float:
+        return min(batch.origin.received_at for batch in batches) + self._max_batch_age
 
-    def _get_deadline(self, group: Group) -> float:
-        return group.received_at + self._max_batch_age
-
-    def _check_age(self, received_at: float) -> None:
-        if read_clock() - received_at > self._max_batch_age:
-            raise self._create_timeout_error()
+    def _remove_finished(self, batches: Sequence[Batch]) -> list[Batch]:
+        """Refuse the batches that are too old, and return those without an outcome."""
+        min_arrival_time = read_clock() - self._max_batch_age
+        for batch in batches:
+            if batch.origin.received_at < min_arrival_time:
+                batch.set_outcome(self._create_timeout_error())
+        return [batch for batch in batches if not batch.offset.done()]
 
     def _create_timeout_error(self) -> UnavailableError:
         return UnavailableError(f"the batch was not confirmed within {self._max_batch_age:g} s of its arrival")

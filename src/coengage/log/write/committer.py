@@ -6,7 +6,6 @@ from typing import NamedTuple
 import msgspec
 import pyarrow as pa
 
-from coengage.core.clock import read_clock
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
@@ -22,9 +21,9 @@ from coengage.log.segment import (
     encode_blocks,
     unite_event_types,
 )
-from coengage.log.write.conflict_check import ConflictCheck
+from coengage.log.write.commit_checks import CommitCheck, collect_conditions, collect_operations, refresh_checks
 from coengage.log.write.quorum import QuorumUploader
-from coengage.transport.cluster_clock import SYNC_TIMEOUT, ClusterClock
+from coengage.transport.cluster_clock import ClusterClock
 
 _RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
 
@@ -32,7 +31,7 @@ _RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
 class SegmentWrite(NamedTuple):
     segment: Segment  # It has no name and no time yet.
     content: Buffer  # Separate blocks would take a system call each, for each copy.
-    conflict_check: ConflictCheck | None = None
+    checks: Sequence[CommitCheck] = ()
 
 
 def _choose_written_width(record_type: RecordType, row_count: int) -> int:
@@ -88,13 +87,6 @@ class Committer:
         self._is_epoch_usable = False
         self._commit_count = 0
 
-    async def convert_time(self, monotonic_time: float) -> int:
-        """Return a lower bound on the cluster's time in Unix milliseconds at `monotonic_time`."""
-        now = await self._clock.read_time()
-        # A round trip widens the bounds by at most SYNC_TIMEOUT. Any further difference is that of a wrong clock.
-        now_ms = max(now.earliest_ms, now.latest_ms - int(1000 * SYNC_TIMEOUT))
-        return now_ms - int(1000 * (read_clock() - monotonic_time))
-
     async def save_segment(self, write: SegmentWrite) -> int:
         """Return the offset."""
         try:
@@ -109,30 +101,26 @@ class Committer:
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), [write.content])
-        read_at, now, check = read_clock(), await self._clock.read_time(), write.conflict_check
-        # A deletion's time is compared with timestamps, so it must be neither early nor late.
-        acknowledged_at = now.estimate_time() if segment.record_type == RecordType.DELETION else now.latest_ms
-        segment = msgspec.structs.replace(segment, acknowledged_at=acknowledged_at)
+        segment = msgspec.structs.replace(segment, acknowledged_at=(await self._clock.read_agreed_time()).latest_ms)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
         operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
         if segment.record_type not in (RecordType.HIDE, RecordType.ATTRIBUTE):
             operations.append(Put(NEWEST_KEY, b""))
         if segment.record_type == RecordType.RETRACTION:
             operations.append(Put(NEWEST_RETRACTION_KEY, b""))
-        if check:
-            operations += check.create_marker(segment.name, now.latest_ms, read_at)
+        operations += collect_operations(write.checks, segment)
         operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]
         offset = 0
         while not offset:
-            all_conditions = [*conditions, check.condition] if check else conditions
+            all_conditions = conditions + collect_conditions(write.checks)
             try:
                 offset = await self._epoch.commit_segment(
                     self._etcd, segment, operations, all_conditions, self._attach_read()
                 )
             except CommitRejectedError:
                 await check_no_restore(self._etcd)
-                if not check or not await check.check_new_markers(self._etcd, self._clock):
+                if not await refresh_checks(write.checks):
                     raise
         self._is_epoch_usable = True
         self._commit_count += 1

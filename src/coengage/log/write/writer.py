@@ -10,28 +10,30 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
-from coengage.etcd.client import EtcdClient
+from coengage.etcd.client import EtcdClient, Put
 from coengage.events.schema import concatenate_events
 from coengage.log.attribute_names import register_names
 from coengage.log.cut import read_newest_offset
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
-from coengage.log.hash_key import get_hash_key
+from coengage.log.reader import SegmentReader
 from coengage.log.records import RecordType, add_slots
 from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
 from coengage.log.retractions import EventRange, create_retraction
-from coengage.log.tombstones import create_deletions
 from coengage.log.write.backpressure import Backpressure
-from coengage.log.write.commit_queue import CommitQueue, Group
+from coengage.log.write.commands import save_command
+from coengage.log.write.commit_queue import Batch, CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
-from coengage.log.write.conflict_check import ConflictCheck
+from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PREFIXES, MarkerStore
+from coengage.log.write.direct_queues import AttributeQueue, DeletionQueue, DirectQueue, HideQueue, RetractionQueue
+from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 # No commit starts later than this after a batch arrived, because its client has timed out.
-MAX_BATCH_AGE, MAX_BACKFILL_AGE = 10.0, 60.0
+MAX_BATCH_AGE, MAX_BACKFILL_AGE, MAX_RETRACTION_AGE = 10.0, 60.0, 55.0
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
-_ATTRIBUTE_COMMIT_INTERVAL = 0.05  # Every server reads every such segment, so this limits their number.
+_MAX_INLINE_BYTES = 1 << 20  # Larger groups are encoded in a thread.
 
 
 class LogWriter:
@@ -47,13 +49,16 @@ class LogWriter:
         def create_committer() -> Committer:
             return Committer(etcd, self._uploader, config.cluster.storage_nodes, self.clock)
 
+        reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
+        markers = {kind: MarkerStore(etcd, reader, self.clock, prefix) for kind, prefix in MARKER_PREFIXES.items()}
+        self._command_markers = MarkerStore(etcd, reader, self.clock, COMMAND_MARKERS_PREFIX)
         self._live_queue = _LiveQueue(config, etcd, self._relay)
-        self._backfill_queue = _BackfillQueue(config, create_committer())
-        self._attribute_queue = _AttributeQueue(RecordType.ATTRIBUTE, etcd, create_committer())
+        self._backfill_queue = _BackfillQueue(config, create_committer(), markers[RecordType.DELETION])
+        self._attribute_queue = AttributeQueue(create_committer(), markers[RecordType.ATTRIBUTE], MAX_BATCH_AGE)
         self._attribute_names: set[str] = set()  # Those that this writer has registered.
-        self._hide_queue = _RecordQueue(RecordType.HIDE, etcd, create_committer())
-        self._deletion_queue = _RecordQueue(RecordType.DELETION, etcd, create_committer())
-        self._retraction_queue = _RecordQueue(RecordType.RETRACTION, etcd, create_committer())
+        self._hide_queue = HideQueue(create_committer(), markers[RecordType.HIDE], MAX_BATCH_AGE)
+        self._deletion_queue = DeletionQueue(create_committer(), markers[RecordType.DELETION], MAX_BATCH_AGE)
+        self._retraction_queue = RetractionQueue(create_committer(), markers[RecordType.RETRACTION], MAX_RETRACTION_AGE)
 
     async def __aenter__(self) -> Self:
         queues = self._live_queue, self._backfill_queue, self._hide_queue, self._deletion_queue, self._retraction_queue
@@ -70,43 +75,50 @@ class LogWriter:
         await self._relay.close()
         await self._uploader.close()
 
-    async def append_events(self, events: pa.Table, *, backfill: bool = False, received_at: float | None = None) -> int:
-        """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not.
-
-        `received_at` is the monotonic time at which the request arrived, if that was before this call.
-        """
+    async def append_events(
+        self, events: pa.Table, *, backfill: bool = False, origin: WriteOrigin | None = None
+    ) -> int:
+        """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not."""
         if backfill:
             await self._backpressure.wait_for_compaction()
         self._backpressure.check_segment_count()
-        return await self._append_rows(self._backfill_queue if backfill else self._live_queue, events, received_at)
+        return await self._append_rows(self._backfill_queue if backfill else self._live_queue, events, origin)
 
-    async def append_attributes(self, rows: pa.Table, *, received_at: float | None = None) -> int:
+    async def append_attributes(self, rows: pa.Table, *, origin: WriteOrigin | None = None) -> int:
         """Save `rows` (ATTRIBUTE_SCHEMA) and return their offset."""
         self._backpressure.check_segment_count()
         if new_names := set(rows["attribute"].unique().to_pylist()) - self._attribute_names:
             await register_names(self._etcd, new_names)
             self._attribute_names |= new_names
-        return await self._append_rows(self._attribute_queue, rows, received_at)
+        return await self._append_rows(self._attribute_queue, rows, origin)
 
     async def append_hides(
-        self, item_ids: Sequence[str], *, is_hidden: bool = True, received_at: float | None = None
+        self, item_ids: Sequence[str], *, is_hidden: bool = True, origin: WriteOrigin | None = None
     ) -> int:
         rows = pa.table({"item_id": pa.array(item_ids, pa.string()), "is_hidden": pa.repeat(is_hidden, len(item_ids))})
-        return await self._append_rows(self._hide_queue, rows, received_at)
+        return await self._append_rows(self._hide_queue, rows, origin)
 
-    async def append_deletions(self, user_ids: Sequence[str], *, received_at: float | None = None) -> int:
+    async def append_deletions(self, user_ids: Sequence[str], *, origin: WriteOrigin | None = None) -> int:
         rows = pa.table({"user_id": pa.array(user_ids, pa.string())})
-        return await self._append_rows(self._deletion_queue, rows, received_at)
+        offset = await self._append_rows(self._deletion_queue, rows, origin)
+        # The deletion's time is an upper bound. It must have passed before the client dates the user's next event.
+        now = self.clock.convert_time(read_clock())
+        await asyncio.sleep((now.latest_ms - now.earliest_ms + 2) / 1000)
+        return offset
 
     async def append_retraction(
-        self, events: EventRange, *, is_undo: bool = False, received_at: float | None = None
+        self, events: EventRange, *, is_undo: bool = False, origin: WriteOrigin | None = None
     ) -> int:
-        return await self._append_rows(self._retraction_queue, create_retraction(events, is_undo), received_at)
+        return await self._append_rows(self._retraction_queue, create_retraction(events, is_undo), origin)
 
-    async def _append_rows(self, queue: CommitQueue, rows: pa.Table, received_at: float | None) -> int:
+    async def save_command(self, request: Put, *, origin: WriteOrigin, is_build: bool = False) -> int:
+        """Store a request to the controller, and return its revision."""
+        return await save_command(self._command_markers, request, origin, MAX_BATCH_AGE, is_build)
+
+    async def _append_rows(self, queue: CommitQueue, rows: pa.Table, origin: WriteOrigin | None) -> int:
         if rows.num_rows == 0:
             return await read_newest_offset(self._etcd)
-        return await queue.append(rows, received_at or read_clock())
+        return await queue.append(rows, origin or WriteOrigin())
 
 
 def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
@@ -114,43 +126,13 @@ def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
     return add_slots(concatenate_events(tables).combine_chunks())
 
 
-class _RecordQueue(CommitQueue):
-    """Commits records other than events."""
+class _BackfillQueue(DirectQueue):
+    def __init__(self, config: Config, committer: Committer, deletion_markers: MarkerStore) -> None:
+        super().__init__(committer, deletion_markers, MAX_BACKFILL_AGE)
+        self._config = config
 
-    def __init__(self, record_type: RecordType, etcd: EtcdClient, committer: Committer) -> None:
-        super().__init__(MAX_BATCH_AGE)
-        self._record_type, self._etcd, self._committer = record_type, etcd, committer
-
-    async def _save_group(self, group: Group) -> int:
-        arrival_ms = await self._committer.convert_time(group.received_at)
-        rows = pa.concat_tables(group.tables)
-        if self._record_type == RecordType.DELETION:
-            rows = await asyncio.to_thread(create_deletions, rows["user_id"], await get_hash_key(self._etcd))
-        write = await asyncio.to_thread(self._encode_rows, rows, arrival_ms, group.last_arrival_time)
-        return await self._save_segment(self._committer, group, write)
-
-    def _encode_rows(self, rows: pa.Table, arrival_ms: int, last_arrival_time: float) -> SegmentWrite:
-        conflict_check = ConflictCheck(self._record_type, rows, arrival_ms, last_arrival_time)
-        return encode_segment(add_slots(rows), self._record_type)._replace(conflict_check=conflict_check)
-
-
-class _AttributeQueue(_RecordQueue):
-    _next_commit_time = 0.0
-
-    async def _wait_until_due(self, group: Group) -> None:
-        await group.is_nonempty.wait()
-        if (delay := self._next_commit_time - read_clock()) > 0:
-            await wait_for_event(group.is_full, delay)
-        self._next_commit_time = read_clock() + _ATTRIBUTE_COMMIT_INTERVAL
-
-
-class _BackfillQueue(CommitQueue):
-    def __init__(self, config: Config, committer: Committer) -> None:
-        super().__init__(MAX_BACKFILL_AGE)
-        self._config, self._committer = config, committer
-
-    async def _save_group(self, group: Group) -> int:
-        return await self._save_segment(self._committer, group, await _encode_events(self._config, group))
+    async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
+        return await _encode_events(self._config, batches)
 
 
 class _LiveQueue(CommitQueue):
@@ -171,20 +153,22 @@ class _LiveQueue(CommitQueue):
             await wait_for_event(group.is_full, delay)
         self._waited_seconds = 0.0 if group.is_full.is_set() else delay
 
-    async def _save_group(self, group: Group) -> int:
-        write = await _encode_events(self._config, group, SLOT_COUNT)
+    async def _save_group(self, group: Group) -> None:
+        if not (batches := self._remove_finished(group.batches)):
+            return
+        write, deadline = await _encode_events(self._config, batches, SLOT_COUNT), self._get_deadline(batches)
         try:
-            return await self._send_to_relay(group, write)
+            group.set_outcome(await self._send_to_relay(group, write, deadline))
         except CommitRejectedError:  # Garbage collection may have ended the epoch.
-            return await self._send_to_relay(group, write)
+            group.set_outcome(await self._send_to_relay(group, write, deadline))
 
-    async def _send_to_relay(self, group: Group, write: SegmentWrite) -> int:
+    async def _send_to_relay(self, group: Group, write: SegmentWrite, deadline: float) -> int:
         if self._epoch is None or read_clock() > self._epoch_usable_until:
             self._epoch = await start_epoch(self._etcd, self._epoch)
         self._epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
         timing = self._waited_seconds, read_clock() - group.last_arrival_time
         request = AppendRequest(self._epoch, write.segment, memoryview(write.content), *timing)
-        response, send_time = await self._relay.send_request(request, self._get_deadline(group))
+        response, send_time = await self._relay.send_request(request, deadline)
         if not response.offset:
             raise CommitRejectedError(f"epoch {self._epoch.epoch_id} ended before its commit")
         now = read_clock()
@@ -194,9 +178,10 @@ class _LiveQueue(CommitQueue):
         return response.offset
 
 
-async def _encode_events(config: Config, group: Group, block_width: int | None = None) -> SegmentWrite:
+async def _encode_events(config: Config, batches: Sequence[Batch], block_width: int | None = None) -> SegmentWrite:
     def encode_group() -> SegmentWrite:
-        rows = combine_batches(group.tables)
+        rows = combine_batches([batch.rows for batch in batches])
         return encode_segment(rows, configured_types=config.events.weights, block_width=block_width)
 
-    return await asyncio.to_thread(encode_group) if group.is_full.is_set() else encode_group()
+    is_small = sum(batch.rows.get_total_buffer_size() for batch in batches) < _MAX_INLINE_BYTES
+    return encode_group() if is_small else await asyncio.to_thread(encode_group)

@@ -40,9 +40,20 @@ class ListenerHandles(NamedTuple):
         map_shared_file(self.rotation_path).cast("q")[process_index] = is_accepting
 
 
-def open_listener(host: str, port: int, process_count: int, stack: contextlib.AsyncExitStack) -> ListenerHandles:
+def _bind_exclusively(listener: socket.socket, address: tuple[str, int]) -> None:
+    """With SO_REUSEADDR, Linux lets another socket bind the address until this one listens."""
     try:
-        listener = stack.enter_context(socket.create_server((host, port), backlog=_BACKLOG))
+        listener.bind(address)
+    except OSError:  # An earlier process may have left connections in TIME_WAIT.
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+        listener.bind(address)
+
+
+def open_listener(host: str, port: int, process_count: int, stack: contextlib.AsyncExitStack) -> ListenerHandles:
+    """Reserve the port. It refuses connections until an Acceptor starts, so that clients use another server."""
+    listener = stack.enter_context(socket.socket())
+    try:
+        _bind_exclusively(listener, (host, port))
     except OSError as error:
         raise CoengageError(f"cannot listen on {host}:{port}: {error}") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Accepted sockets inherit both options.
@@ -77,6 +88,11 @@ class Acceptor:
         self._rotation = map_shared_file(handles.rotation_path).cast("q")
 
     def start(self) -> None:
+        self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+        self._listener.listen(_BACKLOG)
+        self._resume_accepting()
+
+    def _resume_accepting(self) -> None:
         self._rotation[self._process_index] = True
         self._loop.add_reader(self._listener, self._repeat_while_ready, self._accept_connection)
         self._loop.add_reader(self._inbox, self._repeat_while_ready, self._receive_connection)
@@ -114,7 +130,7 @@ class Acceptor:
             self.stop()
             if error.errno != errno.EINVAL:  # Otherwise another process has closed the listener.
                 _logger.warning("cannot accept connections", error=str(error))
-                self._loop.call_later(1.0, self.start)
+                self._loop.call_later(1.0, self._resume_accepting)
             raise BlockingIOError from error
         self._assign_connection(connection)
 

@@ -156,6 +156,7 @@ class RequestProcess:
             self._peer_acceptor.start()
             self._failover_acceptor.start()
             start_task(self._clients.enforce_timeouts())
+            start_task(self._clients.stalls.run())
             start_task(asyncio.to_thread(_compile_all_kernels))  # In a new cluster, this overlaps the first build.
 
     async def answer_ping(self) -> bool:

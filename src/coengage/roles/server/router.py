@@ -5,20 +5,20 @@ import time
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 
-from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, OverloadError, UnavailableError
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.responses import HttpError, decode_status
+from coengage.roles.server.http.responses import decode_status
 from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
 from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import UNKNOWN_ROUTE, Counter, SharedMetrics
 from coengage.roles.server.reads import ReadRunner
 from coengage.roles.server.request_log import SLOW_SECONDS, log_response
 from coengage.roles.server.retriever import Retriever
+from coengage.roles.server.write_arrival import check_client, date_write
 
 _IGNORED_BODY = Admission(body_limit=32 << 10, is_read=True)
 _FLAG_SEARCH_BYTES = 512  # A read's head and flags end before this. In an ID, the flags' quotes would be escaped.
@@ -51,6 +51,8 @@ class Router:
         elif route.runner == "read":
             connection.stream_response(sequence, request, self._answer_read(route, request))
         else:
+            if route.is_write():
+                date_write(request, connection)
             connection.stream_response(sequence, request, self._answer_in_main_process(route, request, connection))
 
     def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:
@@ -100,10 +102,8 @@ class Router:
     async def _answer_in_main_process(
         self, route: Route, request: HttpRequest, connection: HttpConnection
     ) -> AsyncGenerator[bytes, None]:
-        # After a pause, the socket may hold a write that its client has abandoned, and since followed by others.
-        request.received_at = read_clock()
-        if route.is_write() and connection.has_client_closed():
-            raise HttpError(400, "a write's connection must stay open until its response")
+        if route.is_write():
+            check_client(request, connection)
         async with contextlib.aclosing(self.main_process.send_request(request)) as chunks:
             first_chunk = await anext(chunks)
             self._record_response(route, request, *decode_status(first_chunk))

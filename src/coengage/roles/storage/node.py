@@ -17,7 +17,7 @@ from coengage.roles.storage.migration import check_salvage, remove_obsolete_file
 from coengage.roles.storage.peers import StoragePeers
 from coengage.roles.storage.routes import add_log_routes
 from coengage.roles.storage.segment_repair import SegmentRepairer
-from coengage.transport.cluster_clock import ClockService
+from coengage.transport.cluster_clock import ClockService, ClusterClock
 from coengage.transport.files.disk_health import DiskMonitor
 from coengage.transport.files.service import FileService
 
@@ -43,8 +43,9 @@ async def run_node(config: Config) -> None:
         health_routes = HealthRoutes(config, member, repairer)
         health_routes.add_routes(service.application)
         files.check_own_copy = health_routes.check_copy_counts
-        service.application.add_routes([peers.route, ClockService().route])
-        add_log_routes(service, config, etcd, files)
+        clock = ClusterClock(config, files)
+        service.application.add_routes([peers.route, ClockService(clock).route])
+        add_log_routes(service, config, etcd, files, clock)
         disk_monitor = DiskMonitor(
             config.node.data_directory,
             lambda: service.store.get_free_bytes(WRITTEN_DIRECTORY),
@@ -52,7 +53,7 @@ async def run_node(config: Config) -> None:
             sync=True,
         )
         async with service, asyncio.TaskGroup() as tasks:
-            for work in (disk_monitor.run(), repairer.run(), member.run()):
+            for work in (disk_monitor.run(), repairer.run(), member.run(), clock.run()):
                 tasks.create_task(work)
             await member.supervisor.is_serving.wait()
             await repairer.has_caught_up.wait()

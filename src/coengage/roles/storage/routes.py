@@ -29,7 +29,9 @@ Request = TypeVar("Request")
 Result = TypeVar("Result")
 
 
-def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient) -> None:
+def add_log_routes(
+    service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient, clock: ClusterClock
+) -> None:
     storage_nodes, archive = config.cluster.storage_nodes, Archive(config)
     # A large merged segment must not count toward the backlog at which commits skip a node.
     uploader, merge_uploader = QuorumUploader(files), QuorumUploader(files)
@@ -58,7 +60,7 @@ def add_log_routes(service: FileService, config: Config, etcd: EtcdClient, files
 
     asyncio.get_running_loop().run_in_executor(None, load_merge_kernels)
     poller = EtcdPoller(config, etcd)
-    append_relay = AppendRelay(config, etcd, uploader, ClusterClock(config, files), poller)
+    append_relay = AppendRelay(config, etcd, uploader, clock, poller)
     tail_relay = TailRelay(poller, service.store)
     service.application.on_cleanup.extend(
         [lambda _: uploader.close(), lambda _: merge_uploader.close(), lambda _: tail_relay.close()]

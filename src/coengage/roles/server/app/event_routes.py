@@ -8,12 +8,12 @@ from typing import Annotated, TypeVar
 from msgspec import Meta, Struct
 from prometheus_client import Counter, Histogram
 
-from coengage.core.clock import read_clock
 from coengage.core.results import MAX_DIRECTIVE_IDS, Acknowledgement
 from coengage.events.decoding import JSON_MEDIA_TYPE, decode_events
 from coengage.events.schema import MAX_BODY_BYTES, MAX_TIMESTAMP, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.retrieval.options import NodeId
+from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
@@ -63,11 +63,14 @@ async def decode_request(request: HttpRequest, body_limit: int, decode: Callable
 
 async def send_events(context: ServerContext, request: HttpRequest, query: EventsQuery) -> Acknowledgement:
     """Save a batch of events, whole or not at all. The response follows an fsync on a storage majority."""
-    # The cluster's clock dates deletions too, so a server with a slow clock doesn't lose a returning user's event.
-    arrival_ms = context.log_writer.clock.estimate_time() - int(1000 * (read_clock() - request.received_at))
-    default_timestamp = UNKNOWN_TIMESTAMP if query.backfill else arrival_ms
     if query.default_timestamp is not None:
         default_timestamp = query.default_timestamp
+    elif query.backfill:
+        default_timestamp = UNKNOWN_TIMESTAMP
+    else:  # The cluster's clock dates deletions too, so a server's clock doesn't lose a returning user's event.
+        with INGEST_FAILURES.count_exceptions():
+            await context.log_writer.clock.read_agreed_time()
+        default_timestamp = context.log_writer.clock.convert_time(request.received_at).latest_ms
     weights = context.config.events.weights
     events = await decode_request(
         request,
@@ -75,9 +78,7 @@ async def send_events(context: ServerContext, request: HttpRequest, query: Event
         lambda body, content_type: decode_events(body, content_type, weights, default_timestamp),
     )
     with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
-        offset = await context.log_writer.append_events(
-            events, backfill=query.backfill, received_at=request.received_at
-        )
+        offset = await context.log_writer.append_events(events, backfill=query.backfill, origin=get_origin(request))
     SAVED_EVENTS.inc(len(events))
     return Acknowledgement(len(events), offset)
 
@@ -89,17 +90,17 @@ def _validate_ids(values: list[NodeId], field: str) -> list[str]:
 async def hide_items(context: ServerContext, request: HttpRequest, body: ItemIds) -> Acknowledgement:
     """Remove items from all responses, within a second and without a build."""
     ids = _validate_ids(body.item_ids, "item_ids")
-    return Acknowledgement(len(ids), await context.log_writer.append_hides(ids, received_at=request.received_at))
+    return Acknowledgement(len(ids), await context.log_writer.append_hides(ids, origin=get_origin(request)))
 
 
 async def unhide_items(context: ServerContext, request: HttpRequest, body: ItemIds) -> Acknowledgement:
     """Serve hidden items again."""
     ids = _validate_ids(body.item_ids, "item_ids")
-    offset = await context.log_writer.append_hides(ids, is_hidden=False, received_at=request.received_at)
+    offset = await context.log_writer.append_hides(ids, is_hidden=False, origin=get_origin(request))
     return Acknowledgement(len(ids), offset)
 
 
 async def delete_users(context: ServerContext, request: HttpRequest, body: UserIds) -> Acknowledgement:
     """Remove the users' events so far from responses, from later versions and from the log."""
     ids = _validate_ids(body.user_ids, "user_ids")
-    return Acknowledgement(len(ids), await context.log_writer.append_deletions(ids, received_at=request.received_at))
+    return Acknowledgement(len(ids), await context.log_writer.append_deletions(ids, origin=get_origin(request)))

@@ -13,6 +13,7 @@ from coengage.events.schema import MAX_ID_BYTES
 from coengage.events.validation import validate_id
 from coengage.log.item_reader import read_hidden_items, read_item
 from coengage.roles.server.app.event_routes import decode_request
+from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
@@ -37,7 +38,7 @@ def _decode_records(body: bytes, content_type: str) -> tuple[int, pa.Table]:
 async def upsert_items(context: ServerContext, request: HttpRequest) -> Acknowledgement:
     """Set items' attributes, within a second and without a build. Attributes that a row lacks keep their values."""
     item_count, rows = await decode_request(request, MAX_ITEM_BODY_BYTES, _decode_records)
-    offset = await context.log_writer.append_attributes(rows, received_at=request.received_at)
+    offset = await context.log_writer.append_attributes(rows, origin=get_origin(request))
     SAVED_ITEMS.inc(item_count)
     return Acknowledgement(item_count, offset)
 

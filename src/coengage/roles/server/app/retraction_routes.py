@@ -1,20 +1,24 @@
 """The routes that retract events, and list the retractions."""
 
+import asyncio
 from typing import Annotated
 
 from msgspec import Meta, Struct, convert
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.log.catalog import read_catalog
 from coengage.log.range_summary import RangeSummary, summarize_range
 from coengage.log.reader import SegmentReader
 from coengage.log.retractions import EventRange, Retraction, read_retractions
+from coengage.log.write.origin import CONCURRENCY_SECONDS, WriteOrigin
+from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
 _MIN_TIME_MS = 10**11  # In 1973. A lower value is in seconds, and as `start_time` would retract the whole log.
+_COUNT_TIMEOUT = 45.0  # Leaves time for the commit within MAX_RETRACTION_AGE.
 
 
 class RetractionRequest(EventRange, frozen=True):
@@ -44,16 +48,32 @@ def _validate_range(events: EventRange) -> None:
         raise InvalidInputError(f"start_time={events.start_time} is not before end_time={events.end_time}")
 
 
+async def _limit_to_arrival(context: ServerContext, events: EventRange, origin: WriteOrigin) -> EventRange:
+    """Return `events` without those that are saved after the request's arrival."""
+    catalog, clock = await read_catalog(context.etcd), context.log_writer.clock
+    await clock.read_agreed_time()
+    end_ms = clock.convert_time(origin.received_at + CONCURRENCY_SECONDS).latest_ms
+    now_ms = clock.convert_time(read_clock()).latest_ms  # A later time is from a wrong clock.
+    if any(end_ms < segment.acknowledged_at <= now_ms for segment in events.select_segments(catalog.event_segments)):
+        raise UnavailableError("events in the range were saved while the request waited: check it, and send it again")
+    return events.limit_offsets(catalog.revision)
+
+
 async def retract_events(context: ServerContext, request: HttpRequest, body: RetractionRequest) -> RetractionResult:
     """Leave a range of the events saved so far out of the live state and of later versions."""
     events, offset = convert(body, EventRange, from_attributes=True), None
     _validate_range(events)
-    request_age = read_clock() - request.received_at
-    # This read can fail. After the write, that would make the client repeat the retraction over newer events.
-    summary = await summarize_range(context.config, context.etcd, context.files, events)
+    origin = get_origin(request)
     if not body.dry_run:
-        received_at = read_clock() - request_age  # A slow read must not expire the write.
-        offset = await context.log_writer.append_retraction(events, is_undo=body.undo, received_at=received_at)
+        events = await _limit_to_arrival(context, events, origin)
+    # This read can fail. After the write, that would make the client repeat the retraction over newer events.
+    try:
+        async with asyncio.timeout(_COUNT_TIMEOUT):
+            summary = await summarize_range(context.config, context.etcd, context.files, events)
+    except TimeoutError:
+        raise UnavailableError(f"the log or its archive did not return the range within {_COUNT_TIMEOUT:g} s") from None
+    if not body.dry_run:
+        offset = await context.log_writer.append_retraction(events, is_undo=body.undo, origin=origin)
     return RetractionResult(summary.event_count, summary.is_estimate, summary.example_item_ids, offset)
 
 

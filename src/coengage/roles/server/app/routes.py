@@ -7,6 +7,7 @@ from coengage.events.schema import MAX_BODY_BYTES
 from coengage.roles.server.app import event_routes as events
 from coengage.roles.server.app import item_routes as items
 from coengage.roles.server.app import monitoring_routes as monitoring
+from coengage.roles.server.app import order_routes as order
 from coengage.roles.server.app import page_routes as page
 from coengage.roles.server.app import retraction_routes as retractions
 from coengage.roles.server.app import retrieval_routes as retrieval
@@ -61,6 +62,8 @@ ROUTES = (
     Route("GET", "/v1/items/hidden", WRITE, items.list_hidden_items),
     Route("POST", "/v1/items/hide", WRITE, events.hide_items, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/items/unhide", WRITE, events.unhide_items, body_limit=_ID_LIST_BYTES),
+    Route("GET", "/v1/time", ANY_KEY, order.get_time),
+    Route("POST", "/v1/writes/cancel", WRITE, order.cancel_writes),
     Route("POST", "/v1/users/delete", ADMIN, events.delete_users, body_limit=_ID_LIST_BYTES),
     Route("POST", "/v1/users/export", ADMIN, users.export_user),
     Route("POST", "/v1/retractions", ADMIN, retractions.retract_events),

@@ -12,10 +12,12 @@ from coengage.etcd.membership import NodeInfo, list_nodes
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
 from coengage.log.retractions import read_retraction_offset
-from coengage.publication.commands import read_status, request_build, roll_back, settle_hold
+from coengage.publication.commands import SaveRequest, read_status, request_build, roll_back, settle_hold
 from coengage.publication.records import VersionRecord
 from coengage.publication.store import read_manifest
+from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
+from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import CHUNK_SIZE, Content, HttpError
 from coengage.transport.files.client import MissingFileError
 
@@ -42,26 +44,30 @@ class PublishedVersion(Struct):
     event_count: int
 
 
-async def start_build(context: ServerContext) -> BuildRequest:
+def _bind_origin(context: ServerContext, request: HttpRequest, is_build: bool = False) -> SaveRequest:
+    return functools.partial(context.log_writer.save_command, origin=get_origin(request), is_build=is_build)
+
+
+async def start_build(context: ServerContext, request: HttpRequest) -> BuildRequest:
     """Request a version that holds every event acknowledged so far."""
     await check_no_restore(context.etcd)
-    return BuildRequest(await request_build(context.etcd))
+    return BuildRequest(await request_build(_bind_origin(context, request, is_build=True)))
 
 
-async def roll_back_version(context: ServerContext, query: RollbackQuery) -> PublishedVersion:
+async def roll_back_version(context: ServerContext, request: HttpRequest, query: RollbackQuery) -> PublishedVersion:
     """Republish the previous graph under a new version. This is not idempotent."""
     retraction_offset = 0 if query.force else await read_retraction_offset(context.etcd)
-    return await _run_command(roll_back(context.etcd, retraction_offset))
+    return await _run_command(roll_back(context.etcd, _bind_origin(context, request), retraction_offset))
 
 
-async def publish_held_graph(context: ServerContext) -> PublishedVersion:
+async def publish_held_graph(context: ServerContext, request: HttpRequest) -> PublishedVersion:
     """Publish the graph that is held back."""
-    return await _run_command(settle_hold(context.etcd, "publish"))
+    return await _run_command(settle_hold(context.etcd, _bind_origin(context, request), "publish"))
 
 
-async def discard_held_graph(context: ServerContext) -> PublishedVersion:
+async def discard_held_graph(context: ServerContext, request: HttpRequest) -> PublishedVersion:
     """Discard the graph that is held back, but not its events. Return the current version."""
-    return await _run_command(settle_hold(context.etcd, "discard"))
+    return await _run_command(settle_hold(context.etcd, _bind_origin(context, request), "discard"))
 
 
 async def _run_command(command: Awaitable[VersionRecord]) -> PublishedVersion:

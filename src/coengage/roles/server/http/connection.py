@@ -8,6 +8,7 @@ from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import NamedTuple, Protocol, cast
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableError
 from coengage.core.tasks import start_task
 from coengage.retrieval.requests import Request
@@ -22,7 +23,7 @@ from coengage.roles.server.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
 MIN_BODY_BYTES_PER_SECOND = 16 << 10
-_TCP_INFO = struct.Struct("52xI")  # `struct tcp_info`, up to `tcpi_last_data_recv`.
+_TCP_INFO = struct.Struct("44xI4xI")  # `tcpi_last_data_sent` and `tcpi_last_data_recv` of `struct tcp_info`.
 _WRITE_BUFFER_BYTES = 16 << 10  # Beyond this, unsent bytes count toward the memory budget.
 
 
@@ -65,6 +66,7 @@ class HttpConnection(asyncio.Protocol):
         self._request_count = self._response_count = 0
         self._early_responses: dict[int, bytes | _Stream] = {}
         self._request: HttpRequest | None = None  # The one whose body is being received.
+        self._head_received_at = 0.0
         self._body_limit = self._body_size = 0
         self._body_memory = group.read_memory
         # Of the unanswered requests, by sequence number.
@@ -130,7 +132,7 @@ class HttpConnection(asyncio.Protocol):
         self._update_reading()
 
     def receive_head(self, request: HttpRequest) -> None:
-        self._request = request
+        self._request, self._head_received_at = request, read_clock()
         self._body_limit, is_read = self._handler.admit_request(request)
         self._body_memory = self._group.read_memory if is_read else self._group.write_memory
         self._check_body_size(int(request.headers.get(b"content-length", b"").strip().lstrip(b"0") or 0))
@@ -211,10 +213,20 @@ class HttpConnection(asyncio.Protocol):
 
     def measure_input_age(self) -> float:
         """Return the seconds since Linux last received data on the socket."""
-        if self._transport.is_closing():
-            return 0.0
+        return 0.0 if self._transport.is_closing() else self._read_idle_times()[1]
+
+    def measure_stall(self) -> float:
+        """Return the seconds for which a stall of this process may have delayed the request that was just parsed."""
+        stall_seconds = self._group.stalls.measure_stall(self._head_received_at)
+        if not stall_seconds or self._transport.is_closing():
+            return stall_seconds
+        # A request starts after the connection's handshake or its last response.
+        return min(stall_seconds, self._read_idle_times()[0])
+
+    def _read_idle_times(self) -> list[float]:
+        """Return the seconds since the last sent data, and since the last received data."""
         info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        return _TCP_INFO.unpack(info)[0] / 1000
+        return [milliseconds / 1000 for milliseconds in _TCP_INFO.unpack(info)]
 
     def has_client_closed(self) -> bool:
         """Ask the kernel, because the event loop reports the end of the input only after the last request."""

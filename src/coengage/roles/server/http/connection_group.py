@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import OverloadError
 from coengage.roles.server.http.direct_sockets import DirectSockets
+from coengage.roles.server.http.stalls import StallMonitor
 from coengage.roles.server.listener import RESERVED_DESCRIPTOR_COUNT
 from coengage.roles.server.metrics import SharedMetrics
 
@@ -49,6 +50,7 @@ class ConnectionGroup:
         self.connection_ids = itertools.count(1)
         self.sockets = DirectSockets()
         self.read_memory, self.write_memory = MemoryBudget(), MemoryBudget()  # Separate, so that reads stop no write.
+        self.stalls = StallMonitor()
         self.is_draining = False
         self.on_queued_requests: Callable[[], None] = lambda: None  # The batcher sets this.
         self._refused: dict[int, asyncio.Transport] = {}  # By connection ID, oldest first.

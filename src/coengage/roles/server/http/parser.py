@@ -26,7 +26,8 @@ class HttpRequest:
     header_lines: list[tuple[bytes, bytes]]  # As received.
     keep_alive: bool
     body: bytearray = field(default_factory=bytearray)  # As received.
-    received_at: float = 0.0  # The `read_clock` time at which the client was last known to wait for the response.
+    received_at: float = 0.0  # The `read_clock` time at which a write reached this host.
+    concurrent_until: float = 0.0  # It must not follow a write of the same ID that arrived after this time.
 
     def get_request_id(self) -> bytes:
         """Return the X-Request-ID header, or nothing unless it is short and printable."""

@@ -1,0 +1,35 @@
+# The order of writes
+
+**Problem.** The guards of [late-writes.md](late-writes.md) rested on guesses: that a client which gives up closes its socket, that a
+request arrives when it is read, and that a client's next write comes 0.3 s later. Independent tests broke each of them.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| The client waits 0.3 s before a retry | A proxy can deliver the first copy at any time, and events store no marker. |
+| A client ID and a sequence number | Concurrent calls of one client would refuse each other, and each commit of live events would need a key per client. |
+| Request IDs inside the conflict markers | Each commit would depend on all markers since its call began, so busy servers would fail each other's transactions. |
+| One etcd key per request, which its client can cancel | Chosen. It needs no comparison of times, and live events don't pay for it. |
+
+## The rules
+
+| Rule | Where |
+| --- | --- |
+| A write is dated when it reached the host. | `roles/server/write_arrival.py` |
+| A commit's batches are in that order. | `log/write/direct_queues.py` |
+| A write follows no write of the same ID that arrived 0.3 s later. | `log/write/conflict_check.py` |
+| A write ID is saved once, and never after its deadline or its cancellation. | `log/write/write_ids.py` |
+| A client cancels the IDs of failed calls before its next write. | `client/write_order.py` |
+
+The deadline is part of the ID, so that one range deletion expires the keys, and no copy outlives its key. It is on the cluster's
+clock, which the client reads in the round trip that it already made to find a responsive server.
+
+The 0.3 s remain between different clients. Without them, each commit would have to read every concurrent marker and repeat its
+transaction, and concurrent writes of one item would often get 503.
+
+A deletion stores the upper bound of the cluster's time, and its acknowledgement waits until that time has passed. So every
+timestamp from after the acknowledgement is later, without any server's wall clock. A slow round trip would widen the bounds and
+that wait, so each node's sample is narrowed by its previous one.

@@ -1,0 +1,11 @@
+"""The IDs by which servers recognize the copies of one request. See journal/write-order.md."""
+
+import secrets
+
+WRITE_ID_HEADER = "Coengage-Write-ID"
+WRITE_ID_LENGTH = 32
+MAX_CANCELLED_IDS = 1000  # Per request.
+
+
+def generate_write_id(deadline_ms: int) -> str:
+    return f"{deadline_ms:015d}-{secrets.token_hex(8)}"

@@ -1,0 +1,101 @@
+"""The queues that a server commits itself: those of all records except live events."""
+
+import asyncio
+from abc import abstractmethod
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from coengage.core.clock import read_clock
+from coengage.core.tasks import wait_for_event
+from coengage.log.hash_key import get_hash_key
+from coengage.log.records import RecordType, add_slots
+from coengage.log.tombstones import create_deletions
+from coengage.log.write.commit_queue import Batch, CommitQueue, Group
+from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
+from coengage.log.write.conflict_check import ConflictCheck, KeyedWrite, MarkerStore, hash_keys
+from coengage.log.write.origin import SettledWritesError
+from coengage.log.write.write_ids import WriteIdCheck
+
+_ATTRIBUTE_COMMIT_INTERVAL = 0.05  # Every server reads every such segment, so this limits their number.
+
+
+class DirectQueue(CommitQueue):
+    """Commits batches in the order of their arrival. A copy or a refused batch fails no other."""
+
+    _max_batch_count = 1000  # Each write ID takes one of a transaction's 4,096 operations.
+
+    def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
+        super().__init__(max_batch_age)
+        self._committer, self._markers = committer, markers
+
+    async def _save_group(self, group: Group) -> None:
+        batches = sorted(group.batches, key=lambda batch: batch.origin.received_at)
+        while batches := self._remove_finished(batches):
+            first_copies: dict[object, Batch] = {}
+            for batch in batches[: self._max_batch_count]:
+                first_copies.setdefault(batch.origin.write_id or id(batch), batch)
+            selected_batches = list(first_copies.values())
+            outcomes: dict[int, int | Exception]
+            try:
+                outcomes = dict.fromkeys(range(len(selected_batches)), await self._save_batches(selected_batches))
+            except SettledWritesError as error:
+                outcomes = error.outcomes
+            for index, outcome in outcomes.items():
+                selected_batches[index].set_outcome(outcome)
+
+    async def _save_batches(self, batches: Sequence[Batch]) -> int:
+        try:
+            async with asyncio.timeout(self._get_deadline(batches) - read_clock()):
+                now = await self._markers.clock.read_agreed_time()
+                id_check = WriteIdCheck(self._markers.etcd, [batch.origin.write_id for batch in batches], now)
+                write = await self._encode_batches(batches)
+                return await self._committer.save_segment(write._replace(checks=[id_check, *write.checks]))
+        except TimeoutError:
+            raise self._create_timeout_error() from None
+
+    @abstractmethod
+    async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite: ...
+
+
+class _RecordQueue(DirectQueue):
+    _record_type: RecordType
+
+    async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
+        return await asyncio.to_thread(self._encode_records, batches)
+
+    def _encode_records(self, batches: Sequence[Batch]) -> SegmentWrite:
+        writes = [KeyedWrite(batch.origin, hash_keys(self._record_type, batch.rows)) for batch in batches]
+        rows = add_slots(pa.concat_tables(batch.rows for batch in batches))
+        return encode_segment(rows, self._record_type)._replace(checks=[ConflictCheck(self._markers, writes)])
+
+
+class HideQueue(_RecordQueue):
+    _record_type = RecordType.HIDE
+
+
+class RetractionQueue(_RecordQueue):
+    _record_type = RecordType.RETRACTION
+    _max_batch_count = 1  # Readers order retractions by their offsets alone.
+
+
+class DeletionQueue(_RecordQueue):
+    _record_type = RecordType.DELETION
+
+    async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
+        def hash_user_ids() -> list[Batch]:
+            return [batch._replace(rows=create_deletions(batch.rows["user_id"], hash_key)) for batch in batches]
+
+        hash_key = await get_hash_key(self._markers.etcd)
+        return await super()._encode_batches(await asyncio.to_thread(hash_user_ids))
+
+
+class AttributeQueue(_RecordQueue):
+    _record_type = RecordType.ATTRIBUTE
+    _next_commit_time = 0.0
+
+    async def _wait_until_due(self, group: Group) -> None:
+        await group.is_nonempty.wait()
+        if (delay := self._next_commit_time - read_clock()) > 0:
+            await wait_for_event(group.is_full, delay)
+        self._next_commit_time = read_clock() + _ATTRIBUTE_COMMIT_INTERVAL

@@ -1,0 +1,21 @@
+"""What orders a write among the others. See journal/write-order.md."""
+
+from dataclasses import dataclass, field
+
+from coengage.core.clock import read_clock
+
+CONCURRENCY_SECONDS = 0.3  # Requests that arrive within this time of each other are concurrent.
+
+
+@dataclass(frozen=True)
+class WriteOrigin:
+    received_at: float = field(default_factory=read_clock)  # When the request reached this host.
+    write_id: str = ""  # All copies of a request have the same. See write_ids.py.
+    concurrency_seconds: float = CONCURRENCY_SECONDS  # It must not follow a write that arrived this much later.
+
+
+class SettledWritesError(Exception):
+    """Some writes of a commit must be left out of it."""
+
+    def __init__(self, outcomes: dict[int, int | Exception]) -> None:
+        self.outcomes = outcomes  # By the index of a write: the offset of its saved copy, or its refusal.

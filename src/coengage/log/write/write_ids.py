@@ -1,0 +1,70 @@
+"""Saves at most one copy of a request that has a write ID, and none once its client has cancelled the ID.
+
+An ID starts with its call's deadline on the cluster's clock. No commit starts after that, so its key can expire.
+"""
+
+import re
+from collections.abc import Sequence
+
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, Range
+from coengage.log.segment import Segment
+from coengage.log.write.origin import SettledWritesError
+from coengage.transport.cluster_clock import ClusterTime
+
+_IDS_PREFIX = "/log/write-ids-v1/"  # + write ID. The mod_revision of a saved write's key is its offset.
+_SAVED, _CANCELLED = b"saved", b"cancelled"
+_ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
+_RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
+_MAX_TIMEOUT_MS = 3_600_000
+
+
+def validate_write_id(write_id: str) -> str:
+    if not _ID_PATTERN.fullmatch(write_id):
+        raise InvalidInputError(f"a write ID must match {_ID_PATTERN.pattern}, got {write_id!r:.100}")
+    return write_id
+
+
+def _get_deadline_ms(write_id: str) -> int:
+    return int(write_id.partition("-")[0])
+
+
+async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:
+    """Return an offset above which no write with one of `write_ids` is ever saved."""
+    operations = [Put(_IDS_PREFIX + validate_write_id(write_id), _CANCELLED) for write_id in set(write_ids)]
+    return (await etcd.txn([], operations, idempotent=True)).revision
+
+
+class WriteIdCheck:
+    def __init__(self, etcd: EtcdClient, write_ids: Sequence[str], now: ClusterTime) -> None:
+        """`write_ids` has one entry per write, which is empty or distinct. Raise SettledWritesError for late ones."""
+        self._etcd = etcd
+        self._keys = {index: _IDS_PREFIX + write_id for index, write_id in enumerate(write_ids) if write_id}
+        self._expiry = Delete(_IDS_PREFIX, end=f"{_IDS_PREFIX}{max(now.expiry_ms - _RETENTION_MS, 0):015d}")
+        timeouts_ms = {index: _get_deadline_ms(write_ids[index]) - now.earliest_ms for index in self._keys}
+        refusals: dict[int, int | Exception] = {
+            index: UnavailableError(f"the write ID's deadline is in {timeout_ms} ms, expected 0 to {_MAX_TIMEOUT_MS}")
+            for index, timeout_ms in timeouts_ms.items()
+            if not 0 <= timeout_ms <= _MAX_TIMEOUT_MS
+        }
+        if refusals:
+            raise SettledWritesError(refusals)
+
+    def get_conditions(self) -> list[Compare]:
+        return [Compare(key, "version", "==", 0) for key in self._keys.values()]
+
+    def create_operations(self, segment: Segment | None) -> list[Operation]:
+        return [*(Put(key, _SAVED) for key in self._keys.values()), self._expiry] if self._keys else []
+
+    async def refresh_conditions(self) -> bool:
+        if not self._keys:
+            return False
+        result = await self._etcd.txn([], [Range(key) for key in self._keys.values()])
+        outcomes: dict[int, int | Exception] = {
+            index: item.mod_revision if item.value == _SAVED else UnavailableError("the client cancelled the write")
+            for index, read in zip(self._keys, result.ranges, strict=True)
+            for item in read.items
+        }
+        if outcomes:
+            raise SettledWritesError(outcomes)
+        return False

@@ -1,0 +1,34 @@
+"""The routes and the header by which a client keeps its writes in order."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from coengage.core.results import Acknowledgement, CurrentTime
+from coengage.core.write_ids import MAX_CANCELLED_IDS, WRITE_ID_HEADER
+from coengage.log.write.origin import WriteOrigin
+from coengage.log.write.write_ids import cancel_write_ids, validate_write_id
+from coengage.roles.server.context import ServerContext
+from coengage.roles.server.http.parser import HttpRequest
+
+_HEADER_NAME = WRITE_ID_HEADER.lower().encode()
+
+
+class WriteIds(Struct, forbid_unknown_fields=True):
+    write_ids: Annotated[list[str], Meta(min_length=1, max_length=MAX_CANCELLED_IDS)]
+
+
+def get_origin(request: HttpRequest) -> WriteOrigin:
+    write_id = request.headers.get(_HEADER_NAME, b"").strip().decode("latin-1")
+    concurrency_seconds = request.concurrent_until - request.received_at
+    return WriteOrigin(request.received_at, write_id and validate_write_id(write_id), concurrency_seconds)
+
+
+async def get_time(context: ServerContext) -> CurrentTime:
+    """Return the time of the storage nodes' clocks. It is later than that of every acknowledged deletion."""
+    return CurrentTime((await context.log_writer.clock.read_agreed_time()).latest_ms)
+
+
+async def cancel_writes(context: ServerContext, body: WriteIds) -> Acknowledgement:
+    """Refuse all further copies of the requests with these write IDs. One that is already saved stays."""
+    return Acknowledgement(len(body.write_ids), await cancel_write_ids(context.etcd, body.write_ids))
