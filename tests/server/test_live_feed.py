@@ -24,6 +24,7 @@ from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Reques
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.versions import live_feed
 from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, ActivityService
+from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
 from tests.support.retrieval_reference import hash_id
@@ -52,7 +53,14 @@ class Server:
         self.pacer, clock = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: self.now_ms)
         self.pacer.choose_thread_count = lambda: 2
         resources = live_feed.FeedResources(
-            cluster.manifest.event_weights, clock, self.pacer, self, service, cluster.session, asyncio
+            cluster.manifest.event_weights,
+            clock,
+            self.pacer,
+            self,
+            service,
+            cluster.session,
+            asyncio,
+            AvailableMemory(),
         )
         self.feed, application = live_feed.LiveFeed(writable, resources), web.Application()
         application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)

@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 import psutil
 
+from coengage.core.errors import UnavailableError
+
 _ROOT = Path("/")
 _USABLE_SHARE = 0.95
 _PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
@@ -43,6 +45,15 @@ def read_memory(root: Path = _ROOT) -> Memory:
                 cached = sum(int(statistics.get(prefix + key, 0)) for key in ("active_file", "inactive_file"))
                 total_bytes, available_bytes = min(total_bytes, limit), min(available_bytes, limit - usage + cached)
     return Memory(total_bytes, max(available_bytes, 0))
+
+
+def check_available_memory(size: int, purpose: str) -> None:
+    """Raise UnavailableError unless a server can take `size` bytes for `purpose`."""
+    if size > (available_size := read_memory().available_bytes):
+        raise UnavailableError(
+            f"{purpose} needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
+            ": lower serving.replicated_memory or raise serving.shards"
+        )
 
 
 def compute_version_memory(total_bytes: float) -> int:

@@ -76,6 +76,7 @@ class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings
     load_states: dict[int, ShardLoadState] = {}  # By version.
     acknowledged_version: int = 0  # The pending version for whose switch the server gave up its lease.
     leaving: bool = False
+    replay_version: int = 0  # Its live state lacks rows that would now fit, so its graph should be published again.
 
 
 @dataclass(frozen=True)

@@ -132,11 +132,15 @@ class SwitchStateMachine:
             and self._measure_duration("unassigned", record.version) >= REASSIGNMENT_TIMEOUT
         )
 
+    def _needs_replay(self, record: VersionRecord) -> bool:
+        is_requested = any(report.replay_version == record.version for report in self._servers.values())
+        return is_requested or record.retraction_offset < self.retraction_offset
+
     def _advance_publication(self, publication: PublicationState, proposal: Proposal | None) -> PublicationState:
         current, pending = publication.current, publication.pending
         if proposal:
             graph = proposal.graph
-        elif current and (self._needs_reassignment(current) or current.retraction_offset < self.retraction_offset):
+        elif current and (self._needs_reassignment(current) or self._needs_replay(current)):
             graph = current.graph
         else:
             return _drop_pending(publication)

@@ -17,6 +17,7 @@ from coengage.jit.intrinsics import get_address
 from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
+from coengage.retrieval.completeness import lacks_records_for_terms
 from coengage.retrieval.graph_reads import answer_read
 from coengage.retrieval.live.activities import apply_activities, remove_unknown_users
 from coengage.retrieval.live.counters import load_item_counts
@@ -35,7 +36,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (route_requests, plan_id_reads, write_responses, read_results, write_results),
     (apply_user_events, delete_users, set_items_hidden, write_new_ids),
     (apply_activities, remove_unknown_users, load_item_counts),
-    (apply_attribute_rows, select_matching_rows),
+    (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),
 )
 
 

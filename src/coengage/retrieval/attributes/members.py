@@ -94,7 +94,9 @@ def _append_member(attributes: Attributes, code: int, key: int) -> None:
     chunk = _get_chunk_number(header.stored_count)
     if positions[chunk] == NO_POSITION:
         positions[chunk] = allocate_bytes(attributes.terms.arena, 4 * _FIRST_CHUNK_LENGTH << chunk)
-    if positions[chunk] != NO_POSITION:
+    if positions[chunk] == NO_POSITION:
+        attributes.totals.incomplete_attributes |= 1 << (code >> NUMBER_BITS)
+    else:
         _get_members(attributes, code, header.stored_count)[0] = key
         order_memory()
         header.stored_count += 1

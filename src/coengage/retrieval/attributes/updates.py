@@ -151,7 +151,6 @@ def _get_number(column: DictionaryColumn, row: int) -> int:
 
 @compile_entry
 def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
-    """A full live state may refuse a new item's key. That item is never served, so it needs no attributes."""
     attributes = live.attributes
     _resolve_terms(attributes, rows)
     _resolve_items(live, rows)
@@ -159,7 +158,10 @@ def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
         column_start = attributes.column_length * _get_number(rows.names, row + _PREFETCH_DISTANCE)
         prefetch_element(attributes.cells, column_start + _get_number(rows.items, row + _PREFETCH_DISTANCE))
         key, attribute = _get_number(rows.items, row), _get_number(rows.names, row)
-        if max(key, attribute) == NO_INDEX:
+        if attribute == NO_INDEX:
+            continue
+        if key == NO_INDEX:  # The arena of item IDs is full.
+            attributes.totals.incomplete_attributes |= 1 << attribute
             continue
         cells, cell = get_column(attributes, attribute), _encode_cell(attributes, rows, row)
         if cell == UNKNOWN_CELL:

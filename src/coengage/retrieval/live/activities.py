@@ -18,7 +18,13 @@ from coengage.retrieval.live.item_queues import (
     stage_queue_entry,
     write_staged_entries,
 )
-from coengage.retrieval.live.items import intern_new_item, is_bit_set, prefetch_new_items, set_blocking_bit
+from coengage.retrieval.live.items import (
+    find_new_key,
+    intern_new_item,
+    is_bit_set,
+    prefetch_new_items,
+    set_blocking_bit,
+)
 from coengage.retrieval.live.pool import (
     OWNER_MASK,
     STRIPE_COUNT,
@@ -127,7 +133,9 @@ def _translate_keys(live: LiveState, keys: Array[UInt32], new_ids: Bytes) -> Non
             prefetch_new_items(live.items, new_ids, min(new_count - number, _GROUP_LENGTH))
         while not known_count <= keys[row] < NO_INDEX:
             row += 1
-        keys[row], new_ids = intern_new_item(live.items, new_ids), new_ids[get_encoded_size(new_ids) :]
+        is_refused = live.status.refuses_new_items
+        keys[row] = find_new_key(live.items, new_ids) if is_refused else intern_new_item(live.items, new_ids)
+        new_ids = new_ids[get_encoded_size(new_ids) :]
         if keys[row] == NO_INDEX:
             live.status.has_dropped_events = True
         row += 1

@@ -2,6 +2,7 @@
 
 import bisect
 import threading
+from collections import Counter
 from typing import NamedTuple
 
 import msgspec
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE
 from coengage.index.formats import NO_INDEX
 from coengage.jit.types import Array, UInt8, UInt32, get_dtype, get_size
-from coengage.retrieval.live.activities import REMOVAL, SAMPLED, SAMPLING_STEP, Activity
+from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY, REMOVAL, SAMPLED, SAMPLING_STEP, Activity
 from coengage.retrieval.live.items import write_new_ids
 from coengage.retrieval.live.pool import PROTECTED_SECONDS
 from coengage.retrieval.live.state import LiveState
@@ -22,6 +23,8 @@ MAX_FRAME_BLOCK_COUNT = 1000  # A quiet log has one small block per read, and ea
 # remains, for the counters only. That bounds what a server must apply when it loads a version.
 COMPLETE_ACTIVITY_COUNT = 16_000_000
 ACTIVITY_BYTES = np.dtype((np.void, get_size(Activity)))  # NumPy copies these faster than records with fields.
+_ROW_SIZE = get_size(int) + KEYS_PER_ACTIVITY * get_size(UInt32) + get_size(Activity)
+_BLOCK_OVERHEAD = 600  # The bytes of a block's Python objects.
 
 
 class ActivityBlock(NamedTuple):
@@ -31,6 +34,9 @@ class ActivityBlock(NamedTuple):
 
     def select_rows(self, rows: slice | NDArray[np.int64]) -> "ActivityBlock":
         return ActivityBlock(self.offsets[rows], self.keys[rows], self.activities[rows])
+
+    def get_size(self) -> int:
+        return _ROW_SIZE * len(self.keys) + _BLOCK_OVERHEAD if len(self.keys) else 0
 
 
 class ActivityFrame(msgspec.Struct, array_like=True):
@@ -60,6 +66,7 @@ class ActivityLog:
 
     def __init__(self, live: LiveState, shard_count: int) -> None:
         self.complete_offset = 0  # All activities up to this offset have been appended.
+        self.lacks_events = False  # Some events were not passed to the writer.
         self._live = live
         self._max_complete_count = COMPLETE_ACTIVITY_COUNT // shard_count
         self._lock = threading.Lock()
@@ -69,6 +76,20 @@ class ActivityLog:
         self._blocks: list[ActivityBlock] = []
         self._newest_times: list[int] = []  # Each block's latest acknowledgement, in Unix seconds.
         self._sampled_block_count = self._complete_count = 0
+        self._sizes = Counter[int]()  # In bytes, by the minute of the blocks' newest time.
+
+    def limit_complete_size(self, size: int) -> None:
+        self._max_complete_count = min(self._max_complete_count, size // _ROW_SIZE)
+
+    def get_size(self) -> int:
+        with self._lock:
+            return self._sizes.total()
+
+    def get_expired_size(self) -> int:
+        """Return the bytes of removals, and of activities before the pool window. A new version has neither."""
+        first_minute = (self._live.clock.now_ms // 1000 - self._live.pool.window) // 60
+        with self._lock:
+            return sum(size for minute, size in self._sizes.items() if minute < first_minute)
 
     def append_block(self, block: ActivityBlock) -> None:
         """Append activities that are ordered by offset. Those without an effect, such as impressions, are dropped."""
@@ -76,22 +97,31 @@ class ActivityLog:
         rows = np.flatnonzero(fields["flags"] | fields["pool_level"] | fields["count_level"])
         if len(rows) == 0:
             return
-        if len(rows) < len(fields):
-            block = block.select_rows(rows)
+        # Always a copy, because a view would retain the writer's whole buffer.
+        block = block.select_rows(rows) if len(rows) < len(fields) else ActivityBlock(*map(np.array, block))
         with self._lock:
             self._blocks.append(block)
             self._newest_times.append(int(block.activities.view(get_dtype(Activity))["acknowledged_at"].max()))
             self._complete_count += len(block.keys)
-            min_time = self._live.clock.now_ms // 1000 - PROTECTED_SECONDS
-            while (
-                self._complete_count > self._max_complete_count
-                and self._newest_times[self._sampled_block_count] < min_time
-            ):
-                index = self._sampled_block_count
-                self._complete_count -= len(self._blocks[index].keys)
-                self._blocks[index] = _sample_block(self._blocks[index])
-                if len(self._blocks[index].keys):
-                    self._sampled_block_count += 1
+            self._sizes[self._newest_times[-1] // 60] += block.get_size()
+        self.sample_old_blocks()
+
+    def needs_sampling(self) -> bool:
+        min_time = self._live.clock.now_ms // 1000 - PROTECTED_SECONDS
+        with self._lock:
+            is_large = self._complete_count > self._max_complete_count
+            return is_large and self._newest_times[self._sampled_block_count] < min_time
+
+    def sample_old_blocks(self) -> None:
+        """This must not overlap `append_block`."""
+        while self.needs_sampling():
+            index = self._sampled_block_count
+            sample = _sample_block(block := self._blocks[index])
+            with self._lock:
+                self._complete_count -= len(block.keys)
+                self._sizes[self._newest_times[index] // 60] += sample.get_size() - block.get_size()
+                if len(sample.keys):
+                    self._blocks[index], self._sampled_block_count = sample, index + 1
                 else:
                     del self._blocks[index], self._newest_times[index]
 
@@ -115,11 +145,12 @@ class ActivityLog:
         new_count = np.count_nonzero((key_values >= live.items.known_count) & (key_values != NO_INDEX))
         new_ids = np.empty(MAX_ENCODED_SIZE * new_count + COPY_SIZE, np.uint8)
         size = write_new_ids(live.items, Array(UInt32, keys), Array(UInt8, new_ids))
+        is_full = live.users.arena.usage.is_full or live.items.new_keys.arena.usage.is_full
         return ActivityFrame(
             end_offset=max(end_offset, after_offset),
             is_last=end_offset == self.complete_offset,
             sent_at_ms=live.clock.now_ms,
-            has_dropped_events=live.status.has_dropped_events and live.users.arena.usage.is_full,
+            has_dropped_events=self.lacks_events or (live.status.has_dropped_events and is_full),
             activities=b"".join(part.activities.tobytes() for part in parts),
             keys=keys,
             new_ids=new_ids[:size].tobytes() + bytes(COPY_SIZE),

@@ -51,6 +51,7 @@ class Pool(Struct):
     # Users without a code share clusters of their own, so that they don't influence unrelated users.
     first_uncoded_cluster: int
     uncoded_cluster_count: int
+    newest_evicted_time: int  # For the writer: the Unix time of the newest protected entry that any queue has evicted.
 
 
 @compile_inline
@@ -162,6 +163,7 @@ def add_to_pool(pool: Pool, cluster: int, stripe: int, owner: int, key: int, lev
             position = end
         elif header == 0 or _get_age(evicted_word, now) < _get_age(header, now):
             header = (evicted_word >> _TIME_SHIFT << _TIME_SHIFT) | _EVICTED_FLAG
+            pool.newest_evicted_time = max(pool.newest_evicted_time, now - _get_age(evicted_word, now))
     index, word = get_word_index(pool, cluster, stripe, position), key | level << 32 | now << _TIME_SHIFT
     words[header_index] = header | (max(length, position + 1) - BLOCK_LENGTH)
     words[index], pool.owners[index] = word, owner

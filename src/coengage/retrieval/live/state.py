@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.resources import check_available_memory
 from coengage.index.shard_files import ShardFiles
 from coengage.jit.memory import (
     HUGE_PAGE_SIZE,
@@ -32,6 +33,7 @@ from coengage.retrieval.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveIt
 from coengage.retrieval.live.pool import BLOCK_LENGTH, MAX_WINDOW, STRIPE_COUNT, Pool
 
 DEFAULT_LIVE_BYTES = 8 << 30
+MIN_ITEM_ARENA_SIZE = 8 << 30  # Every version holds all registered and hidden IDs, so `live_bytes` doesn't limit them.
 MAX_COUNTER_COUNT = 1 << 23
 _EXPECTED_NEW_ITEM_COUNT = 1 << 20
 _MIN_NEW_ITEM_QUEUE_COUNT = 2048
@@ -41,8 +43,17 @@ _MIN_BYTES_PER_NEW_ITEM = 16
 
 
 class LiveStatus(Struct):
-    has_dropped_events: bool  # Because the arena of this server, or of one whose activities it applies, is full.
+    # Or upserts, for lack of memory on this server, or on one whose activities it applies.
+    has_dropped_events: bool
+    refuses_new_items: bool  # Activities may not add item keys, because memory is short.
     has_deleted_users: bool
+
+
+class UserActivity(Struct):
+    """A count of a user's events, which halves in each period."""
+
+    count: UInt32
+    period: UInt32
 
 
 class LiveState(Struct):
@@ -55,6 +66,9 @@ class LiveState(Struct):
     attributes: Attributes
     users: IdMap  # From this shard's user IDs to their newest EventBlock.
     deleted_users: Bytes  # A bitmap by index.
+    # By index minus `first_user_index`, from the events that the version has read. They need no EventBlock.
+    read_activities: Array[UserActivity]
+    first_user_index: int
 
 
 def _round_up_to_power_of_two(count: int) -> int:
@@ -78,7 +92,8 @@ def map_live_state(
     pool.queue_count = STRIPE_COUNT * cluster_count
     word_count, bucket_count = BLOCK_LENGTH * pool.queue_count, arena_size // _ARENA_BYTES_PER_BUCKET
     first_level_word_count = BLOCK_LENGTH * STRIPE_COUNT * math.ceil(cluster_count / files.branch_count)
-    new_item_count = min(arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
+    item_arena_size = max(arena_size, MIN_ITEM_ARENA_SIZE)
+    new_item_count = min(item_arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
     counter_count = min(_round_up_to_power_of_two(item_count + _EXPECTED_NEW_ITEM_COUNT), MAX_COUNTER_COUNT)
     queue_count = min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
     queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count if item_count >= queue_count else 0
@@ -94,12 +109,15 @@ def map_live_state(
         "leaders": (int, SCALE_COUNT * LEADER_COUNT, 0),
         "floors": (Int32, SCALE_COUNT * LEADER_BUCKET_COUNT, 0),
         "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
-        "item_buckets": (UInt32, _round_up_to_power_of_two(bucket_count), 0),
+        "item_buckets": (UInt32, _round_up_to_power_of_two(item_arena_size // _ARENA_BYTES_PER_BUCKET), 0),
         "new_positions": (UInt32, new_item_count, 0),
         **dict.fromkeys(("hidden", "orphaned", "blocked"), (UInt8, (item_count + new_item_count) // 8 + 4, 0)),
         "deleted_users": (UInt8, user_boundaries[-1] // 8 + 1, 0),
         **{struct.__name__: (struct, 1, 0) for struct in (LiveClock, LiveStatus, ArenaUsage, ItemTotals)},
         "arena": (UInt8, arena_size, 0),
+        "item_usage": (ArenaUsage, 1, 0),
+        "item_arena": (UInt8, item_arena_size, 0),
+        "read_activities": (UserActivity, user_count + 1, 0),
     }
     regions = _map_regions(
         {name: get_size(element) * np.array(lengths) for name, (element, *lengths) in layout.items()}, path
@@ -107,6 +125,7 @@ def map_live_state(
     arrays: dict[str, Array[Any]] = {name: Array(layout[name][0], region) for name, region in regions.items()}
     pool.words, pool.owners, pool.first_level_words = arrays["words"], arrays["owners"], arrays["first_level_words"]
     arena, clock = Arena(data=arrays["arena"], usage=ArenaUsage(regions["ArenaUsage"])), LiveClock(regions["LiveClock"])
+    item_arena = Arena(data=arrays["item_arena"], usage=ArenaUsage(regions["item_usage"]))
     state = LiveState(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
@@ -121,12 +140,14 @@ def map_live_state(
         items=LiveItems(
             known_count=item_count,
             totals=ItemTotals(regions["ItemTotals"]),
-            new_keys=IdMap(arena=arena, buckets=arrays["item_buckets"]),
+            new_keys=IdMap(arena=item_arena, buckets=arrays["item_buckets"]),
             **{name: arrays[name] for name in ("new_positions", "hidden", "orphaned", "blocked")},
         ),
         attributes=create_attributes(arrays),
         users=IdMap(arena=arena, buckets=arrays["user_buckets"]),
         deleted_users=arrays["deleted_users"],
+        read_activities=arrays["read_activities"],
+        first_user_index=user_boundaries[shard],
     )
     # The attributes span so many addresses that a search for their resident pages would be slow.
     return state, [region for name, region in regions.items() if name not in attribute_layout]
@@ -143,6 +164,7 @@ def _map_regions(sizes: dict[str, NDArray[np.int64]], path: Path | None) -> dict
         file.truncate(offsets[-1])
     memory = map_aligned_file(path, writable=True)
     if previous_size == 0:  # Later mappings get the file's huge pages without a request.
+        check_available_memory(sum(int(dense_size) for _, dense_size in sizes.values()), "the live state")
         for (_, dense_size), offset in zip(sizes.values(), offsets, strict=False):
             allocate_huge_pages(memory[offset:][: round(dense_size / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
     return {name: memory[offset:][:size] for (name, (size, _)), offset in zip(sizes.items(), offsets, strict=False)}

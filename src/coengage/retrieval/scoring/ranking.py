@@ -9,13 +9,10 @@ from coengage.index.histories import get_history_items, view_history_header
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper
 from coengage.jit.types import Array, Int32, UInt32
-from coengage.retrieval.attributes.conditions import (
-    are_conditions_current,
-    names_incomplete_attribute,
-    resolve_conditions,
-)
+from coengage.retrieval.attributes.conditions import are_conditions_current, resolve_conditions
 from coengage.retrieval.attributes.matching import admit_entries, list_limited_values
 from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT
+from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
 from coengage.retrieval.live.id_map import NO_POSITION
 from coengage.retrieval.live.items import is_bit_set
@@ -191,4 +188,4 @@ def rank_request(context: Context, request: RequestState) -> None:
             prepare_value_lists(context)
             _append_tiers(context, request)
         is_ranked = are_conditions_current(conditions, request.exclude_filter)
-    request.is_degraded |= context.live.status.has_dropped_events or names_incomplete_attribute(conditions)
+    request.is_degraded |= lacks_records(context.live, conditions)

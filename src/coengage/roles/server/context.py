@@ -1,6 +1,6 @@
 """What the handlers of the main process can use."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient
 from coengage.log.write.writer import LogWriter
+from coengage.retrieval.requests import Request
 from coengage.roles.server.http.route import Route
 from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.retriever import Retriever
@@ -34,6 +35,7 @@ class ServerContext:
     retriever: Retriever
     metrics: SharedMetrics
     routes: Sequence[Route]
+    get_degradation_cause: Callable[[], str | None] = lambda: None
     is_leaving: bool = False
 
     def get_serving_status(self) -> ServingStatus | None:
@@ -49,7 +51,7 @@ class ServerContext:
             age_seconds=snapshot.state.get_age(),
             stale=snapshot.is_stale(),
             pool_lag_seconds=loaded.get_pool_lag(),
-            pool_degraded=loaded.is_pool_degraded() or loaded.local_shard.live.status.has_dropped_events,
+            pool_degraded=snapshot.is_degraded(Request()),
         )
 
     async def check_ready(self) -> None:

@@ -38,8 +38,10 @@ from coengage.roles.server.shared_memory import SharedFile
 from coengage.roles.server.storage_outage import StorageOutageCheck
 from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.available_memory import AvailableMemory, configure_allocators
+from coengage.roles.server.versions.degradation import DegradationMonitor
 from coengage.roles.server.versions.live_feed import FeedResources
-from coengage.roles.server.versions.live_memory import limit_live_memory
+from coengage.roles.server.versions.live_memory import LiveMemoryMonitor
 from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.roles.server.versions.version_loader import VersionLoader
@@ -84,12 +86,16 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         tailer = await stack.enter_async_context(LogTailer(config, etcd, files, node_state.clock))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
-        shards, pool = ShardClient(config, metrics), ProcessPool(settings)
-        resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
+        shards, pool, memory = ShardClient(config, metrics), ProcessPool(settings), AvailableMemory()
+        resources = FeedResources(
+            config.events.weights, node_state.clock, pacer, shards, activities, session, tasks, memory
+        )
         host = VersionLoader(config.serving, pool, tailer, resources, allocator)
         reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator)
+        memory.reclaimers += [reconciler.release_standby, allocator.finish_releases]
+        degradation = DegradationMonitor(lambda: host.get_feed(serving_state.read().version))
         retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)
-        context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES)
+        context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES, degradation.get_cause)
         file_service = FileService(config, directory)
         file_service.application.router.add_get(ACTIVITIES_PATH, activities.handle_subscription)
         file_service.application.add_routes([create_traffic_route(context)])
@@ -109,7 +115,9 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 
         tasks.create_task(pool.run(create_handlers))
         tasks.create_task(reload_on_signal(config_path, config.security, pool))
-        tasks.create_task(limit_live_memory(host, etcd, config.serving.live_memory))
+        memory_monitor = LiveMemoryMonitor(host, etcd, memory, reconciler.request_replay)
+        tasks.create_task(memory_monitor.run(lambda: serving_state.read().version))
+        tasks.create_task(degradation.run())
         registration = Registration(etcd, config, "server", pool.get_fault)
         tasks.create_task(registration.run())
         tasks.create_task(registration.run_when_registered(reconciler.run))
@@ -124,6 +132,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 async def run_node(config: Config, config_path: Path) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
+    configure_allocators()
     compile_event_loop_kernels()
     load_event_decoder()
     gc.freeze()

@@ -74,6 +74,10 @@ class ServingSnapshot:
     def is_stale(self) -> bool:
         return self.state.get_age() > self._retriever.config.stale_after
 
+    def is_degraded(self, request: Request) -> bool:
+        """Return the flag of a read that Python ranks. A kernel combines the envelope and `lacks_records` likewise."""
+        return self._is_late() or self.loaded.completeness.lacks_records(request)
+
     def get_healthy_seconds(self) -> float:
         """Return for how long the lease lasts at least, and no response needs the flag `stale` or `pool_degraded`."""
         loaded, stale_after = self.loaded, self._retriever.config.stale_after
@@ -106,8 +110,8 @@ class ServingSnapshot:
     ) -> dict[str, Any]:
         find_neighbors = find_similar_items if namespace == "items" else find_similar_users
         ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, **options))
-        # Only the other shards' activities tell which items have left with their deleted users.
-        is_degraded = self._is_lagging or (namespace == "items" and self._is_pool_degraded)
+        # Similar users depend only on the graph and on deletions, which are never dropped.
+        is_degraded = self.is_degraded(Request(**options)) if namespace == "items" else self._is_lagging
         flags = {"stale": self.check_staleness(), "pool_degraded": is_degraded}
         return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
 
@@ -119,13 +123,14 @@ class ServingSnapshot:
     def create_http_envelope(self) -> Envelope:
         return self._create_envelope(get_json_response_head())
 
+    def _is_late(self) -> bool:
+        return self._is_lagging or self._is_pool_degraded
+
     def _set_lagging(self) -> None:
         self._is_lagging = True
 
     def _create_envelope(self, http_head: bytes = b"") -> Envelope:
-        return Envelope(
-            self.state.version, self.check_staleness(), self._is_lagging or self._is_pool_degraded, http_head
-        )
+        return Envelope(self.state.version, self.check_staleness(), self._is_late(), http_head)
 
     async def _run_exchange(self, exchange: Exchange[Result]) -> Result:
         try:

@@ -44,6 +44,7 @@ class ClusterState:
     is_stale: bool = False
     is_pool_degraded: bool = False  # On the server that answers.
     storage_health: dict[str, StorageHealth | None] = field(default_factory=dict)  # By address. None: no answer.
+    degradation_cause: str | None = None  # On the server that answers.
 
     @cached_property
     def nodes(self) -> list[NodeStatus]:
@@ -128,8 +129,8 @@ def _check_serving(state: ClusterState) -> Iterator[Problem]:
         yield Problem(text, ("reads",))
     if state.is_stale:
         yield Problem("graph is stale", ("reads",) if state.config.serving.stale_policy == "refuse" else ())
-    if state.is_pool_degraded:
-        yield Problem("pool is degraded")
+    if state.is_pool_degraded or state.degradation_cause:
+        yield Problem(": ".join(filter(None, ("pool is degraded", state.degradation_cause))))
     for report in reports:
         for version, load_state in report.load_states.items():
             if load_state.error:

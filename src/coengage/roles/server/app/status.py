@@ -129,6 +129,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
     if controller.current:
         set_version_fields(status, controller.current, context)
     state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded, storage_health)
+    state = dataclasses.replace(state, degradation_cause=context.get_degradation_cause())
     set_health_fields(status, state)
     return status
 

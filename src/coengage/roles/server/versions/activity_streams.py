@@ -27,6 +27,7 @@ class ActivitySender:
         self._log = log
         self._is_replayed = self._is_closed = False
         self._progress = asyncio.Event()
+        self.transports: set[asyncio.Transport] = set()  # Of the subscribers.
         self._cached_offsets, self._cached_frame = (-1, -1), b""  # Current subscribers all get the same frame.
 
     def notify_subscribers(self) -> None:
@@ -38,6 +39,8 @@ class ActivitySender:
     def close(self) -> None:
         self._is_closed = True
         self._progress.set()
+        for transport in list(self.transports):  # A write to a paused subscriber would keep the live state mapped.
+            transport.abort()
 
     async def send_frames(self, socket: web.WebSocketResponse, offset: int) -> None:
         heartbeat_time = 0.0
@@ -61,12 +64,16 @@ class ActivityService:
 
     async def handle_subscription(self, request: web.Request) -> web.StreamResponse:
         sender = self.senders.get((int(request.query["version"]), int(request.query["shard"])))
-        if sender is None:
+        if sender is None or (transport := request.transport) is None:
             raise web.HTTPNotFound
         socket = web.WebSocketResponse(compress=False, timeout=CONNECT_TIMEOUT)
-        with contextlib.suppress(OSError):
-            await socket.prepare(request)
-            await sender.send_frames(socket, int(request.query["offset"]))
+        sender.transports.add(transport)
+        try:
+            with contextlib.suppress(OSError):
+                await socket.prepare(request)
+                await sender.send_frames(socket, int(request.query["offset"]))
+        finally:
+            sender.transports.discard(transport)
         return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
 
 
@@ -81,8 +88,10 @@ class ActivityStream:
         apply_frame: Callable[[ActivityFrame, bool], Awaitable[None]],
     ) -> None:
         """`apply_frame` must take effect even if it is cancelled. Its second argument is true after a failover."""
-        self.applied_offset = 0
+        self.shard, self.applied_offset = shard, 0
         self.is_unreachable = False
+        self.is_incomplete = False  # The last applied frame came from a replica that has dropped events.
+        self._refused_frame_count = 0
         self._session, self._query = session, {"shard": str(shard)}
         self._get_replicas, self._apply_frame = get_replicas, apply_frame
         self._received_offset = self._failure_count = 0
@@ -108,6 +117,16 @@ class ActivityStream:
                 self.is_unreachable = not is_connected
                 await asyncio.sleep(_RETRY_DELAY)
 
+    def _accept_frame(self, frame: ActivityFrame) -> bool:
+        """Accept a frame of a replica that has dropped events only after trying the other replicas."""
+        if frame.has_dropped_events and self._refused_frame_count < len(self._get_replicas()) - 1:
+            self._refused_frame_count += 1
+            return False
+        self.is_incomplete = frame.has_dropped_events
+        if not self.is_incomplete:
+            self._refused_frame_count = 0
+        return True
+
     async def _receive_from(self, address: str, on_progress: Callable[[], None]) -> bool:
         """Apply frames until the connection fails or is left. Return whether it was established."""
         socket, first_offset = None, self._received_offset
@@ -126,6 +145,8 @@ class ActivityStream:
                     if message.type != aiohttp.WSMsgType.BINARY:
                         break
                     frame = _DECODER.decode(message.data)
+                    if not self._accept_frame(frame):
+                        break
                     self._interruption, self._received_offset, self._failure_count = None, frame.end_offset, 0
                     await self._apply_frame(frame, follows_failover)
                     self._interruption, self.applied_offset = interruption, frame.end_offset

@@ -18,7 +18,7 @@ class SharedFileAllocator:
         self._pacer = pacer
         self._max_release_seconds = refresh_interval / 4  # For each of a version's two files.
         self._used_files: set[SharedFile] = set()
-        self._released_files: dict[SharedFile, float] = {}  # With their bytes per second, oldest first.
+        self._released_files: dict[SharedFile, float] = {}  # With their bytes per second, next to be freed first.
         self._release_task: asyncio.Task[None] | None = None
 
     def create_file(self, name: str, size: int = 0) -> SharedFile:
@@ -44,13 +44,13 @@ class SharedFileAllocator:
 
     async def _release_gradually(self) -> None:
         """Free at the files' rates plus that of the downloads, and faster if the size of all files would grow."""
-        size_limit, downloaded_bytes = self._get_total_size(), self._pacer.paced_bytes
+        size_limit, downloaded_bytes = self.get_total_size(), self._pacer.paced_bytes
         due_bytes = 0.0  # To be freed before the next sleep.
         while self._released_files and self._pacer.is_busy():
             file, byte_rate = next(iter(self._released_files.items()))
             due_bytes += self._pacer.paced_bytes - downloaded_bytes
             downloaded_bytes = self._pacer.paced_bytes
-            due_bytes = max(due_bytes, self._get_total_size() - size_limit)
+            due_bytes = max(due_bytes, self.get_total_size() - size_limit)
             if not file.get_allocated_size():
                 await self._close_file(file)
             elif due_bytes <= 0:
@@ -59,9 +59,11 @@ class SharedFileAllocator:
             else:
                 freed_size = file.shrink_unless_mapped(HUGE_PAGE_SIZE)
                 due_bytes -= freed_size or 0
+                if freed_size is None:  # The later files must not wait for a mapped one.
+                    self._released_files[file] = self._released_files.pop(file)
                 await asyncio.sleep(_RELEASE_INTERVAL if freed_size is None else 0)
 
-    def _get_total_size(self) -> int:
+    def get_total_size(self) -> int:
         return sum(file.get_allocated_size() for file in (*self._used_files, *self._released_files))
 
     def _close_file(self, file: SharedFile) -> asyncio.Future[None]:

@@ -22,6 +22,7 @@ from coengage.roles.server.versions.shard_loader import LoadedShard, MalformedGr
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
 MIN_RETRY_DELAY = 0.25
 MAX_RETRY_DELAY = 4.0
+_CURRENT_LOAD_TIMEOUT = 30.0  # The current version may need a lost shard, which only the pending one replaces.
 
 logger = structlog.get_logger(__name__)
 
@@ -134,12 +135,21 @@ class HeldVersions:
                     held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)
                 )
             finally:
-                if len(self._held) > 2:  # The next load began before this version was unloaded.
+                # The next load began before this version was unloaded, or the next attempt needs the memory.
+                if len(self._held) > 2 or held.load_state.error:
                     await self._allocator.finish_releases()
             await asyncio.sleep(retry_delay)
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
 
+    def _is_loading_current_version(self, next_version: int) -> bool:
+        current = self._snapshot.publication.current
+        held = self._held.get(current.version) if current and current.version < next_version else None
+        return held is not None and held.load_state.phase != "ready" and not held.load_state.error
+
     async def _load_version(self, held: _HeldVersion) -> None:
+        deadline = read_clock() + _CURRENT_LOAD_TIMEOUT
+        while self._is_loading_current_version(held.version) and read_clock() < deadline:
+            await asyncio.sleep(0.05)
         for other in list(self._held.values()):
             if other is not held and other.graph == held.graph and other.unload_time is not None:
                 await asyncio.wait([other.task])  # It is about to become the standby.

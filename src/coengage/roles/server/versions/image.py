@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
-from coengage.core.resources import read_memory
+from coengage.core.resources import check_available_memory, read_memory
 from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
 from coengage.roles.server.pacing import Pacer
@@ -29,11 +29,7 @@ async def create_image(
     size = compute_image_offsets(files)[-1]
     if size > read_memory().available_bytes:
         await allocator.finish_releases()
-    if size > (available_size := read_memory().available_bytes):
-        raise UnavailableError(
-            f"the shard needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
-            ": lower serving.replicated_memory or raise serving.shards"
-        )
+    check_available_memory(size, "the shard")
     image = allocator.create_file(Path(files[0].name).parts[0], size)
     copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
     try:

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 from collections import deque
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from typing import NamedTuple, TypeVar
 
 import aiohttp
@@ -15,16 +15,20 @@ from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
 from coengage.retrieval.live.activity_log import ActivityFrame
+from coengage.retrieval.live.pool import PROTECTED_SECONDS
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.versions.activity_streams import ActivitySender, ActivityService, ActivityStream
+from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import LoadedVersion
+from coengage.roles.server.versions.memory_account import MemoryAccount
 
 Result = TypeVar("Result")
 
 _MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunks at once.
+_MIN_OVERLAP_BYTES = 2 << 30  # Of available memory, which doesn't yet reflect the pending chunks.
 _RETRY_DELAY = 0.25
 _MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
 _MAX_HEAD_COUNT = 1000
@@ -42,6 +46,7 @@ class FeedResources(NamedTuple):
     activities: ActivityService
     session: aiohttp.ClientSession
     tasks: asyncio.TaskGroup  # An unexpected error in one of its tasks stops the node.
+    memory: AvailableMemory
 
 
 class LiveFeed:
@@ -53,6 +58,7 @@ class LiveFeed:
         self._clock, self._pacer = resources.clock, resources.pacer
         self._writer = LiveWriter(loaded.local_shard, resources.event_weights)
         self._writer.set_clock(self._clock.get_time_ms())
+        self.account = MemoryAccount(loaded, self._writer.activity_log, resources.memory)
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
         self._pending: deque[asyncio.Task[None]] = deque()
@@ -97,9 +103,35 @@ class LiveFeed:
         offset = max(self._get_head_offset(max_lag), 1)
         return any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
 
+    def has_incomplete_stream(self) -> bool:
+        return any(stream.is_incomplete for stream in self._streams)
+
+    def has_dropped_rows(self) -> bool:
+        return self._loaded.local_shard.live.status.has_dropped_events
+
+    def list_degradations(self) -> Iterator[str]:
+        """Yield each cause for which some responses now have `pool_degraded`."""
+        loaded, live = self._loaded, self._loaded.local_shard.live
+        if loaded.is_lagging():
+            yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
+        elif loaded.is_pool_degraded():
+            offset = self._heads[0][0] if self._heads else 0
+            shards = [stream.shard for stream in self._streams if stream.applied_offset < offset]
+            yield f"the activities of {shards=} are over serving.pool_max_lag={loaded.max_lag:g} s late"
+        if self.has_dropped_rows():
+            cause = self.account.get_drop_cause() or "another shard's activities did not fit in a server's memory"
+            yield f"events or upserts were dropped, because {cause}"
+        if live.attributes.totals.incomplete_attributes or live.attributes.totals.has_dropped_names:
+            yield "some filters are incomplete, because the attributes exceed serving.live_memory"
+        if live.clock.now_ms // 1000 - live.pool.newest_evicted_time <= PROTECTED_SECONDS:
+            yield f"a cluster had more active users within {PROTECTED_SECONDS} s than its queue holds"
+
     async def apply_chunk(self, chunk: LogChunk) -> None:
         """Attributes and large chunks of events may be applied in the background, in order, before any other chunk."""
         await self._is_active.wait()
+        if self._resources.memory.available_bytes < _MIN_OVERLAP_BYTES:
+            await self._wait_for_pending_chunks(0)
+        chunk = await self.account.admit_chunk(chunk)
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(await self._run_until_applied(lambda: self._writer.prepare_hides(chunk.hides), False))
@@ -130,6 +162,8 @@ class LiveFeed:
             frame = self._writer.activity_log.read_frame(self._own_offset)
             self._own_offset = frame.end_offset
             await self._apply_frame(frame, follows_failover=False)
+        if self._writer.activity_log.needs_sampling():
+            await self._write(self._writer.activity_log.sample_old_blocks)
         self._heads.append((offset, read_at))
         self._update_pool_time()
         self._loaded.set_applied_time(read_at)
@@ -160,9 +194,8 @@ class LiveFeed:
     async def _apply_frame(self, frame: ActivityFrame, follows_failover: bool) -> None:
         if frame.keys or frame.has_dropped_events:
             apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), follows_failover)
-            await self._write(
-                apply, is_inline=len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS and not follows_failover
-            )
+            is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS and not follows_failover
+            await self._write(lambda: self.account.count_write(apply, frame.end_offset), is_inline)
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
         """Call `write` after all earlier ones, even if this is cancelled."""
@@ -200,7 +233,7 @@ class LiveFeed:
             )
 
         def write_chunk() -> None:
-            write_events()
+            self.account.count_write(write_events, chunk.events["offset"][-1].as_py())
             if chunk.offset:
                 self._writer.complete_offset(chunk.offset)
 

@@ -1,28 +1,25 @@
-"""Keeps the live events within the memory that leaves room for the next version. See journal/server-memory.md."""
+"""Requests the version that frees a server's memory, or completes its live state. See journal/server-memory.md."""
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from typing import NoReturn
 
+import structlog
+
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.resources import Memory, compute_version_memory, read_memory
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.publication.commands import read_status
 from coengage.publication.store import BUILD_REQUEST_KEY
+from coengage.roles.server.versions.available_memory import AvailableMemory, trim_heap
+from coengage.roles.server.versions.live_feed import LiveFeed
+from coengage.roles.server.versions.memory_account import LOADING_MARGIN, compute_limit_floor
 from coengage.roles.server.versions.version_loader import VersionLoader
 
 _CHECK_INTERVAL = 5.0
-_MIN_LIMIT = 512 << 20
-_SERVED_SHARE = 0.7  # Of two versions' memory for events. The next version gets the events that follow its log cut.
-_MIN_AVAILABLE_SHARE = 0.02  # Below that of the standby, which is released first.
-
-
-def compute_event_limit(memory: Memory, other_bytes: int, event_bytes: int) -> int:
-    """Return the limit on the `event_bytes` of a version whose files and other live state take `other_bytes`."""
-    limit = int(2 * _SERVED_SHARE * (compute_version_memory(memory.total_bytes) - other_bytes))
-    if memory.available_bytes < _MIN_AVAILABLE_SHARE * memory.total_bytes:  # Other processes share the host.
-        limit = min(limit, event_bytes)
-    return max(limit, _MIN_LIMIT)
+_MIN_REPAIR_INTERVAL, _MAX_REPAIR_INTERVAL = 10.0, 600.0  # It doubles while repaired versions are incomplete again.
+_logger = structlog.get_logger(__name__)
 
 
 async def request_successor(etcd: EtcdClient, version: int) -> None:
@@ -34,22 +31,51 @@ async def request_successor(etcd: EtcdClient, version: int) -> None:
         await etcd.txn([is_answered], [Put(BUILD_REQUEST_KEY, b"")])
 
 
-async def limit_live_memory(host: VersionLoader, etcd: EtcdClient, configured_limit: int) -> NoReturn:
-    """Request a build when a version's events reach half of their limit, and refuse further events at the limit."""
-    while True:
-        await asyncio.sleep(_CHECK_INTERVAL)
-        for version in [version for version in host.versions if _apply_limit(host, version, configured_limit) >= 0.5]:
+class LiveMemoryMonitor:
+    def __init__(
+        self, host: VersionLoader, etcd: EtcdClient, memory: AvailableMemory, request_replay: Callable[[int], None]
+    ) -> None:
+        """`request_replay` asks for a new version of the given version's graph. 0 withdraws the request."""
+        self._host, self._etcd, self._memory, self._request_replay = host, etcd, memory, request_replay
+        self._repaired_at, self._repair_interval = -2 * _MAX_REPAIR_INTERVAL, 0.0
+
+    async def run(self, get_served_version: Callable[[], int]) -> NoReturn:
+        while True:
+            await asyncio.sleep(_CHECK_INTERVAL)
+            await trim_heap()
             with contextlib.suppress(UnavailableError):
-                await request_successor(etcd, version)
+                await self.check_version(get_served_version())
 
+    async def check_version(self, version: int) -> None:
+        if self._host.refusal_time > self._repaired_at:
+            self._request_replay(0)
+        if (feed := self._host.get_feed(version)) is None:
+            return
+        account, memory = feed.account, self._memory
+        memory.update_sample()
+        # The next version can also use the memory of the standby and of released files.
+        free_bytes = memory.available_bytes + self._host.get_shared_bytes() - account.get_shared_bytes()
+        spare_bytes = free_bytes - account.get_total_bytes() - LOADING_MARGIN
+        limit = account.get_event_limit()
+        if spare_bytes < 0:  # Other processes use the memory that the limit assumes.
+            limit = min(limit, compute_limit_floor(memory.total_bytes))
+        if 2 * account.get_event_bytes() >= limit:
+            await request_successor(self._etcd, version)
+        elif self._is_repair_due(feed):
+            if spare_bytes >= account.dropped_bytes:
+                self._record_repair(version, "replay")
+                self._request_replay(version)
+            elif account.has_dropped_unread_events:
+                self._record_repair(version, "build")
+                await request_successor(self._etcd, version)
 
-def _apply_limit(host: VersionLoader, version: int, limit: int) -> float:
-    """Return the share of their limit that the events of `version` use."""
-    loaded = host.versions[version]
-    usage = loaded.local_shard.live.users.arena.usage
-    if usage.size >= _MIN_LIMIT / 2 and (live_size := host.get_live_size(version)):
-        file_size = sum(file.size for file in loaded.manifest.get_serving_files(loaded.shard))
-        limit = min(limit, compute_event_limit(read_memory(), file_size + live_size - usage.size, usage.size))
-    if usage.size >= limit:
-        usage.is_full = True
-    return usage.size / limit
+    def _is_repair_due(self, feed: LiveFeed) -> bool:
+        """Return whether the live state lacks rows for a cause that has ended."""
+        has_cause = read_clock() - feed.account.shortage_time < _CHECK_INTERVAL or feed.has_incomplete_stream()
+        return feed.has_dropped_rows() and not has_cause and read_clock() - self._repaired_at >= self._repair_interval
+
+    def _record_repair(self, version: int, remedy: str) -> None:
+        _logger.info("requesting a version with a complete live state", version=version, remedy=remedy)
+        is_repeated = read_clock() - self._repaired_at < 2 * max(self._repair_interval, 6 * _MIN_REPAIR_INTERVAL)
+        interval = min(2 * self._repair_interval, _MAX_REPAIR_INTERVAL) if is_repeated else _MIN_REPAIR_INTERVAL
+        self._repaired_at, self._repair_interval = read_clock(), interval

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
+from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.warmup import compile_kernels
@@ -50,6 +51,8 @@ class LoadedVersion:
         )
         self.applied_at = map_shared_file(files.freshness_path).cast("d")
         self.max_lag = config.pool_max_lag
+        self.live_path, self.live_memory = files.live_path, int(config.live_memory)
+        self.completeness = CompletenessCheck(self.local_shard.live)
 
     @functools.cached_property
     def engine(self) -> Engine:

@@ -92,6 +92,15 @@ class VersionReconciler:
         await asyncio.wait([waiter], timeout=CONFIRM_TIMEOUT)
         return waiter.done() and waiter.result()
 
+    def request_replay(self, version: int) -> None:
+        """Ask for a new version of the graph of `version`, while that is current. 0 withdraws the request."""
+        if version != self._report.replay_version:
+            self._report = replace(self._report, replay_version=version)
+            self._report_outdated.set()
+
+    async def release_standby(self) -> None:
+        await self._loader.release_standby()
+
     async def leave(self) -> None:
         """Take this server out of its peers' routes."""
         self._report = replace(self._report, leaving=True)

@@ -1,12 +1,16 @@
 """Loads and unloads versions in all processes of a server, as its version reconciler directs."""
 
 import asyncio
+import math
 import time
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple
 
 from coengage.config.serving import ServingConfig
+from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
@@ -35,6 +39,13 @@ class _LiveFiles(NamedTuple):
     subscription: Subscription
 
 
+async def _wait_for_replay(feed: LiveFeed, is_done: Callable[[], bool]) -> str | None:
+    """Return early, with the cause, if the live state doesn't fit."""
+    while not (feed.account.refusal or is_done()):
+        await asyncio.sleep(0.02)
+    return feed.account.refusal
+
+
 class VersionLoader:
     """Implements VersionHost."""
 
@@ -47,6 +58,7 @@ class VersionLoader:
         allocator: SharedFileAllocator,
     ) -> None:
         self.versions: dict[int, LoadedVersion] = {}
+        self.refusal_time = -math.inf  # The last `read_clock` time at which a version did not fit.
         self._config, self._request_processes, self._tailer = config, request_processes, tailer
         self._resources, self._allocator = resources, allocator
         self._shards, self._tasks = resources.shards, resources.tasks
@@ -73,19 +85,31 @@ class VersionLoader:
         await self._request_processes.load_version(files)
 
     async def replay(self, version: int) -> None:
+        if refusal := await self._replay_log(version):  # Raised here, so that no traceback retains the live state.
+            self.refusal_time = read_clock()
+            raise UnavailableError(f"the live state does not fit beside the served version: {refusal}")
+
+    async def _replay_log(self, version: int) -> str | None:
         loaded, image_path = self.versions[version], self._image_paths[version]
         live, feed = self._live_files[image_path], self._feeds[image_path]
         live.subscription.start_replay()
+        feed.account.can_refuse = lambda: min(self.versions, default=version) < version
         feed.resume(version)
         if image_path not in self._feed_tasks:
             self._feed_tasks[image_path] = self._tasks.create_task(live.subscription.run(feed.apply_chunk))
-        await live.subscription.caught_up.wait()
+        if refusal := await _wait_for_replay(feed, live.subscription.caught_up.is_set):
+            return refusal
         await self._request_processes.warm_version(version)
         # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
         max_lag = self._config.pool_max_lag / 2
-        while (loaded.get_log_lag() > max_lag or feed.has_late_stream(max_lag)) and time.monotonic() < deadline:
-            await asyncio.sleep(0.02)
+
+        def is_late() -> bool:
+            return loaded.get_log_lag() > max_lag or feed.has_late_stream(max_lag)
+
+        refusal = await _wait_for_replay(feed, lambda: not is_late() or time.monotonic() >= deadline)
+        feed.account.can_refuse = lambda: False
+        return refusal
 
     async def unload(self, version: int) -> None:
         if image_path := self._image_paths.pop(version, None):
@@ -104,10 +128,13 @@ class VersionLoader:
                     cleanup.push_async_callback(lambda: self._feeds[image_path].close())
                     await cancel_tasks(self._feed_tasks.pop(image_path))
 
-    def get_live_size(self, version: int) -> int:
-        """Return the allocated bytes of the live state of `version`, or 0 while it is being unloaded."""
+    def get_feed(self, version: int) -> LiveFeed | None:
         image_path = self._image_paths.get(version)
-        return self._live_files[image_path].state.get_allocated_size() if image_path else 0
+        return self._feeds[image_path] if image_path else None
+
+    def get_shared_bytes(self) -> int:
+        """Return the size of all images and live states, including those that are being freed."""
+        return self._allocator.get_total_size()
 
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)

@@ -1,0 +1,52 @@
+"""The memory that a server can still take, and the return of freed memory to the system."""
+
+import asyncio
+import ctypes
+from collections.abc import Awaitable, Callable
+
+import pyarrow as pa
+
+from coengage.core.clock import read_clock
+from coengage.core.resources import read_memory
+
+_MAX_SAMPLE_AGE = 1.0
+_MIN_RECLAIM_INTERVAL = 1.0
+_LIBC = ctypes.CDLL(None)
+_M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8  # From <malloc.h>.
+
+
+def configure_allocators() -> None:
+    """Unmap large buffers when they are freed. By default, each thread of a replay retains its own."""
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
+    _LIBC.mallopt(_M_ARENA_MAX, 2)
+    pa.set_memory_pool(pa.system_memory_pool())
+
+
+async def trim_heap() -> None:
+    await asyncio.to_thread(_LIBC.malloc_trim, 0)
+
+
+class AvailableMemory:
+    """A recent sample of the available bytes, less those that were reserved since."""
+
+    def __init__(self) -> None:
+        self.reclaimers: list[Callable[[], Awaitable[None]]] = []  # Each frees memory that no request needs.
+        self._reclaimed_at = 0.0
+        self.update_sample()
+
+    def update_sample(self) -> None:
+        (self.total_bytes, self.available_bytes), self._sampled_at = read_memory(), read_clock()
+
+    async def reserve_bytes(self, size: int, margin: int) -> bool:
+        """Return whether `margin` bytes stay available after an allocation of `size`."""
+        if self.available_bytes < size + margin or read_clock() - self._sampled_at > _MAX_SAMPLE_AGE:
+            self.update_sample()
+        if self.available_bytes < size + margin and read_clock() - self._reclaimed_at > _MIN_RECLAIM_INTERVAL:
+            for reclaim in (*self.reclaimers, trim_heap):
+                await reclaim()
+            self._reclaimed_at = read_clock()
+            self.update_sample()
+        if self.available_bytes < size + margin:
+            return False
+        self.available_bytes -= size
+        return True

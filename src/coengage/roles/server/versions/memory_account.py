@@ -1,0 +1,105 @@
+"""All memory that a server holds for one version, and what the version may add. See journal/server-memory.md."""
+
+from collections.abc import Callable
+
+import pyarrow as pa
+
+from coengage.core.clock import read_clock
+from coengage.core.resources import compute_version_memory
+from coengage.log.tail.tailer import LogChunk
+from coengage.retrieval.live.activity_log import ActivityLog
+from coengage.roles.server.versions.available_memory import AvailableMemory
+from coengage.roles.server.versions.loaded_version import LoadedVersion
+
+SERVING_MARGIN = 64 << 20  # Stays available for requests, hides and deletions.
+LOADING_MARGIN = 2 * SERVING_MARGIN  # So the next version is refused before the served one drops anything.
+_MAX_LIMIT_FLOOR, _LIMIT_FLOOR_SHARE = 512 << 20, 1 / 8
+_SERVED_SHARE = 0.7  # Of two versions' memory for events. The next version gets the events that follow its log cut.
+_COMPLETE_ACTIVITY_SHARE = 1 / 16  # Of the server's memory.
+_TABLE_COPY_COUNT, _BYTES_PER_ROW = 3, 200  # Upper bounds on what applying a table takes, buffers included.
+
+
+def compute_limit_floor(total_bytes: int) -> int:
+    return min(int(_LIMIT_FLOOR_SHARE * total_bytes), _MAX_LIMIT_FLOOR)
+
+
+def compute_event_limit(total_bytes: int, other_bytes: int) -> int:
+    """Return the limit on the event bytes of a version that holds `other_bytes` beside them."""
+    limit = int(2 * _SERVED_SHARE * (compute_version_memory(total_bytes) - other_bytes))
+    return max(limit, compute_limit_floor(total_bytes))
+
+
+def _estimate_size(table: pa.Table) -> int:
+    return _TABLE_COPY_COUNT * table.nbytes + _BYTES_PER_ROW * len(table) if len(table) else 0
+
+
+class MemoryAccount:
+    def __init__(self, loaded: LoadedVersion, activity_log: ActivityLog, memory: AvailableMemory) -> None:
+        self.can_refuse: Callable[[], bool] = lambda: False  # True while the version loads beside an older one.
+        self.refusal: str | None = None  # Why the load must fail.
+        self.dropped_bytes = 0  # An estimate of what the dropped rows need.
+        self.has_dropped_unread_events = False
+        self.shortage_time = 0.0  # The last `read_clock` time at which too little memory was available.
+        self._loaded, self._live, self._log, self._memory = loaded, loaded.local_shard.live, activity_log, memory
+        self._arenas = self._live.users.arena.usage, self._live.items.new_keys.arena.usage
+        self._image_bytes = sum(file.size for file in loaded.manifest.get_serving_files(loaded.shard))
+        self._unread_bytes = 0
+        self._drop_cause: str | None = None
+        activity_log.limit_complete_size(int(_COMPLETE_ACTIVITY_SHARE * memory.total_bytes))
+
+    def get_shared_bytes(self) -> int:
+        """Return the size of the image and of the live state, with its attributes and registered IDs."""
+        return self._image_bytes + 512 * self._loaded.live_path.stat().st_blocks
+
+    def get_total_bytes(self) -> int:
+        return self.get_shared_bytes() + self._log.get_size()
+
+    def get_event_bytes(self) -> int:
+        """Return the bytes that the next build frees."""
+        return self._unread_bytes + self._log.get_expired_size()
+
+    def get_event_limit(self) -> int:
+        other_bytes = self.get_total_bytes() - self.get_event_bytes()
+        return min(self._loaded.live_memory, compute_event_limit(self._memory.total_bytes, other_bytes))
+
+    def get_drop_cause(self) -> str | None:
+        """Return why this server has left rows out of the live state, if it has."""
+        if self._drop_cause is None and any(usage.is_full for usage in self._arenas):
+            return _describe_limit(self._loaded.live_memory)
+        return self._drop_cause
+
+    def count_write(self, write: Callable[[], None], last_offset: int) -> None:
+        """Call `write`, which applies events or activities up to `last_offset`."""
+        previous_size = sum(usage.size for usage in self._arenas)
+        write()
+        if last_offset > self._loaded.manifest.log_offset:
+            self._unread_bytes += sum(usage.size for usage in self._arenas) - previous_size
+
+    async def admit_chunk(self, chunk: LogChunk) -> LogChunk:
+        """Return `chunk` without the events and attributes that don't fit. Hides and deletions always apply."""
+        size, can_refuse = _estimate_size(chunk.events) + _estimate_size(chunk.attributes), self.can_refuse()
+        cause, tables = None, {"events": chunk.events, "attributes": chunk.attributes}
+        if self.refusal:
+            cause = self.refusal
+        elif not await self._memory.reserve_bytes(size, LOADING_MARGIN if can_refuse else SERVING_MARGIN):
+            self.shortage_time = read_clock()
+            cause = (
+                f"only {self._memory.available_bytes >> 20} of {self._memory.total_bytes >> 20} MiB of memory "
+                f"were available, with {self.get_total_bytes() >> 20} MiB in this version"
+            )
+            self.refusal = cause if can_refuse and self.can_refuse() else None
+        elif self.get_event_bytes() >= (limit := self.get_event_limit()):
+            cause, tables = _describe_limit(limit), {"events": chunk.events}
+        self._live.status.refuses_new_items = cause is not None
+        if cause is None or not any(map(len, tables.values())):
+            return chunk
+        self._drop_cause, self._live.status.has_dropped_events = self.get_drop_cause() or cause, True
+        self.dropped_bytes += sum(map(_estimate_size, tables.values()))
+        if len(chunk.events):
+            self._log.lacks_events = True
+            self.has_dropped_unread_events |= chunk.events["offset"][-1].as_py() > self._loaded.manifest.log_offset
+        return chunk._replace(**{name: table[:0] for name, table in tables.items()})
+
+
+def _describe_limit(limit: int) -> str:
+    return f"live events reached their limit of {limit >> 20} MiB"

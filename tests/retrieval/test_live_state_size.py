@@ -1,0 +1,62 @@
+"""What takes the live state's memory, and the flag for whatever did not fit."""
+
+import tracemalloc
+
+from coengage.retrieval.completeness import CompletenessCheck
+from coengage.retrieval.live.writer import LiveWriter
+from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.requests import Request
+from tests.support.live_events import create_deletions
+from tests.support.serving_files import create_catalog_graph, write_graph
+
+CAMPING = [b"category:camping"]
+TENTS = {f"tent-{number}": {"category": ["camping"]} for number in range(50)}
+LARGE_CATALOG = {f"{number:0200}": {"category": ["other"]} for number in range(1000)}
+
+
+def create_graph_with_users(user_ids):
+    graph = create_catalog_graph()
+    graph.histories |= {user_id: [("item-0", 1, 0)] for user_id in user_ids}
+    return graph
+
+
+def test_single_deletions_retain_only_their_activities(tmp_path):
+    user_ids = [f"deleted-{number}" for number in range(100)]
+    engine = LocalEngine(write_graph(create_graph_with_users(user_ids), tmp_path), tmp_path)
+    writer, sizes = LiveWriter(engine.engines[0].shard, {}), []
+    tracemalloc.start()
+    try:
+        for offset, user_id in enumerate(user_ids, 1):
+            writer.apply_deletions(create_deletions([user_id], offset))
+            engine.run(writer.resolve_removals())
+            writer.complete_offset(offset)
+            sizes.append(tracemalloc.get_traced_memory()[0])
+    finally:
+        tracemalloc.stop()
+    assert sizes[-1] - sizes[0] < 1 << 20
+
+
+def test_catalog_without_events_leaves_the_memory_for_events(deploy):
+    deployment = deploy(engine_options={"live_bytes": 1 << 16})
+    deployment.set_attributes(LARGE_CATALOG | TENTS)
+    deployment.send_events([("buyer", "tent-0")])
+    response = deployment.recommend("buyer", filter=CAMPING)
+    assert (set(response["items"]), response["pool_degraded"]) == (TENTS.keys() - {"tent-0"}, False)
+
+
+def test_upsert_whose_id_does_not_fit_flags_its_attribute(deploy, monkeypatch):
+    monkeypatch.setattr("coengage.retrieval.live.state.MIN_ITEM_ARENA_SIZE", 0, raising=False)
+    deployment = deploy(engine_options={"live_bytes": 1 << 16})
+    deployment.set_attributes(LARGE_CATALOG | TENTS)
+    assert deployment.recommend("reader", filter=CAMPING)["pool_degraded"]
+
+
+def test_members_that_do_not_fit_flag_their_attribute_on_every_route(deploy):
+    deployment = deploy(engine_options={"live_bytes": 1 << 14})
+    deployment.set_attributes({"first": {"category": ["camping"], "type": ["tent"]}})
+    deployment.set_attributes({f"item-{number}": {"title": [f"{number:0200}"]} for number in range(400)})
+    deployment.set_attributes(TENTS)
+    check = CompletenessCheck(deployment.engine.engines[0].shard.live)
+    for terms, expected in (CAMPING, True), ([b"type:tent"], False), ([], False):
+        assert deployment.recommend("reader", filter=terms)["pool_degraded"] == expected
+        assert check.lacks_records(Request(filter=terms)) == expected
