@@ -23,6 +23,7 @@ LEASE_TTL_SECONDS = 10
 _RENEWALS_PER_TTL = 4
 _RETRY_INTERVAL = 0.25
 _LEAVE_TIMEOUT = 2.0
+_MAX_CRASH_INTERVAL = 600.0
 
 logger = structlog.get_logger(__name__)
 
@@ -37,6 +38,8 @@ class NodeInfo(msgspec.Struct, frozen=True):
     memory_bytes: int = 0  # Of the machine, or the limit of the node's cgroup.
     thread_count: int = 0  # Only of a worker.
     disk_bytes: int = 0  # Only of a worker: its files and its disk's free space, at its start.
+    warning: str | None = None  # What needs attention, although the node does its job.
+    crash_count: int = 0  # Consecutive earlier processes that ended without leaving, soon after their start.
 
 
 class Members(NamedTuple):
@@ -92,6 +95,7 @@ class Registration:
         role: Role,
         get_fault: Callable[[], str | None] = lambda: None,
         ttl_seconds: int = LEASE_TTL_SECONDS,
+        get_warning: Callable[[], str | None] = lambda: None,
         **resources: int,
     ) -> None:
         """`resources` sets further fields of NodeInfo."""
@@ -102,7 +106,7 @@ class Registration:
         )
         self._node = msgspec.structs.replace(self._node, **resources)
         self._storage_addresses = config.cluster.storage_nodes
-        self._get_fault = get_fault
+        self._get_fault, self._get_warning = get_fault, get_warning
         self._ttl_seconds = ttl_seconds
         self._lease = 0
         self._stored_node: NodeInfo | None = None
@@ -133,7 +137,9 @@ class Registration:
     async def _refresh_key(self) -> None:
         if not self._lease or not await self._etcd.renew_lease(self._lease):
             self._lease, self._stored_node = await self._etcd.grant_lease(self._ttl_seconds), None
-        node = msgspec.structs.replace(self._node, fault=self._get_fault())
+        if not self.is_registered.is_set():
+            await self._count_crashes()
+        node = msgspec.structs.replace(self._node, fault=self._get_fault(), warning=self._get_warning())
         key, value = NODES_PREFIX + node.name, msgspec.json.encode(node)
         while self._stored_node != node:
             item = await self._etcd.get(key)
@@ -146,6 +152,12 @@ class Registration:
             if (await self._etcd.txn([is_unchanged], puts, idempotent=True)).succeeded:
                 self._stored_node = node
                 self.is_registered.set()
+
+    async def _count_crashes(self) -> None:
+        if item := await self._etcd.get(KNOWN_NODES_PREFIX + self._node.name):
+            previous = _decode_node(item)
+            if 0 < self._node.started_at - previous.started_at < _MAX_CRASH_INTERVAL:
+                self._node = msgspec.structs.replace(self._node, crash_count=previous.crash_count + 1)
 
     def _can_replace(self, holder: NodeInfo) -> bool:
         """Return whether `holder` of this node's name is an earlier process of this node."""

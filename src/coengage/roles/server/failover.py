@@ -28,6 +28,8 @@ PROBE_PATH, BATCH_PATH = "/current", "/batch"
 LAGGING_STATUS = 421
 _PROBE_COUNT = 8
 _PROBE_INTERVAL = 0.5
+_MIN_RECHECK_INTERVAL = 0.05
+_MAX_ATTEMPT_COUNT = 3
 _TIMEOUT = 0.25  # Of a probe, and of a connection attempt.
 _READ_TIMEOUT = 1.0
 _BULK_READ_TIMEOUT = 5.0
@@ -55,6 +57,10 @@ class ReadForwarder:
         self._current_urls: set[str] = set()
         self._probed_at = -math.inf
         self._has_probe_result = asyncio.Event()
+        self._silent_urls: set[str] = set()  # Their last request timed out, so no read waits for their probes.
+        self._recheck_lock = asyncio.Lock()
+        self._next_recheck: asyncio.Task[None] | None = None
+        self._rechecked_at = -math.inf
 
     def set_servers(self, addresses: Iterable[str]) -> None:
         """`addresses` are the "host:port" of the file services of the servers that are ready."""
@@ -82,34 +88,55 @@ class ReadForwarder:
     async def _request(
         self, method: str, target: str, body: bytes, headers: dict[str, str], read_timeout: float
     ) -> AsyncGenerator[aiohttp.ClientResponse, None]:
-        url = await self._choose_url()
         timeout = aiohttp.ClientTimeout(sock_connect=_TIMEOUT, sock_read=read_timeout)
-        try:
-            async with self._session.request(
-                method, URL(url + target, encoded=True), data=body, headers=headers, timeout=timeout
-            ) as response:
-                if response.status == LAGGING_STATUS:
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            url, response = await self._choose_url(), None
+            try:
+                async with self._session.request(
+                    method, URL(url + target, encoded=True), data=body, headers=headers, timeout=timeout
+                ) as response:
+                    if response.status == 200:
+                        yield response
+                        return
+                    if response.status != LAGGING_STATUS:
+                        raise UnavailableError(f"{url} answered with status {response.status}")
                     self._current_urls.discard(url)
-                if response.status != 200:
-                    raise UnavailableError(f"{url} answered with status {response.status}")
-                yield response
-        except _PEER_ERRORS as error:
-            self._current_urls.discard(url)
-            raise UnavailableError(f"{url} did not answer: {error!r}") from error
+            except _PEER_ERRORS as error:
+                self._record_failure(url, error)
+                if response is not None:
+                    raise UnavailableError(f"{url} did not answer: {error!r}") from error
+        raise UnavailableError(f"no current server answered in {_MAX_ATTEMPT_COUNT} attempts")
+
+    def _record_failure(self, url: str, error: Exception) -> None:
+        self._current_urls.discard(url)
+        if isinstance(error, TimeoutError):
+            self._silent_urls.add(url)
+        else:
+            self._silent_urls.discard(url)
 
     async def _choose_url(self) -> str:
         if (elapsed := time.monotonic() - self._probed_at) > _PROBE_INTERVAL:
             self._probed_at = time.monotonic()
             if elapsed > 2 * _PROBE_INTERVAL:  # Under steady load, only the first requests of an outage wait.
                 self._has_probe_result.clear()
-            start_task(self._probe_servers())
+            start_task(self._probe_servers(self._urls))
         await self._has_probe_result.wait()
+        if not self._current_urls:  # A server may have caught up since its last probe.
+            self._next_recheck = self._next_recheck or asyncio.create_task(self._recheck_servers())
+            await asyncio.shield(self._next_recheck)
         if not self._current_urls:
             raise UnavailableError("no other server is current")
         return random.choice(list(self._current_urls))
 
-    async def _probe_servers(self) -> None:
-        urls = self._current_urls.union(random.sample(self._urls, min(len(self._urls), _PROBE_COUNT)))
+    async def _recheck_servers(self) -> None:
+        """Probe once for all reads that arrived before the probes start."""
+        async with self._recheck_lock:
+            await asyncio.sleep(max(self._rechecked_at + _MIN_RECHECK_INTERVAL - time.monotonic(), 0))
+            self._next_recheck, self._rechecked_at = None, time.monotonic()
+            await self._probe_servers([url for url in self._urls if url not in self._silent_urls])
+
+    async def _probe_servers(self, candidates: list[str]) -> None:
+        urls = self._current_urls.union(random.sample(candidates, min(len(candidates), _PROBE_COUNT)))
         await asyncio.gather(*map(self._probe_server, urls))
         self._has_probe_result.set()
 
@@ -117,6 +144,7 @@ class ReadForwarder:
         try:
             async with self._session.get(url + PROBE_PATH, raise_for_status=True):
                 self._current_urls.add(url)
+                self._silent_urls.discard(url)
                 self._has_probe_result.set()
-        except _PEER_ERRORS:
-            self._current_urls.discard(url)
+        except _PEER_ERRORS as error:
+            self._record_failure(url, error)

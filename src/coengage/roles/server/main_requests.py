@@ -3,6 +3,7 @@
 Bodies cross the control channel one chunk per call, so that a large one delays no other call.
 """
 
+import asyncio
 import itertools
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable
@@ -13,6 +14,9 @@ from coengage.roles.server.control_channel import ControlChannel, Handlers
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import CHUNK_SIZE, convert_error, encode_error_response
 from coengage.roles.server.http.route import RouteTable
+from coengage.roles.server.log_scans import client_closed_event
+
+_CLIENT_CHECK_INTERVAL = 0.5
 
 
 class MainProcessClient:
@@ -20,10 +24,21 @@ class MainProcessClient:
         self._channel = channel
         self._request_ids = itertools.count()
 
-    async def send_request(self, request: HttpRequest) -> AsyncGenerator[bytes, None]:
+    async def send_request(
+        self, request: HttpRequest, has_client_closed: Callable[[], bool] = lambda: False
+    ) -> AsyncGenerator[bytes, None]:
         """Yield the chunks of the response."""
         request_id, body, has_more = next(self._request_ids), request.body, True
-        last_start = len(body) - len(body) % CHUNK_SIZE
+        last_start, loop = len(body) - len(body) % CHUNK_SIZE, asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def check_client() -> None:
+            nonlocal timer
+            if has_client_closed():
+                self._channel.call("report_closed_client", request_id)
+            timer = loop.call_later(_CLIENT_CHECK_INTERVAL, check_client)
+
+        timer = loop.call_later(_CLIENT_CHECK_INTERVAL, check_client)
         try:
             for start in range(0, last_start, CHUNK_SIZE):
                 await self._channel.call("append_body", request_id, body[start : start + CHUNK_SIZE])
@@ -36,6 +51,7 @@ class MainProcessClient:
                 call = self._channel.call("read_response", request_id)
             raise UnavailableError("the server's main process did not answer")
         finally:
+            timer.cancel()
             if has_more:
                 self._channel.call("discard_request", request_id)
 
@@ -50,19 +66,28 @@ class MainProcessService:
         self._routes, self._context, self._find_cause = routes, context, find_cause
         self._bodies: dict[int, bytearray] = defaultdict(bytearray)
         self._responses: dict[int, deque[bytes]] = {}
-        methods = self.append_body, self.handle_request, self.read_response, self.discard_request
+        self._closed_events: dict[int, asyncio.Event] = {}  # Of the running handlers.
+        methods = (
+            self.append_body,
+            self.handle_request,
+            self.report_closed_client,
+            self.read_response,
+            self.discard_request,
+        )
         self.handlers: Handlers = {method.__name__: method for method in methods}
 
     async def append_body(self, request_id: int, chunk: bytearray) -> None:
         self._bodies[request_id] += chunk
 
     async def handle_request(self, request_id: int, request: HttpRequest) -> tuple[bytes, bool]:
+        client_closed_event.set(self._closed_events.setdefault(request_id, asyncio.Event()))
         try:
             await self.append_body(request_id, request.body)
             request.body = self._bodies.pop(request_id)
             chunks = await self._run_handler(request)
         except Exception as error:
             chunks = [encode_error_response(convert_error(error))]
+        del self._closed_events[request_id]
         self._responses[request_id] = deque(chunks)
         return await self.read_response(request_id)
 
@@ -74,6 +99,10 @@ class MainProcessService:
             if is_explained and self._find_cause and (cause := await self._find_cause()):
                 raise UnavailableError(cause) from error
             raise
+
+    async def report_closed_client(self, request_id: int) -> None:
+        if event := self._closed_events.get(request_id):
+            event.set()
 
     async def read_response(self, request_id: int) -> tuple[bytes, bool]:
         """Return the next chunk, and whether more follow."""

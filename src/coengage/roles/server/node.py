@@ -118,7 +118,13 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         memory_monitor = LiveMemoryMonitor(host, etcd, memory, reconciler.request_replay)
         tasks.create_task(memory_monitor.run(lambda: serving_state.read().version))
         tasks.create_task(degradation.run())
-        registration = Registration(etcd, config, "server", pool.get_fault)
+        registration = Registration(
+            etcd,
+            config,
+            "server",
+            pool.get_fault,
+            get_warning=lambda: reconciler.describe_slow_load() or degradation.get_warning(),
+        )
         tasks.create_task(registration.run())
         tasks.create_task(registration.run_when_registered(reconciler.run))
 

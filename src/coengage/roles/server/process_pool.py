@@ -13,12 +13,16 @@ from coengage.config.cluster import SecurityConfig
 from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.roles.server.control_channel import ControlChannel, Handlers
+from coengage.roles.server.listener import ListenerHandles
 from coengage.roles.server.request_process import ProcessSettings
+from coengage.roles.server.shared_memory import map_shared_file
 from coengage.roles.server.versions.loaded_version import VersionLocation
 from coengage.roles.server.versions.routes import ShardRoute
 
 _RESTART_DELAY = 0.2
 _PING_INTERVAL, _PING_TIMEOUT, _FIRST_PING_TIMEOUT = 1.0, 5.0, 60.0
+# Unanswered intervals before a process is replaced. A pause of the whole server counts as one.
+_MAX_SILENT_INTERVALS, _MAX_STARTING_SILENT_INTERVALS = 20, 120
 _logger = structlog.get_logger(__name__)
 
 
@@ -80,10 +84,7 @@ class ProcessPool:
                 process = self._start_process(child_socket.fileno())
             try:
                 await channel.attach_socket(own_socket)
-                await self._initialize_process(channel, process_index)
-                while await channel.call("answer_ping"):
-                    self._ping_deadlines[process_index] = time.monotonic() + _PING_TIMEOUT
-                    await wait_for_event(channel.closed, _PING_INTERVAL)
+                await self._watch_process(channel, process_index)
             finally:
                 self._channels.discard(channel)
                 for listener in self._listeners:
@@ -93,6 +94,33 @@ class ProcessPool:
             _logger.warning("restarting request process", process_index=process_index, exit_code=exit_code)
             await asyncio.sleep(_RESTART_DELAY)
 
+    async def _watch_process(self, channel: ControlChannel, process_index: int) -> None:
+        """Return when the process has exited, or has stopped answering."""
+        initialization = self._initialize_process(channel, process_index)
+        while not initialization.done():
+            if not await self._ping_process(channel, process_index, _MAX_STARTING_SILENT_INTERVALS):
+                return
+            await asyncio.wait([initialization], timeout=_PING_INTERVAL)
+        await initialization
+        while await self._ping_process(channel, process_index, _MAX_SILENT_INTERVALS):
+            self._ping_deadlines[process_index] = time.monotonic() + _PING_TIMEOUT
+            await wait_for_event(channel.closed, _PING_INTERVAL)
+
+    async def _ping_process(self, channel: ControlChannel, process_index: int, max_interval_count: int) -> bool:
+        """Return whether the process answers. While the answer is late, it gets no connections."""
+        answer, suspended_listeners = channel.call("answer_ping"), list[ListenerHandles]()
+        for _ in range(max_interval_count):
+            if (await asyncio.wait([answer], timeout=_PING_INTERVAL))[0]:
+                for listener in suspended_listeners:
+                    listener.set_accepting(process_index, True)
+                return bool(answer.result())
+            for listener in self._listeners:
+                if map_shared_file(listener.rotation_path).cast("q")[process_index]:
+                    listener.set_accepting(process_index, False)
+                    suspended_listeners.append(listener)
+        _logger.warning("request process does not answer", process_index=process_index)
+        return False
+
     def _start_process(self, control_descriptor: int) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
             [sys.executable, "-P", "-m", "coengage.roles.server.request_process", str(control_descriptor)],
@@ -100,10 +128,10 @@ class ProcessPool:
             pass_fds=[control_descriptor, *self._descriptors],
         )
 
-    async def _initialize_process(self, channel: ControlChannel, process_index: int) -> None:
+    def _initialize_process(self, channel: ControlChannel, process_index: int) -> asyncio.Future[list[object]]:
         # These calls are sent without yielding, so that no broadcast is missed or precedes them.
         self._channels.add(channel)
-        await asyncio.gather(
+        return asyncio.gather(
             channel.call("configure", self._settings, process_index),
             channel.call("set_identity", process_membership.identity),
             channel.call("set_routes", self._routes),

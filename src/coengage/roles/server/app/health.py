@@ -19,6 +19,7 @@ from coengage.publication.records import ControllerStatus, ServerReport, Version
 
 HealthState = Literal["up", "loading", "leaving", "failing", "down"]
 Operation = Literal["reads", "writes", "builds"]
+_MIN_CRASH_LOOP_LENGTH = 2
 
 
 class NodeStatus(Struct):
@@ -72,6 +73,10 @@ def _describe_live_node(node: NodeInfo, controller: ControllerStatus) -> NodeSta
     elif node.role == "server":
         reports = (report for report in controller.servers if report.name == node.name)
         status.state, status.detail = _describe_server(next(reports, ServerReport("", "")), controller.current)
+        if status.state == "loading" and node.crash_count >= _MIN_CRASH_LOOP_LENGTH:
+            status.state, status.detail = "failing", f"is loading again after {node.crash_count} crashes"
+        elif status.state == "loading" and node.warning:
+            status.state, status.detail = "failing", node.warning
     elif node.name == controller.leader:
         status.detail = "leader"
     return status
@@ -163,6 +168,11 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
             yield Problem(f"{node.name} is failing: {node.detail}")
         elif node.role == "storage" and node.state == "loading":
             yield Problem(f"{node.name} has not caught up: {node.detail}")
+    up_names = state.list_names("server", "up")
+    for member in state.members.live:
+        is_listed = member.name == state.config.node.name and state.degradation_cause
+        if member.warning and member.name in up_names and not is_listed:
+            yield Problem(f"{member.name} {member.warning}")
 
 
 def list_problems(state: ClusterState) -> list[Problem]:

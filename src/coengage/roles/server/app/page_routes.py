@@ -20,6 +20,7 @@ from coengage.log.reader import SegmentReader
 from coengage.log.tombstones import Tombstones
 from coengage.roles.server.app.event_routes import SAVED_EVENTS
 from coengage.roles.server.context import ServerContext
+from coengage.roles.server.log_scans import limit_log_scans
 from coengage.roles.server.metrics import LATENCY_BOUNDS
 
 _PEER_TIMEOUT = 1.0
@@ -88,6 +89,7 @@ async def get_traffic(context: ServerContext) -> Traffic:
     return Traffic(list(filter(None, servers)), len(live + down), LATENCY_BOUNDS)
 
 
+@limit_log_scans
 async def get_example_user(context: ServerContext) -> ExampleUser:
     """Return the ID of a user with a recently saved event, or null."""
     catalog = await read_catalog(context.etcd)

@@ -12,6 +12,7 @@ from coengage.events.validation import validate_id
 from coengage.log.user_events import read_user_events
 from coengage.retrieval.options import NodeId
 from coengage.roles.server.context import ServerContext
+from coengage.roles.server.log_scans import limit_log_scans
 
 # A page ends with the first group of segments that reaches either limit.
 _PAGE_SECONDS, _PAGE_EVENT_COUNT = 1.0, 10_000
@@ -49,6 +50,7 @@ class UserEventsPage(Struct):
     next_offset: Annotated[int | None, Meta(description="Null on the last page. Any page can be empty.")] = None
 
 
+@limit_log_scans
 async def export_user(context: ServerContext, body: UserEventsQuery) -> UserEventsPage:
     """Return a page of a user's saved events in log order, including archived events and the copies of retries."""
     user_id = validate_id(body.user_id, "user_id")

@@ -22,9 +22,10 @@ class DegradationMonitor:
         feed = self._get_served_feed()
         return "; ".join(feed.list_degradations() if feed else ()) or None
 
-    def get_lasting_cause(self) -> str | None:
+    def get_warning(self) -> str | None:
         """Omit a brief degradation, which is not worth a write to etcd."""
-        return self.get_cause() if self._degraded_check_count >= _MIN_LASTING_CHECK_COUNT else None
+        cause = self.get_cause() if self._degraded_check_count >= _MIN_LASTING_CHECK_COUNT else None
+        return cause and f"sets pool_degraded: {cause}"
 
     async def run(self) -> NoReturn:
         logged_cause = None

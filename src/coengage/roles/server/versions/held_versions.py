@@ -22,6 +22,7 @@ from coengage.roles.server.versions.shard_loader import LoadedShard, MalformedGr
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
 MIN_RETRY_DELAY = 0.25
 MAX_RETRY_DELAY = 4.0
+SLOW_CURRENT_LOAD_SECONDS, SLOW_PENDING_LOAD_SECONDS = 300.0, 900.0
 _CURRENT_LOAD_TIMEOUT = 30.0  # The current version may need a lost shard, which only the pending one replaces.
 
 logger = structlog.get_logger(__name__)
@@ -53,6 +54,7 @@ class _HeldVersion:
     load_state: ShardLoadState
     routes: list[ShardRoute]
     unload_time: float | None = None
+    load_start_time: float = field(default_factory=read_clock)
     task: asyncio.Task[None] = field(init=False)
 
 
@@ -79,6 +81,16 @@ class HeldVersions:
 
     def get_graphs(self) -> dict[int, GraphSummary]:
         return {version: held.graph for version, held in self._held.items()}
+
+    def describe_slow_load(self) -> str | None:
+        """Report a load that has neither ended nor failed in time."""
+        current = self._snapshot.publication.current
+        for held in self._held.values():
+            is_current, state = current and current.version == held.version, held.load_state
+            timeout = SLOW_CURRENT_LOAD_SECONDS if is_current else SLOW_PENDING_LOAD_SECONDS
+            if state.phase != "ready" and not state.error and read_clock() - held.load_start_time > timeout:
+                return f"has not loaded version {held.version} within {timeout:g} s"
+        return None
 
     def apply_snapshot(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
@@ -116,6 +128,8 @@ class HeldVersions:
             self._host.set_routes(routes)
 
     def _set_load_state(self, held: _HeldVersion, load_state: ShardLoadState) -> None:
+        if held.load_state.phase == "ready":
+            held.load_start_time = read_clock()
         held.load_state = load_state
         self._on_load_state_change()
 

@@ -98,6 +98,9 @@ class VersionReconciler:
             self._report = replace(self._report, replay_version=version)
             self._report_outdated.set()
 
+    def describe_slow_load(self) -> str | None:
+        return self._versions.describe_slow_load()
+
     async def release_standby(self) -> None:
         await self._loader.release_standby()
 
