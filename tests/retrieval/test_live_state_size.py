@@ -5,8 +5,8 @@ import tracemalloc
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import Request
-from tests.support.live_events import create_deletions
+from coengage.retrieval.requests import U2U2I, Request
+from tests.support.live_events import NOW_MS, create_deletions
 from tests.support.serving_files import create_catalog_graph, write_graph
 
 CAMPING = [b"category:camping"]
@@ -34,6 +34,25 @@ def test_single_deletions_retain_only_their_activities(tmp_path):
     finally:
         tracemalloc.stop()
     assert sizes[-1] - sizes[0] < 1 << 20
+
+
+def test_events_that_the_version_has_read_take_no_event_memory(deploy):
+    user_ids = [f"{number:0200}" for number in range(1500)]
+    deployment = deploy(create_graph_with_users(user_ids), engine_options={"live_bytes": 1 << 16}, log_offset=5)
+    deployment.send_events([(user_id, "item-0") for user_id in user_ids], NOW_MS - 100_000, offset=5)
+    assert deployment.get_items("reader", sources=U2U2I) == ["item-0"]
+    deployment.send_events([("reader", "item-0")], offset=6, event_type="purchase")
+    response = deployment.recommend("reader")
+    assert "item-0" not in response["items"] and not response["pool_degraded"]
+
+
+def test_read_events_still_make_their_user_busy(deploy):
+    deployment = deploy(log_offset=5)
+    deployment.send_events([("user-0", f"item-{number}") for number in range(255)], offset=5)
+    deployment.send_events([("user-0", "of-busy-user"), ("user-1", "of-other-user")], offset=6)
+    response = deployment.recommend("reader", sources=U2U2I)
+    scores = dict(zip(response["items"], response["scores"], strict=True))
+    assert scores["of-busy-user"] < scores["of-other-user"] / 8
 
 
 def test_catalog_without_events_leaves_the_memory_for_events(deploy):

@@ -20,7 +20,7 @@ from coengage.index.histories import (
     view_history_header,
 )
 from coengage.index.strengths import STRENGTHS, quantize_strength
-from coengage.index.tables import Lookup, find_part
+from coengage.index.tables import Lookup, find_part, get_code
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt32
@@ -88,6 +88,7 @@ class Event(Struct):
     event_type: EventType
     weight: float  # With the factor of its value.
     time_ms: int
+    user_activity: int  # Including this event.
     fingerprint: UInt32
 
 
@@ -197,7 +198,7 @@ def _append_event(writer: UserWriter, user: Lookup, profile: Profile, activity: 
 def _get_level_factor(writer: UserWriter, profile: Profile, established_degree: int) -> float:
     """Return the square root of the user's influence. It is earned by the history that the version has read."""
     earned_factor = max(view_history_header(profile.history, 0).length, 1) / established_degree
-    activity = get_block(writer.live.users.arena, profile.block_position).activity
+    activity = writer.event.user_activity
     return min(max(earned_factor, _MIN_EARNED_FACTOR), 1.0) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
 
 
@@ -230,6 +231,25 @@ def _find_previous_items(arena: Arena, profile: Profile, keys: Array[UInt32], ti
 
 
 @compile_inline
+def _increment_activity(count: int, period: int, event_period: int) -> tuple[int, int]:
+    return (count >> min(31, max(event_period - period, 0))) + 1, max(period, event_period)
+
+
+@compile_inline
+def _count_activity(live: LiveState, user: Lookup, profile: Profile, event_period: int) -> int:
+    """Add an event to the user's activity, and return that."""
+    block = get_block(live.users.arena, profile.block_position)
+    if block.activity_period == 0 and user.index != NO_INDEX:  # The block is new, or the user has none.
+        earlier = live.read_activities[user.index - live.first_user_index]
+        if profile.block_position == NO_POSITION:
+            earlier.count, earlier.period = _increment_activity(earlier.count, earlier.period, event_period)
+            return earlier.count
+        block.activity, block.activity_period = earlier.count, earlier.period
+    block.activity, block.activity_period = _increment_activity(block.activity, block.activity_period, event_period)
+    return block.activity
+
+
+@compile_inline
 def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: EventColumns, row: int, key: int) -> None:
     live, event_type, timestamp = writer.live, events.types[events.type_indexes[row]], events.timestamps[row]
     activity, time_ms = _add_activity(writer, profile, key, 0), max(min(timestamp, events.acknowledged_at[row]), 0)
@@ -237,8 +257,11 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     if not event_type.weight > 0:
         return
     # An earlier event among the same lookups may have added a block.
-    profile.block_position = reserve_event(live.users, user, find_newest_block(live.users, user))
-    if profile.block_position == NO_POSITION or key == NO_INDEX:
+    profile.block_position = find_newest_block(live.users, user)
+    needs_block = not is_read or profile.block_position != NO_POSITION or get_code(profile.codes, 0) == NO_INDEX
+    if needs_block:
+        profile.block_position = reserve_event(live.users, user, profile.block_position)
+    if (needs_block and profile.block_position == NO_POSITION) or key == NO_INDEX:
         live.status.has_dropped_events = True
         return
     activity.acknowledged_at, activity.event_time = events.acknowledged_at[row] // 1000, time_ms // 1000
@@ -247,14 +270,13 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     event.key, event.event_type, event.time_ms = key, event_type, time_ms
     event.weight = event_type.weight * (events.value_factors[row] if len(events.value_factors) else 1.0)
     event.fingerprint = events.fingerprints[row]
-    period = max(block.activity_period, activity.acknowledged_at // ACTIVITY_PERIOD)
-    block.activity, block.activity_period = (block.activity >> min(31, period - block.activity_period)) + 1, period
+    event.user_activity = _count_activity(live, user, profile, activity.acknowledged_at // ACTIVITY_PERIOD)
     if not is_read and not _append_event(writer, user, profile, activity):
         block.activity -= 1
     if is_read or activity.flags & FIRST_OF_PAIR:
         keys = writer.keys[KEYS_PER_ACTIVITY * (writer.activity_count - 1) :]
         _find_previous_items(live.users.arena, profile, keys, time_ms)
-    if block.inferred_code == NO_INDEX:
+    if needs_block and block.inferred_code == NO_INDEX:
         block.inferred_code = events.items[row].code
     # A new item depends on its first users, so any history in the version gives them full influence in the queues.
     is_new_item, has_history = key >= live.items.known_count, view_history_header(profile.history, 0).length != 0
