@@ -104,7 +104,7 @@ class Router:
     ) -> AsyncGenerator[bytes, None]:
         if route.is_write():
             check_client(request, connection)
-        async with contextlib.aclosing(self.main_process.send_request(request)) as chunks:
+        async with contextlib.aclosing(self.main_process.send_request(request, connection.has_client_closed)) as chunks:
             first_chunk = await anext(chunks)
             self._record_response(route, request, *decode_status(first_chunk))
             yield first_chunk

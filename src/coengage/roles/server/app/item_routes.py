@@ -16,6 +16,7 @@ from coengage.roles.server.app.event_routes import decode_request
 from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
+from coengage.roles.server.log_scans import limit_log_scans
 
 PAGE_ID_COUNT = 100_000
 
@@ -43,11 +44,13 @@ async def upsert_items(context: ServerContext, request: HttpRequest) -> Acknowle
     return Acknowledgement(item_count, offset)
 
 
+@limit_log_scans
 async def get_item(context: ServerContext, query: ItemQuery) -> Item:
     """Return an item's saved attributes, and whether it is hidden."""
     return await read_item(context.config, context.etcd, context.files, validate_id(query.item_id, "item_id"))
 
 
+@limit_log_scans
 async def list_hidden_items(context: ServerContext, query: HiddenItemsQuery) -> HiddenItems:
     """Return a page of the hidden items, sorted by the bytes of their IDs."""
     ids = await read_hidden_items(context.config, context.etcd, context.files, query.after)

@@ -16,6 +16,7 @@ from coengage.log.write.origin import CONCURRENCY_SECONDS, WriteOrigin
 from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
+from coengage.roles.server.log_scans import limit_log_scans
 
 _MIN_TIME_MS = 10**11  # In 1973. A lower value is in seconds, and as `start_time` would retract the whole log.
 _COUNT_TIMEOUT = 45.0  # Leaves time for the commit within MAX_RETRACTION_AGE.
@@ -59,6 +60,11 @@ async def _limit_to_arrival(context: ServerContext, events: EventRange, origin: 
     return events.limit_offsets(catalog.revision)
 
 
+@limit_log_scans
+async def _count_events(context: ServerContext, events: EventRange) -> RangeSummary:
+    return await summarize_range(context.config, context.etcd, context.files, events)
+
+
 async def retract_events(context: ServerContext, request: HttpRequest, body: RetractionRequest) -> RetractionResult:
     """Leave a range of the events saved so far out of the live state and of later versions."""
     events, offset = convert(body, EventRange, from_attributes=True), None
@@ -69,7 +75,7 @@ async def retract_events(context: ServerContext, request: HttpRequest, body: Ret
     # This read can fail. After the write, that would make the client repeat the retraction over newer events.
     try:
         async with asyncio.timeout(_COUNT_TIMEOUT):
-            summary = await summarize_range(context.config, context.etcd, context.files, events)
+            summary = await _count_events(context, events)
     except TimeoutError:
         raise UnavailableError(f"the log or its archive did not return the range within {_COUNT_TIMEOUT:g} s") from None
     if not body.dry_run:
@@ -77,6 +83,7 @@ async def retract_events(context: ServerContext, request: HttpRequest, body: Ret
     return RetractionResult(summary.event_count, summary.is_estimate, summary.example_item_ids, offset)
 
 
+@limit_log_scans
 async def list_retractions(context: ServerContext) -> RetractionList:
     """Return the retractions and undos in log order. The last one that covers an event decides on it."""
     reader = SegmentReader(context.files, context.config.cluster.storage_nodes, range(SLOT_COUNT))
