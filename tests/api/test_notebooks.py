@@ -18,6 +18,7 @@ EVENTS = [
 def list_expected_rows(recommender, user_ids, **options):
     return [
         {"user_id": str(user_id), "rank": rank, "item_id": item_id, "score": pytest.approx(score), "sources": sources}
+        | {"version": 0, "stale": False, "pool_degraded": False}
         for user_id, result in zip(user_ids, recommender.recommend_batch(user_ids, **options), strict=True)
         for rank, (item_id, score, sources) in enumerate(
             zip(result.items, result.scores, result.sources, strict=True), 1

@@ -16,10 +16,12 @@ def test_every_user_gets_the_unseen_items(tmp_path):
         Client(cluster.url, timeout=60) as client,
     ):
         client.send_events([{"user_id": user, "item_id": item} for user, item in seen_pairs], backfill=True)
-        client.build()
+        version = client.build()["version"]
         summary = cluster.run_command("recommend-all", path, "--count", 1000)
-        assert summary == {"user_count": USER_COUNT, "row_count": len(all_pairs - seen_pairs)}
         columns = pq.read_table(path).to_pydict()
+        flags = {"versions": [version], "stale": False, "pool_degraded": any(columns["pool_degraded"])}
+        assert summary == {"user_count": USER_COUNT, "row_count": len(all_pairs - seen_pairs)} | flags
+        assert set(zip(columns["version"], columns["stale"], strict=True)) == {(version, False)}
         assert sorted(zip(columns["user_id"], columns["item_id"], strict=True)) == sorted(all_pairs - seen_pairs)
         assert columns["rank"] == [1, 2, 3, 4] * USER_COUNT
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from coengage.build.export import list_user_files, read_node_ids
@@ -34,6 +35,8 @@ def command(
     manifest = fetch_manifest(client, include_deleted)
     files, chunk_size = list_user_files(manifest), CHUNK_ROW_COUNT // (count or DEFAULT_COUNT)
     user_count = row_count = 0
+    versions: set[int] = set()
+    flag_counts = {"stale": 0, "pool_degraded": 0}
     output_path.parent.mkdir(parents=True, exist_ok=True)
     with (
         tempfile.TemporaryDirectory(prefix=".recommend-", dir=output_path.parent) as directory,
@@ -51,10 +54,16 @@ def command(
                     chunk_ids = user_ids[start : start + chunk_size].to_pylist()
                     table = client.recommend_table(chunk_ids, count, **options)
                     writer.write_table(table)
+                    versions.update(table["version"].unique().to_pylist())
+                    for name in flag_counts:
+                        flag_counts[name] += pc.sum(table[name], min_count=0).as_py()
                     user_count, row_count = user_count + len(chunk_ids), row_count + len(table)
                     progress.update(task, completed=user_count)
         temporary_path.replace(output_path)
+    for name in filter(flag_counts.get, flag_counts):
+        click.echo(f"Warning: {flag_counts[name]:,} of {row_count:,} rows have {name}=true.", err=True)
     if as_json:
-        print_json({"user_count": user_count, "row_count": row_count})
+        flags = {name: bool(flag_count) for name, flag_count in flag_counts.items()}
+        print_json({"user_count": user_count, "row_count": row_count, "versions": sorted(versions)} | flags)
     else:
         click.echo(f"Wrote {row_count:,} candidates for {user_count:,} users to {output_path}.")

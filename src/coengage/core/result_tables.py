@@ -10,8 +10,10 @@ from numpy.typing import NDArray
 from coengage.core.results import Recommendations
 
 _ID_TYPE = pa.dictionary(pa.int32(), pa.string())
+_RESPONSE_TYPES = {"version": pa.int64(), "stale": pa.bool_(), "pool_degraded": pa.bool_()}
 RECOMMENDATION_SCHEMA = pa.schema(
     {"user_id": _ID_TYPE, "rank": pa.int16(), "item_id": _ID_TYPE, "score": pa.float32(), "sources": pa.uint8()}
+    | _RESPONSE_TYPES
 )
 CHUNK_ROW_COUNT = 1_000_000  # The candidates that are ranked and converted at a time.
 
@@ -22,12 +24,20 @@ def create_table(
     item_ids: pa.DictionaryArray,
     scores: NDArray[np.float32],
     sources: NDArray[np.uint8],
+    responses: Sequence[Recommendations] = (),
 ) -> pa.Table:
-    """The next `lengths[i]` elements of `item_ids`, `scores` and `sources` belong to `user_ids[i]`, best first."""
+    """The next `lengths[i]` elements of `item_ids`, `scores` and `sources` belong to `user_ids[i]`, best first.
+
+    Their version and flags are those of `responses[i]`. Without `responses`, they are 0 and false.
+    """
     user_rows = np.repeat(np.arange(len(user_ids)), lengths)
     ranks = np.arange(1, len(user_rows) + 1) - (np.cumsum(lengths) - lengths)[user_rows]
     users = pa.array(user_ids, pa.string()).dictionary_encode().take(user_rows)
-    return pa.table([users, ranks.astype(np.int16), item_ids, scores, sources], schema=RECOMMENDATION_SCHEMA)
+    columns = [users, ranks.astype(np.int16), item_ids, scores, sources]
+    for name, column_type in _RESPONSE_TYPES.items():
+        values = [getattr(response, name) for response in responses] or np.zeros(len(user_ids), np.int8)
+        columns.append(pa.array(values).cast(column_type).take(user_rows))
+    return pa.table(columns, schema=RECOMMENDATION_SCHEMA)
 
 
 def convert_results(user_ids: Sequence[str], results: Sequence[Recommendations]) -> pa.Table:
@@ -37,6 +47,7 @@ def convert_results(user_ids: Sequence[str], results: Sequence[Recommendations])
         pa.array([item_id for result in results for item_id in result.items], pa.string()).dictionary_encode(),
         np.fromiter(chain.from_iterable(result.scores for result in results), np.float32),
         np.fromiter(chain.from_iterable(result.sources for result in results), np.uint8),
+        results,
     )
 
 
