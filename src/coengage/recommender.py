@@ -18,12 +18,12 @@ from coengage.build.local_build import build_locally
 from coengage.config import load_config, parse_config
 from coengage.config.usage import describe_unused_settings
 from coengage.core.errors import CorruptFileError, InvalidInputError
-from coengage.core.files import FileReference, compute_file_checksum, write_atomically
+from coengage.core.files import FileReference, write_atomically
 from coengage.core.fit_progress import FitProgress, print_progress, track_progress
 from coengage.core.manifest import Manifest
 from coengage.core.result_tables import CHUNK_ROW_COUNT, concatenate_tables, create_table
 from coengage.core.results import Acknowledgement, ImportResult, Item, Recommendations, SimilarItems, SimilarUsers
-from coengage.events.id_text import Id, format_id, format_ids
+from coengage.events.id_text import Id, format_directive_ids, format_id, format_ids
 from coengage.events.item_tables import read_items
 from coengage.events.item_validation import create_attribute_rows
 from coengage.events.read_options import EventInput, ItemReadOptions, ReadOptions
@@ -31,6 +31,8 @@ from coengage.events.request_options import FilterKeywords, RecommendationKeywor
 from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, add_log_columns
 from coengage.events.tables import ReadReport, list_sources, read_event_table
 from coengage.events.validation import validate_id
+from coengage.index.private_image import create_private_image, read_verified_file
+from coengage.index.shard_files import map_files
 from coengage.log.item_records import ItemRecords, read_record_file
 from coengage.log.records import RecordType
 from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
@@ -99,9 +101,10 @@ class Recommender:
         self.manifest = manifest
         self._clock = clock
         self._scenarios = parse_scenarios(manifest.scenarios)
-        self._directory = directory
-        self._engine = LocalEngine(manifest, directory)
-        self._temporary_directory: tempfile.TemporaryDirectory[str] | None = None
+        files = manifest.get_serving_files(0)
+        with create_private_image(files, directory) as image_path:
+            self._engine = LocalEngine(manifest, image_path)
+            self._file_contents = dict(zip(files, map_files(files, image_path), strict=True))
         self._offset = manifest.log_offset
         self._tombstones: Tombstones | None = None
         self._last_deletion_ms = 0
@@ -140,42 +143,49 @@ class Recommender:
             if not table:
                 raise InvalidInputError("events must hold at least one event")
             item_tables = [] if items is None else _read_item_tables(items, ItemReadOptions(), ReadReport())
-            directory = tempfile.TemporaryDirectory(prefix="coengage-")
-            with compile_in_background():
+            with tempfile.TemporaryDirectory(prefix="coengage-") as directory, compile_in_background():
                 manifest = build_locally(
-                    table, settings, Path(directory.name), cut_time_ms=_read_time_ms(clock), on_progress=report_stage
+                    table, settings, Path(directory), cut_time_ms=_read_time_ms(clock), on_progress=report_stage
                 )
                 report_stage("load", 0, 1)
                 manifest = manifest.model_copy(update={"scenarios": settings.scenarios})
-                recommender = cls(manifest, Path(directory.name), clock)
+                recommender = cls(manifest, Path(directory), clock)
                 recommender._apply_records(RecordType.ATTRIBUTE, map(create_attribute_rows, item_tables))
-        recommender._temporary_directory = directory
         return recommender
 
     @classmethod
     def load(cls, path: str | os.PathLike[str], *, clock: Callable[[], float] = time.time) -> Self:
-        """Verify and map the directory that `save` wrote."""
-        directory = Path(path).absolute()
+        """Verify and copy the files that `save` wrote. The result doesn't use `path` again."""
+        directory = Path(path).expanduser().absolute()
         manifest = _read_manifest(directory)
-        for file in _list_saved_files(manifest):
-            if compute_file_checksum(directory / file.name) != file.checksum:
-                raise CorruptFileError(f"{directory} has no file {file.name} with checksum {file.checksum}")
-        recommender = cls(manifest, directory, clock)
+        try:
+            contents = {file: read_verified_file(directory, file) for file in manifest.record_files.values()}
+            recommender = cls(manifest, directory, clock)
+        except FileNotFoundError:
+            if _read_manifest(directory) == manifest:
+                raise
+            return cls.load(path, clock=clock)  # A concurrent `save` replaced the files.
         for record_type, file in manifest.record_files.items():
-            recommender._apply_records(RecordType(record_type), [read_record_file(directory / file.name)])
+            rows = read_record_file(directory / file.name, contents[file])
+            recommender._apply_records(RecordType(record_type), [rows])
         return recommender
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Write the fitted graph, attributes and hides, but no live events, to a directory, replacing earlier ones."""
         if self._tombstones:
             raise InvalidInputError("the fitted graph still holds deleted users: fit it again without their events")
-        directory, files = Path(path), self.manifest.get_serving_files(0)
+        directory = Path(path).expanduser()
         try:
             previous_files = _list_saved_files(_read_manifest(directory))
         except FileNotFoundError:
             previous_files = []
-        for file in files:
-            write_atomically(directory / file.name, [(self._directory / file.name).read_bytes()])
+        except CorruptFileError:
+            # Without a graph's directories beside it, the manifest is another program's file.
+            if not any((directory / file.name).parent.is_dir() for file in self._file_contents):
+                raise
+            previous_files = []
+        for file, content in self._file_contents.items():
+            write_atomically(directory / file.name, [content])
         with self._write_lock:
             record_files = self._item_records.write_files(directory)
         manifest = self.manifest.model_copy(update={"export_files": [], "models": None, "record_files": record_files})
@@ -286,7 +296,7 @@ class Recommender:
 
     def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove the users from all results. Only their events with a later timestamp, or with none, count again."""
-        ids = format_ids(user_ids)
+        ids = format_directive_ids(user_ids)
         with self._write_lock:
             if ids:
                 self._offset += 1
@@ -303,7 +313,7 @@ class Recommender:
         return parse_options(format_options(count, options), self._scenarios)
 
     def _set_hidden(self, item_ids: Id | Iterable[Id], is_hidden: bool) -> Acknowledgement:
-        ids = [validate_id(item_id, "item_ids", row) for row, item_id in enumerate(format_ids(item_ids))]
+        ids = [validate_id(item_id, "item_ids", row) for row, item_id in enumerate(format_directive_ids(item_ids))]
         hides = pa.table([ids, pa.repeat(is_hidden, len(ids)), pa.repeat(0, len(ids))], schema=HIDE_SCHEMA)
         return Acknowledgement(len(ids), self._apply_records(RecordType.HIDE, [hides]))
 

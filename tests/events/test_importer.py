@@ -24,6 +24,8 @@ async def server():
         status = {"Bearer write": 200, "Bearer read": 403}.get(request.headers.get("Authorization"), 401)
         if status != 200 or request.path == "/v1/status":
             return web.json_response({"detail": "refused", "version": 1, "event_types": EVENT_TYPES}, status=status)
+        if request.path == "/v1/time":
+            return web.json_response({"time_ms": 1})
         if len(body := await request.read()) > PROXY_BODY_LIMIT:
             return web.Response(status=413, text="<html>")
         try:

@@ -23,7 +23,7 @@ def print_acknowledgement(result: Acknowledgement, as_json: bool) -> None:
     if as_json:
         print_json(result)
     else:
-        click.echo(f"Saved at offset {result.offset}.")
+        click.echo(f"Saved at offset {result.offset}: {result.accepted:,} ID{'s' * (result.accepted != 1)}.")
 
 
 @click.command(cls=IdListCommand)

@@ -78,23 +78,30 @@ _OPTIONS = [
 ]
 
 
-def pass_read_options(callback: Callback, options_type: type[ReadOptions] = ReadOptions) -> Callback:
-    """Add the column and value options, and pass `callback` a `read_options`."""
+def pass_read_options(
+    callback: Callback, options_type: type[ReadOptions] = ReadOptions, **fixed_values: Any
+) -> Callback:
+    """Add the column and value options except those of `fixed_values`, and pass `callback` a `read_options`."""
+    names = [name for name in options_type.list_names() if name not in fixed_values]
 
     @functools.wraps(callback)
     def call_with_read_options(**parameters: Any) -> None:
         warnings.showwarning = lambda message, *_: click.echo(f"Warning: {format_cell(message)}", err=True)
-        values = {name: parameters.pop(name) for name in options_type.list_names()}
-        callback(read_options=options_type(**values), **parameters)
+        values = {name: parameters.pop(name) for name in names}
+        callback(read_options=options_type(**values, **fixed_values), **parameters)
 
     for name, add_option in reversed(_OPTIONS):
-        if name in options_type.list_names():
+        if name in names:
             add_option(call_with_read_options)
     return call_with_read_options
 
 
 def pass_item_options(callback: Callback) -> Callback:
     return pass_read_options(callback, ItemReadOptions)
+
+
+def pass_item_id_options(callback: Callback) -> Callback:
+    return pass_read_options(callback, ItemReadOptions, attributes=[], list_separator=None)
 
 
 def print_attributes(column_sets: Iterable[Mapping[str, str]]) -> None:

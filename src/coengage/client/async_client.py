@@ -16,6 +16,7 @@ import msgspec
 from coengage.client.connection import Endpoint, Request
 from coengage.client.failover import EndpointPool, get_body
 from coengage.client.json_events import send_json_events, send_json_rows
+from coengage.client.json_records import convert_item
 from coengage.client.routing import ShardRouter
 from coengage.client.write_order import MAX_WRITE_SECONDS, WriteOrder
 from coengage.core.errors import CoengageError, UnavailableError
@@ -33,7 +34,7 @@ from coengage.core.results import (
     SimilarUsers,
 )
 from coengage.core.tasks import map_concurrently
-from coengage.events.id_text import Id, format_id, format_ids
+from coengage.events.id_text import Id, format_directive_ids, format_id, format_ids
 from coengage.events.request_options import FilterKeywords, RecommendationKeywords, format_options
 
 if TYPE_CHECKING:
@@ -265,7 +266,7 @@ class AsyncClient:
         `read_options` are the keywords of ItemReadOptions.
         """
         if not IS_FULL_DISTRIBUTION:
-            return await send_json_rows(self._send_ordered, "/v1/items", items, on_progress, read_options)
+            return await send_json_rows(self._send_ordered, "/v1/items", items, convert_item, on_progress, read_options)
         await self._load_importer()
         from coengage.client.importer import ItemImporter
         from coengage.events.read_options import ItemReadOptions
@@ -446,7 +447,7 @@ class AsyncClient:
 
     async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
         total = Acknowledgement(0, 0)
-        for batch in split_ids(ids, MAX_DIRECTIVE_IDS):
+        for batch in split_ids(format_directive_ids(ids), MAX_DIRECTIVE_IDS):
             body = await self._send_ordered(create_post_request(path, {field: batch}))
             total = total.combine(msgspec.json.decode(body, type=Acknowledgement))
         return total

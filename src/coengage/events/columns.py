@@ -7,15 +7,24 @@ from typing import Any
 import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, describe_option
+from coengage.events.id_text import format_name
 from coengage.events.read_options import IGNORED_COLUMN
-from coengage.events.schema import EVENT_FIELDS, EventField
+from coengage.events.schema import EVENT_FIELDS, ID_FIELDS, EventField
 
+LIST_SUFFIX = "[]"  # A flattened record has the key `a[]` if its fields `a.*` are those of a list's element.
 _IGNORED_CHARACTERS = re.compile(r":(token|float)(_seq)?$|[\W_]")  # RecBole's headers end with a type.
 _MAX_DURATION = 10**8  # TimestampParser infers no unit for a smaller number.
 
 
 def normalize_name(name: object) -> str:
-    return _IGNORED_CHARACTERS.sub("", str(name)).casefold()
+    return _IGNORED_CHARACTERS.sub("", format_name(name)).casefold()
+
+
+def _find_spellings(names: Sequence[Any], expected: str) -> list[Any]:
+    if matches := [name for name in names if name == expected]:
+        return matches
+    expected = normalize_name(expected)
+    return [name for name in names if normalize_name(name) == expected]
 
 
 class ColumnMatcher:
@@ -29,8 +38,6 @@ class ColumnMatcher:
         self._timestamp_alias: object = None
         # The nested values that hold a named column: `a` and `a.b` for the column `a.b.c`.
         self.parents = {name[: dot.start()] for name in column_names.values() for dot in re.finditer(r"\.", name)}
-        # Beside `events.item`, `events.time` is the event's time. Beside `user.id`, `user.created_at` is not.
-        self._event_parents = {parent for parent in self.parents if f"{parent}.id" not in column_names.values()}
 
     def match(self, names: Sequence[Any]) -> dict[str, Any]:
         """Map each event field that the input has to its column's name."""
@@ -59,22 +66,38 @@ class ColumnMatcher:
         expected = self._column_names.get(field.name, field.name)
         if expected == IGNORED_COLUMN:
             return []
+        used_names = [] if field.name in self._column_names else list(self._column_names.values())
         all_names = [*names, *(key for key in self._partition_keys if key not in names)]
-        if matches := [name for name in all_names if name == expected]:
+        used_names = [name for used_name in used_names for name in _find_spellings(all_names, used_name)]
+        all_names = [name for name in all_names if name not in used_names]
+        if (matches := _find_spellings(all_names, expected)) or field.name in self._column_names:
             return matches
-        expected = normalize_name(expected)
-        matches = [name for name in all_names if normalize_name(name) == expected]
-        if matches or field.name in self._column_names:
-            return matches
-        return self._find_aliases(names, field) or self._find_aliases(self._partition_keys, field)
+        aliases = self._find_aliases(all_names, field)
+        return [name for name in aliases if name in names] or aliases
 
     def _find_aliases(self, names: Sequence[Any], field: EventField) -> list[Any]:
-        pattern = re.compile(f"{normalize_name(field.name)}|{field.alias_pattern}")
-        used_names = set(map(normalize_name, self._column_names.values()))
-        aliases = []
+        pattern = re.compile(f"({normalize_name(field.name)})|{field.alias_pattern}")
+        aliases, nested_names, uncertain_names = [], [], []
         for name in names:
-            parent, _, child = str(name).rpartition(".")
-            is_alias = pattern.fullmatch(normalize_name(child if parent in self._event_parents else name))
-            if is_alias and normalize_name(name) not in used_names:
+            parent, _, child = format_name(name).rpartition(".")
+            is_nested = parent in self.parents
+            if child.endswith(LIST_SUFFIX) and format_name(name).removesuffix(LIST_SUFFIX) in self.parents:
+                continue
+            if not (match := pattern.fullmatch(normalize_name(child if is_nested else name))):
+                continue
+            is_entity, is_exact = f"{parent}.id" in self._column_names.values(), bool(match[1])
+            if not is_nested or parent + LIST_SUFFIX in names or self._is_event(parent):
                 aliases.append(name)
-        return aliases
+            elif is_exact and not is_entity:
+                nested_names.append(name)
+            elif is_exact or not is_entity:  # Beside `user.id`, `user.created_at` certainly describes the user.
+                uncertain_names.append(name)
+        if uncertain_names and not aliases and not nested_names:
+            advice = f"set {describe_option(field.column_option)} to it, or to {IGNORED_COLUMN} for none"
+            raise InvalidEventError(None, field.name, f"{uncertain_names[0]!r:.100} may not be the event's; {advice}")
+        return aliases + nested_names
+
+    def _is_event(self, parent: str) -> bool:
+        """Return whether the named columns show that a nested object is the event, and not its user or item."""
+        fields = {field for field, name in self._column_names.items() if name.startswith(f"{parent}.")}
+        return fields.issuperset(ID_FIELDS) or not fields.isdisjoint(("event_type", "timestamp"))

@@ -53,8 +53,10 @@ _EXACT_JSON_EVENTS = [  # Without and with the sparse fields.
 _get_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = functools.cache(msgspec.json.Decoder)
 _JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _ERROR_PATTERN = re.compile(r"(?P<cause>.*?)(?: - at `\$(?:\[(?P<row>\d+)\])?(?:\.(?P<field>\w+))?`)?", re.DOTALL)
-# A sparse field's name in another case.
-_SPARSE_ALIAS_PATTERN = re.compile('"(?!{0})(?i:{0})"'.format("|".join(SPARSE_FIELDS)).encode())
+# A sparse field's name in another case, or with punctuation around it.
+_SPARSE_ALIAS_PATTERN = re.compile(
+    '"(?!(?:{0})")(?i:[^"a-z0-9]*+(?:{0})(?::float|[^"a-z0-9]*+))"'.format("|".join(SPARSE_FIELDS)).encode()
+)
 _MISSING_FIELD_PATTERN = re.compile(r"missing required field `(\w+)`")
 
 

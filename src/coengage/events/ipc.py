@@ -41,7 +41,9 @@ def read_stream(body: bytes, matcher: ColumnMatcher | None = None) -> pa.Table:
     """Return the columns, or with `matcher` the event columns, with their offsets, indexes and strings validated."""
     try:
         _check_decoded_size(body)
-        table = pa.ipc.open_stream(pa.BufferReader(body), options=_READ_OPTIONS).read_all()
+        table = pa.ipc.open_stream(source := pa.BufferReader(body), options=_READ_OPTIONS).read_all()
+        if unread_size := len(body) - source.tell():
+            raise InvalidInputError(f"{unread_size} bytes follow the Arrow IPC stream: send one stream per request")
         check_limit(table.num_rows, MAX_BATCH_ROWS, "events" if matcher else "rows")
         if matcher and (names := table.schema.names) != _FIELD_NAMES:
             columns = matcher.match(names)

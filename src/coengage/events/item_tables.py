@@ -1,7 +1,5 @@
 """The entry point from dicts, data frames and files to item tables (see item_validation.py)."""
 
-import contextlib
-import csv
 import re
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
@@ -12,19 +10,18 @@ import pyarrow.compute as pc
 
 from coengage.core.errors import InvalidEventError, InvalidInputError, describe_option
 from coengage.events.invalid_rows import reject_rows
+from coengage.events.item_cells import CONVERTIBLE_CELL, parse_cell, split_text
 from coengage.events.item_validation import ABSENT, check_names, normalize_items
 from coengage.events.read_options import IGNORED_COLUMN, ItemReadOptions
-from coengage.events.readers.base import NESTED_ADVICE, TIME_INDEX_NAME, Chunk, ColumnSelector
-from coengage.events.readers.cell_ids import LITERAL, CellIdConverter, matches_all, parse_list
+from coengage.events.readers.base import TIME_INDEX_NAME, Chunk, ColumnSelector
+from coengage.events.readers.cell_ids import CellIdConverter
 from coengage.events.readers.conversion import ChunkConverter, simplify_column
 from coengage.events.schema import EVENT_FIELDS
 from coengage.events.tables import ReadReport, Source, read_tables
+from coengage.events.validation import is_text_type
 
 # pandas and R write their row numbers under these names.
 _IGNORED_NAME = re.compile(rf"|{IGNORED_COLUMN}|{re.escape(TIME_INDEX_NAME)}|__index_level_\d+__|Unnamed: \d+")
-# A list of JSON, Python or NumPy, or an array of PostgreSQL or DuckDB. Other cells are single values.
-_LIST_CELL = r"(?s)^(\[.*\]|\{.*\})$"
-_LITERAL, _LITERALS = re.compile(LITERAL), re.compile(rf"({LITERAL}([\s,]+|$))*")
 
 
 class ItemSelector(ColumnSelector):
@@ -33,6 +30,7 @@ class ItemSelector(ColumnSelector):
     options: ItemReadOptions
     fields = tuple(field for field in EVENT_FIELDS if field.name == "item_id")
     kept_markers = frozenset({"NA"})  # Namibia, or North America.
+    reads_working_directory = False  # Any `name=value` in it would use up one of the cluster's attribute names.
 
     def match(self, names: Sequence[Any]) -> dict[str, Any]:
         columns = super().match(names)
@@ -45,33 +43,18 @@ class ItemSelector(ColumnSelector):
                 columns[name] = name
         return columns
 
-    def check_columns(self, columns: dict[str, Any], names: Sequence[Any], advice: str = NESTED_ADVICE) -> None:
-        self.check_fields(columns, names, advice)
+    def check_fields(self, columns: dict[str, Any], names: Sequence[Any], advice: str) -> None:
+        super().check_fields(columns, names, advice)
         if missing_names := sorted(set(self.options.attributes or ()) - {*columns, ""}):
             cause = f"no columns {missing_names!s:.300} among {list(names)!s:.300}"
             raise InvalidInputError(f"{cause}; correct {describe_option('attributes')}")
         check_names(columns.keys() - {"item_id"})
-        self._on_columns(columns)
+
+    def warn_about_times(self, names: Iterable[Any]) -> None:
+        """Items have no timestamp."""
 
     def get_absent_value(self, field: str) -> object:
         return None if field == "item_id" else ABSENT
-
-
-def _parse_list_cell(text: str) -> list[str] | None:
-    """Return the values of a cell that matches _LIST_CELL, or None if it is malformed."""
-    content = text[1:-1].strip()
-    if _LITERALS.fullmatch(content):
-        literals = [groups[0] for groups in _LITERAL.findall(content)]
-        if "\\" not in content:  # Only escapes need a parser, which is much slower.
-            return [literal if literal[-1].isdigit() else literal[1:-1] for literal in literals]
-        with contextlib.suppress(InvalidEventError):
-            return list(map(str, parse_list(f"[{','.join(literals)}]".encode(), 0)))
-    if re.search(r"""^[\[{']|[\r\n]|"\s*:""", content):  # Nested lists, or objects.
-        return None
-    with contextlib.suppress(csv.Error):
-        values = next(csv.reader([content], escapechar="\\", skipinitialspace=True, strict=True))
-        return [value.strip() for value in values if value not in ("NULL", "null")]
-    return None
 
 
 class ItemConverter(ChunkConverter):
@@ -79,55 +62,52 @@ class ItemConverter(ChunkConverter):
 
     def __init__(self, options: ItemReadOptions) -> None:
         super().__init__(options)
-        self._number_converters: dict[str, CellIdConverter] = {}
+        self._id_converter = CellIdConverter("item_id", options.id_format)
 
     def convert_columns(self, chunk: Chunk) -> pa.Table:
-        columns = chunk.columns
-        if chunk.has_untyped_cells:
-            columns = {name: self._parse_cells(cells, name) for name, cells in columns.items()}
+        columns = dict(chunk.columns)
+        for name, values in chunk.columns.items():
+            if name != "item_id":
+                columns[name] = self._parse_cells(values, name) if chunk.is_untyped(name) else self._split_texts(values)
+            elif chunk.is_untyped(name):
+                columns[name] = self._id_converter.convert_numbers(simplify_column(values, name))
         items = normalize_items(columns)
         if not isinstance(chunk.columns["item_id"], list) and len(pc.unique(items["item_id"])) < len(items):
             advice = "to give it several values, write them as a list in one row"
             warnings.warn(f"an item has several rows, and its last row replaces the others; {advice}", stacklevel=1)
         return items
 
-    def _parse_cells(self, cells: pa.Array, name: str) -> pa.Array:
-        """Return the lists, numbers and booleans of delimited text as a typed table would give them."""
-        if name != "item_id" and (lists := self._parse_lists(cells, name)) is not None:
-            return lists
-        texts = simplify_column(cells, name)
-        if texts.null_count == len(texts):
-            return texts
-        if name != "item_id":
-            if matches_all(texts, "^(True|False|TRUE|FALSE)$"):
-                return pc.ascii_lower(texts)
-            if self.options.null_markers is None and pc.any(pc.equal(texts, "NA")).as_py():
-                advice = f"if it marks missing values, set {describe_option('null_markers')} to NA"
-                warnings.warn(f"NA is read as a value of {name}; {advice}", stacklevel=1)
-            if not self.options.list_separator and pc.any(pc.match_substring_regex(texts, r"[|;]|\D,\S")).as_py():
-                advice = f"if they are lists, set {describe_option('list_separator')}"
-                warnings.warn(f"cells of {name} have one of |;, and are read as one value each; {advice}", stacklevel=1)
-        converter = self._number_converters.setdefault(name, CellIdConverter(name, self.options.id_format))
-        return converter.convert_numbers(texts)
-
-    def _parse_lists(self, cells: pa.Array, name: str) -> pa.Array | None:
-        """Return None if no cell is a list. Each distinct cell is parsed once."""
+    def _split_texts(self, values: Any) -> Any:
+        """Apply `list_separator` to the texts of a typed column. The elements of its lists stay whole."""
         separator = self.options.list_separator
-        has_separator = separator and pc.any(pc.match_substring(cells, separator)).as_py()
-        if not has_separator and not pc.any(pc.match_substring_regex(cells, _LIST_CELL)).as_py():
-            return None
+        if not separator or not (isinstance(values, list) or is_text_type(values.type)):
+            return values
+        cells = values if isinstance(values, list) else values.cast(pa.large_string()).to_pylist()
+        return [split_text(cell, separator) if isinstance(cell, str) else cell for cell in cells]
 
-        def parse_cell(cell: bytes) -> list[bytes] | None:
-            with contextlib.suppress(UnicodeError):
-                if re.match(_LIST_CELL, text := cell.decode()):
-                    values = _parse_list_cell(text)
-                else:
-                    values = [value.strip() for value in text.split(separator)] if separator else [text]
-                return None if values is None else [value.encode() for value in values]
-            return None
-
+    def _parse_cells(self, cells: pa.Array, name: str) -> pa.Array:
+        """Return the values that a typed table would give. Each distinct cell is parsed once, by itself."""
+        separator = self.options.list_separator
         distinct_cells = pc.unique(cells := cells.fill_null(b""))
-        distinct_lists = pa.array(map(parse_cell, distinct_cells.to_pylist()), pa.list_(pa.string()))
+        if self.options.null_markers is None and pc.equal(distinct_cells, b"NA").true_count:
+            advice = f"if it marks missing values, set {describe_option('null_markers')} to NA"
+            warnings.warn(f"NA is read as a value of {name}; {advice}", stacklevel=1)
+        if not separator and pc.match_substring_regex(distinct_cells, r"^([^\[{(].*)?([|;]|[^\d\[{(],\S)").true_count:
+            advice = f"if they are lists, set {describe_option('list_separator')}"
+            warnings.warn(f"cells of {name} have one of |;, and are read as one value each; {advice}", stacklevel=1)
+        has_separator = separator and pc.match_substring(distinct_cells, separator).true_count
+        if not has_separator and not pc.match_substring_regex(distinct_cells, CONVERTIBLE_CELL).true_count:
+            return cells
+
+        def parse_values(cell: bytes) -> list[bytes] | None:
+            try:
+                return [value.encode() for value in parse_cell(cell.decode(), separator, self.options.id_format)]
+            except InvalidEventError as error:
+                raise InvalidEventError(pc.index(cells, cell).as_py(), name, error.cause) from None
+            except (ValueError, ArithmeticError):
+                return None
+
+        distinct_lists = pa.array(list(map(parse_values, distinct_cells.to_pylist())), pa.list_(pa.string()))
         lists = distinct_lists.take(pc.index_in(cells, distinct_cells))
         reject_rows(lists.is_null(), name, 'expected UTF-8 text, or a list such as ["DE", "FR"]', cells)
         return lists

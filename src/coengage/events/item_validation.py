@@ -4,7 +4,7 @@ An item table has `item_id`, and a list of texts per attribute. Null keeps the s
 """
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -21,9 +21,10 @@ from coengage.events.attributes import (
     MAX_VALUE_COUNT,
     NO_ATTRIBUTE,
 )
+from coengage.events.id_text import format_value, is_list
 from coengage.events.invalid_rows import InvalidRowsError, reject_rows
-from coengage.events.python_values import LIST_TYPES, convert_values
-from coengage.events.validation import decode_column, normalize_ids
+from coengage.events.python_values import convert_values
+from coengage.events.validation import decode_column, is_plain_decimal, normalize_ids
 
 ABSENT = object()  # In a column of Python values, the value of a record that lacks the key.
 KEEP_NULLS = {b"coengage:nulls": b"keep"}  # Marks an item table. In any other table, null removes the values.
@@ -87,27 +88,39 @@ def _to_chunked(array: pa.Array | pa.ChunkedArray) -> pa.ChunkedArray:
 
 
 def _flatten_cells(cells: list[Any]) -> tuple[list[Any], NDArray[np.int64]]:
-    lists = [cell if isinstance(cell, LIST_TYPES) else () if cell is ABSENT else (cell,) for cell in cells]
-    values = [str(value).lower() if isinstance(value, bool | np.bool_) else value for row in lists for value in row]
-    return values, np.fromiter(map(len, lists), np.int64, len(lists))
+    lists = [cell if is_list(cell) else () if cell is ABSENT else (cell,) for cell in cells]
+    return [value for row in lists for value in row], np.fromiter(map(len, lists), np.int64, len(lists))
 
 
-def _format_values(values: pa.ChunkedArray, name: str) -> pa.ChunkedArray:
-    """Return texts, which are empty for missing values. Whole numbers have the text that they have as IDs."""
-    values = decode_column(values, name)
-    if values.type in (pa.string(), pa.bool_(), pa.null()):
-        return values.cast(pa.string()).fill_null("")
-    if pa.types.is_floating(values.type):
-        numbers = values.cast(pa.float64()).to_numpy()
-        is_whole = numbers == np.floor(numbers)
-        integers = normalize_ids(pa.chunked_array([np.where(is_whole, values.to_numpy(), 0)]), name)
-        return pc.if_else(np.isnan(numbers), "", pc.if_else(is_whole, integers, values.cast(pa.string())))
-    if not (pa.types.is_integer(values.type) or pa.types.is_decimal(values.type) or values.type == pa.uuid()):
-        cause = f"expected text, numbers, booleans or lists of them, got {values.type!s:.100}; {SELECTION_ADVICE}"
-        raise InvalidEventError(None, name, cause)
-    is_valid = values.is_valid().to_numpy()
-    without_nulls = values.take(np.where(is_valid, np.arange(len(values)), is_valid.argmax()))
-    return pc.if_else(is_valid, normalize_ids(without_nulls, name), "")
+def _format_each(values: Iterable[object]) -> pa.StringArray:
+    """An invalid value gives null."""
+    texts: list[str | None] = []
+    for value in values:
+        try:
+            texts.append(format_value(value))
+        except InvalidInputError:
+            texts.append(None)
+    return pa.array(texts, pa.string())
+
+
+def _format_values(values: pa.ChunkedArray | list[Any], name: str) -> pa.ChunkedArray:
+    """Return the texts of `format_value`."""
+    if isinstance(values, list):
+        texts = _format_each(values)
+    else:
+        value_type = (values := decode_column(values, name)).type
+        if value_type in (pa.string(), pa.bool_(), pa.null()) or pa.types.is_integer(value_type):
+            return values.cast(pa.string()).fill_null("")
+        if pa.types.is_floating(value_type):  # NumPy's scalars keep the width, and so the shortest digits.
+            distinct_values, indexes = np.unique(values.to_numpy(), return_inverse=True)
+            texts = _format_each(distinct_values).take(indexes)
+        elif is_plain_decimal(value_type) or value_type == pa.uuid():
+            texts = _format_each(values.to_pylist())
+        else:
+            cause = f"expected text, numbers, booleans or lists of them, got {value_type!s:.100}; {SELECTION_ADVICE}"
+            raise InvalidEventError(None, name, cause)
+    reject_rows(texts.is_null(), name, "expected UTF-8 text, a boolean or an exact number", values)
+    return decode_column(pa.chunked_array([texts]), name)
 
 
 def _normalize_attribute(column: Any, name: str, keep_nulls: bool) -> pa.ListArray:
@@ -119,8 +132,7 @@ def _normalize_attribute(column: Any, name: str, keep_nulls: bool) -> pa.ListArr
     reject_rows(counts > MAX_VALUE_COUNT, name, f"expected at most {MAX_VALUE_COUNT} values", pa.array(counts))
     rows = np.arange(len(counts)).repeat(counts)
     try:
-        array = _to_chunked(convert_values(values, name)) if isinstance(values, list) else values
-        texts = _format_values(array, name).combine_chunks() if len(rows) else pa.array([], pa.string())
+        texts = _format_values(values, name).combine_chunks() if len(rows) else pa.array([], pa.string())
     except InvalidRowsError as error:  # It marks values, not rows.
         row_error = InvalidRowsError(int(rows[error.row]), name, f"{error.summary}; {SELECTION_ADVICE}")
         row_error.summary, row_error.is_invalid = error.summary, np.bincount(rows, error.is_invalid, len(counts)) > 0

@@ -5,7 +5,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 from coengage.core.errors import InvalidInputError, describe_option
-from coengage.events.schema import EVENT_FIELDS
+from coengage.events.id_text import format_name
+from coengage.events.schema import EVENT_FIELDS, ID_FIELDS
 
 IGNORED_COLUMN = "-"
 FORMAT_OPTIONS = ("columns", "separator", "quoting", "null_markers", "id_format", "table")  # Of some formats only.
@@ -48,6 +49,10 @@ class ReadOptions:
                 value = [part.strip() for part in value.split(",")]
             if value is not None:
                 setattr(self, name, value)
+        names = self.column_names
+        for field in ID_FIELDS:
+            if [*names.values()].count(name := names.get(field, "")) > 1 and name != IGNORED_COLUMN:
+                raise InvalidInputError(f"the column {name!r:.100} is named for both {field} and another field")
         if self.separator is not None:
             self.separator = self.separator.replace(r"\t", "\t")
             if not self.separator or set(self.separator) & set('"\\\r\n'):
@@ -62,7 +67,7 @@ class ReadOptions:
     def column_names(self) -> dict[str, str]:
         """The columns that the caller named, by field."""
         names = {field.name: getattr(self, field.column_option, "") for field in EVENT_FIELDS}
-        return {field: str(name) for field, name in names.items() if name != ""}
+        return {field: format_name(name) for field, name in names.items() if name != ""}
 
 
 class ItemReadOptions(ReadOptions):

@@ -5,14 +5,14 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypedDict
 
 from coengage.core.errors import InvalidInputError
-from coengage.events.id_text import Id, format_id, format_ids
+from coengage.events.id_text import Value, format_id, format_value, list_elements
 
 
 class FilterKeywords(TypedDict, total=False):
     """Each is the HTTP parameter of the same name. None selects the scenario's value, or else the default."""
 
-    filter: Mapping[str, Id | Iterable[Id]] | None
-    exclude_filter: Mapping[str, Id | Iterable[Id]] | None
+    filter: Mapping[str, Value | Iterable[Value]] | None
+    exclude_filter: Mapping[str, Value | Iterable[Value]] | None
     max_per_value: Mapping[str, int] | None
     scenario: str | None
 
@@ -23,7 +23,11 @@ class RecommendationKeywords(FilterKeywords, total=False):
 
 
 def _join_names(names: str | Iterable[str]) -> str:
-    return names if isinstance(names, str) else ",".join(names)
+    return format_id(names) if isinstance(names, str) else ",".join(names)
+
+
+def _format_values(values: object) -> list[str]:
+    return list(map(format_value, list_elements(values)))
 
 
 def _format_by_attribute(values: object, format_value: Callable[[Any], Any]) -> dict[str, Any]:
@@ -34,8 +38,8 @@ def _format_by_attribute(values: object, format_value: Callable[[Any], Any]) -> 
 
 _FORMATTERS: dict[str, Callable[[Any], Any]] = {
     "count": operator.index,
-    "filter": lambda values: _format_by_attribute(values, format_ids),
-    "exclude_filter": lambda values: _format_by_attribute(values, format_ids),
+    "filter": lambda values: _format_by_attribute(values, _format_values),
+    "exclude_filter": lambda values: _format_by_attribute(values, _format_values),
     "max_per_value": lambda limits: _format_by_attribute(limits, operator.index),
     "scenario": format_id,
     "sources": _join_names,

@@ -10,7 +10,7 @@ import warnings
 import zipfile
 import zlib
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -100,7 +100,7 @@ def _split_input(events: EventInput) -> list[Source]:
     iterator = iter(values)
     head = list(itertools.islice(iterator, 1))
     if not head or not isinstance(head[0], str | os.PathLike):
-        return [(read_records, itertools.chain(head, iterator))]
+        return [(read_records, values if isinstance(values, Sequence) else itertools.chain(head, iterator))]
     files: list[Source] = []
     for location in itertools.chain(head, iterator):
         with prefix_errors(location):
@@ -128,8 +128,10 @@ def read_tables(
     file = source if isinstance(source, InputFile) else None
     with prefix_errors(file.path if file else input_name):
         read_chunks, content = source if isinstance(source, tuple) else (choose_reader(source, options.table), source)
-        selector = selector_type(options, file.partitions if file else {}, report.add_columns)
+        partitions = file.parse_partitions(selector_type.reads_working_directory) if file else {}
+        selector = selector_type(options, partitions, report.add_columns)
         for chunk in read_chunks(content, selector):
+            selector.mark_partitions(chunk)
             table, skipped_counts = converter.convert(chunk)
             report.add_skipped_counts(skipped_counts)
             if file:

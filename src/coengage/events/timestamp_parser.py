@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidEventError, describe_option
 from coengage.events.invalid_rows import reject_rows
+from coengage.events.python_values import EXACT_FLOAT_LIMITS
 from coengage.events.schema import MAX_UNIX_NUMBER
 
 Times = NDArray[np.float64]  # Unix milliseconds; NaN where a value can't be parsed.
@@ -28,6 +29,8 @@ MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "o
 CALENDAR_FORMATS = {8: "%Y%m%d", 10: "%Y%m%d%H", 12: "%Y%m%d%H%M", 14: "%Y%m%d%H%M%S", 17: "%Y%m%d%H%M%S%f"}
 CALENDAR_PATTERN = r"^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])"
 UNAMBIGUOUS_MILLISECONDS = range(10**12, 10**13)  # The years 2001 to 2286.
+# The years 2000 to 2100 in the 100 ns ticks of Windows and .NET. As nanoseconds, they are 1974 and 1990.
+TICK_RANGES = ((1.259e17, 1.575e17), (6.308e17, 6.624e17))
 NUMBER_PATTERN = r"^-?\d+(\.\d*)?([eE][+-]?\d{1,3})?$"
 ROUNDED_NUMBER_PATTERN = r"^\d(\.\d{1,5})?E\+\d+$"  # As spreadsheets abbreviate a long number.
 # Small numbers that may be dates: a spreadsheet's serial number, 202403 and 15032024.
@@ -68,7 +71,13 @@ def parse_with_format(values: pa.Array, timestamp_format: str) -> Times:
         time = datetime.strptime(re.sub(r"(?<=:\d\d[.,]\d{6})\d+", "", text), timestamp_format)  # %f has 6 digits.
         return calendar.timegm(time.utctimetuple()) * 1000 + time.microsecond // 1000
 
-    return map_distinct(values.cast(pa.string()), parse_text)
+    times = map_distinct(texts := values.cast(pa.string()), parse_text)
+    if (
+        "%Z" in timestamp_format and "%z" not in timestamp_format
+    ):  # strptime accepts the local zone's name, but ignores it.
+        is_local = ~np.isnan(times) & ~match_pattern(texts, "(?i)UTC|GMT")
+        reject_ambiguous(texts, is_local, "has a zone name, but no offset", "one with %z")
+    return times
 
 
 def parse_date(text: str, is_day_first: bool) -> float:
@@ -76,7 +85,7 @@ def parse_date(text: str, is_day_first: bool) -> float:
     first, second, third = re.split(r"[-/., ]+", re.sub(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? ", "", text.lower()))
     if first.isdigit() and len(first) == 4:
         year, month, day = first, second, third
-    elif second.isalpha() or (first.isdigit() and (is_day_first or "." in text)):
+    elif second.isalpha() or (first.isdigit() and is_day_first):
         day, month, year = first, second, third
     else:
         month, day, year = first, second, third
@@ -122,12 +131,16 @@ def replace_calendar_numbers(numbers: NDArray[Any], times: Times) -> Times:
 
 
 class TimestampParser:
-    """Parses one input's chunks in order. The first chunk that tells day from month decides for the later ones."""
+    """Parses one input's chunks in order.
+
+    The first chunk that tells day from month decides, and a date that contradicts it is an error.
+    """
 
     def __init__(self, timestamp_format: str | None = None) -> None:
         self._format = timestamp_format
         self._is_day_first: bool | None = None
         self._is_first_text = True
+        self._has_date_numbers = self._has_absolute_times = False
 
     def parse(self, values: pa.Array) -> pa.Array:
         """Return Unix milliseconds or Arrow timestamps. Nulls stay null."""
@@ -137,6 +150,11 @@ class TimestampParser:
         is_number = pa.types.is_integer(values.type) or pa.types.is_floating(values.type)
         if not (is_text or is_number) or values.null_count == len(values):
             return values
+        if pa.types.is_floating(values.type) and (bit_width := values.type.bit_width) < 64:
+            is_rounded = np.abs(values.to_numpy(zero_copy_only=False)) >= EXACT_FLOAT_LIMITS[bit_width]
+            if is_rounded.any():
+                cause = f"a float of {bit_width} bits rounds a time; export integers or 64-bit floats"
+                raise InvalidEventError(int(is_rounded.argmax()), "timestamp", cause)
         if self._format is None and values.type == pa.int64() and not values.null_count:
             numbers = values.to_numpy()
             if all(int(numbers[index]) in UNAMBIGUOUS_MILLISECONDS for index in (numbers.argmin(), numbers.argmax())):
@@ -145,6 +163,8 @@ class TimestampParser:
             times = parse_with_format(values, self._format)
         else:
             times = self._parse_texts(values) if is_text else self._parse_numbers(values)
+        if is_text and not self._format:
+            self._reject_date_numbers(values, times)
         is_null = values.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
         cause = f"expected the format {self._format!r}" if self._format else "expected a date or a Unix time"
         is_invalid = ~(is_null | (np.abs(times) < 2**53))
@@ -159,6 +179,8 @@ class TimestampParser:
         if self._format:
             units = np.array(NANOSECONDS_PER_UNIT[self._format])
         else:
+            for start, end in TICK_RANGES:
+                reject_ambiguous(values, (numbers >= start) & (numbers < end), "may be .NET or Windows ticks", "ns")
             units = INFERRED_UNITS[np.searchsorted(UNIT_THRESHOLDS, numbers, side="right")]
         times = np.round(numbers * (units / 10**6))
         if (units < 10**6).any():  # Integer division, because float64 can't hold nanoseconds.
@@ -166,11 +188,21 @@ class TimestampParser:
             times[numbers > MAX_UNIX_NUMBER] = np.nan
         return times if self._format else replace_calendar_numbers(numbers, times)
 
-    def _parse_texts(self, texts: pa.Array) -> Times:
-        if self._is_first_text and not self._format and match_pattern(texts.drop_null(), DATE_NUMBER_PATTERN).all():
-            cause = "may be a spreadsheet serial number or a date"
-            reject_ambiguous(texts, match_pattern(texts, DATE_NUMBER_PATTERN), cause, "excel, '%d%m%Y', s or ms")
+    def _reject_date_numbers(self, texts: pa.Array, times: Times) -> None:
+        """A small number that may be a date is a relative time only among other relative times."""
+        is_date_number = (times > 0) & (times < UNIT_THRESHOLDS[0])
+        is_date_number[is_date_number] = match_pattern(texts.filter(is_date_number), DATE_NUMBER_PATTERN)
+        cause, example = "may be a spreadsheet serial number or a date", "excel, '%d%m%Y', s or ms"
+        is_absolute = times >= UNIT_THRESHOLDS[0]
+        self._has_absolute_times |= bool(is_absolute.any())
+        if self._has_absolute_times or (self._is_first_text and is_date_number.sum() == len(texts) - texts.null_count):
+            reject_ambiguous(texts, is_date_number, cause, example)
+        if self._has_date_numbers:
+            reject_ambiguous(texts, is_absolute, f"follows a number that {cause}", example)
+        self._has_date_numbers |= bool(is_date_number.any())
         self._is_first_text = False
+
+    def _parse_texts(self, texts: pa.Array) -> Times:
         # Arrow's casts are ten times faster than the patterns, but need one spelling in the whole chunk.
         for arrow_type in (pa.int64(), pa.timestamp("us", "UTC"), pa.timestamp("us")):
             with contextlib.suppress(pa.ArrowInvalid):
@@ -194,12 +226,17 @@ class TimestampParser:
         parts["date"] = pc.binary_join_element_wise(parts["date"], parts["year"], "")
         day_first = map_distinct(parts["date"], lambda text: parse_date(text, is_day_first=True))
         month_first = map_distinct(parts["date"], lambda text: parse_date(text, is_day_first=False))
+        is_dotted = match_pattern(parts["date"], r"\.")  # These have the day first.
+        has_one_order = np.isnan(day_first) != np.isnan(month_first)
+        example = "'%d/%m/%Y' or '%m/%d/%Y %H:%M:%S'"
         if self._is_day_first is None:
-            is_decisive = np.isnan(day_first) != np.isnan(month_first)
-            is_ambiguous = np.abs(day_first - month_first) > 0
+            is_decisive = has_one_order & ~is_dotted
+            is_ambiguous = (np.abs(day_first - month_first) > 0) & ~is_dotted
             if is_decisive.any():
                 self._is_day_first = bool(np.isnan(month_first[is_decisive.argmax()]))
             else:
                 cause = "is ambiguous: the day or the month may be first"
-                reject_ambiguous(texts, is_ambiguous, cause, "'%d/%m/%Y' or '%m/%d/%Y %H:%M:%S'")
-        return (day_first if self._is_day_first else month_first) + parse_times_of_day(parts)
+                reject_ambiguous(texts, is_ambiguous, cause, example)
+        dates = np.where(is_dotted | bool(self._is_day_first), day_first, month_first)
+        reject_ambiguous(texts, has_one_order & np.isnan(dates), "contradicts the order of day and month", example)
+        return dates + parse_times_of_day(parts)

@@ -9,7 +9,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.errors import InvalidEventError, describe_option
+from coengage.events.id_text import format_name
 from coengage.events.invalid_rows import reject_rows
+from coengage.events.python_values import EXACT_FLOAT_LIMITS
 from coengage.events.schema import (
     CLIENT_EVENT_SCHEMA,
     DEFAULT_EVENT_TYPE,
@@ -25,7 +27,6 @@ from coengage.events.timestamps import convert_timestamps
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
 _EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
-_SIGNIFICAND_BITS = {16: 11, 32: 24, 64: 53}
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
 _INVALID_LENGTH = f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes"
 _NUMBER_PATTERN = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$"
@@ -88,6 +89,10 @@ def _get_byte_lengths(array: pa.Array) -> pa.Array:
     return pc.binary_length(array)
 
 
+def is_text_type(column_type: pa.DataType) -> bool:
+    return (column_type.value_type if pa.types.is_dictionary(column_type) else column_type) in _TEXT_TYPES
+
+
 def decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     """Remove dictionary encoding, and convert every text type to `string`."""
     is_dictionary = pa.types.is_dictionary(column.type)
@@ -133,7 +138,7 @@ def _has_valid_lengths(array: pa.StringArray) -> bool:
     return lengths[lengths.argmin()] > 0 and lengths[lengths.argmax()] <= MAX_ID_BYTES
 
 
-def _is_plain_decimal(value_type: pa.DataType) -> bool:
+def is_plain_decimal(value_type: pa.DataType) -> bool:
     """Arrow's casts don't check the scale, which a request body can set to any value."""
     return pa.types.is_decimal(value_type) and 0 <= value_type.scale <= value_type.precision
 
@@ -142,12 +147,12 @@ def _format_ids(ids: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     """Return strings. Tools turn integers into floats and decimals, which are valid unless they may be rounded."""
     if ids.type == pa.uuid():
         return pa.chunked_array([list(map(str, ids.to_pylist()))])
-    if _is_plain_decimal(ids.type):
+    if is_plain_decimal(ids.type):
         integers = ids.cast(pa.decimal256(76, 0), safe=False)
         reject_rows(pc.not_equal(integers.cast(ids.type, safe=False), ids), field, "expected a whole number", ids)
         ids = integers
     elif pa.types.is_floating(ids.type):
-        limit, ids = float(2 ** _SIGNIFICAND_BITS[ids.type.bit_width]), ids.cast(pa.float64())
+        limit, ids = EXACT_FLOAT_LIMITS[ids.type.bit_width], ids.cast(pa.float64())
         is_inexact = pc.or_(pc.not_equal(pc.floor(ids), ids), pc.greater_equal(pc.abs(ids), limit))
         reject_rows(is_inexact, field, "expected a float that is an exact integer", ids, "use strings or integers")
         ids = ids.cast(pa.int64())
@@ -182,13 +187,15 @@ def _normalize_event_types(
         if _has_only_types((encoded := texts.dictionary_encode()).dictionary, event_types):
             return encoded
     column = decode_column(column, "event_type")
-    is_scalar = pa.types.is_primitive(column.type) or _is_plain_decimal(column.type)
+    is_scalar = pa.types.is_primitive(column.type) or is_plain_decimal(column.type)
     if not is_scalar and column.type not in (pa.string(), pa.null()):
         advice = f"set {describe_option('event_type_column')}, as parent.child for a nested field"
         raise InvalidEventError(None, "event_type", f"expected text, got a column of type {column.type}; {advice}")
     encoded = column.cast(pa.string()).dictionary_encode(null_encoding="encode")
     indexes = pa.concat_arrays([chunk.indices for chunk in encoded.chunks])  # The chunks share one dictionary.
-    renames = {name: name for name in event_types or ()} | {str(name): new for name, new in event_type_map.items()}
+    renames = {name: name for name in event_types or ()} | {
+        format_name(name): new for name, new in event_type_map.items()
+    }
     renames = {name.casefold(): new for name, new in renames.items()} | renames
     names = [
         renames.get(name) or renames.get(name.strip().casefold(), name)
@@ -222,7 +229,7 @@ def _normalize_numbers(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
         reject_rows(pc.invert(pc.match_substring_regex(column, _NUMBER_PATTERN)), field, summary, column, advice)
     elif pa.types.is_duration(column.type):  # In seconds, because tools save the same durations in different units.
         column = pa.chunked_array([column.to_numpy() / np.timedelta64(1, "s")])
-    is_number = pa.types.is_integer(column.type) or pa.types.is_floating(column.type) or _is_plain_decimal(column.type)
+    is_number = pa.types.is_integer(column.type) or pa.types.is_floating(column.type) or is_plain_decimal(column.type)
     if not is_number and column.type not in (pa.string(), pa.null()):
         raise InvalidEventError(None, field, f"{summary}, got a column of type {column.type}; {advice}")
     column = column.cast(pa.float64(), safe=False)

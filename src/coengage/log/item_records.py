@@ -77,9 +77,9 @@ class ItemRecords:
         return pa.concat_tables(self._tables[record_type][:])
 
 
-def read_record_file(path: Path) -> pa.Table:
-    """Read a file of `ItemRecords.write_files`."""
-    rows = pq.ParquetFile(path).read()
+def read_record_file(path: Path, content: bytes) -> pa.Table:
+    """Decode the `content` of a file of `ItemRecords.write_files`."""
+    rows = pq.ParquetFile(pa.BufferReader(content)).read()
     if rows.schema.metadata != _FORMAT_METADATA:
         raise CorruptFileError(f"{path} has a format that this release does not read")
     return rows.replace_schema_metadata()

@@ -12,6 +12,7 @@ from msgspec import UNSET, Meta, UnsetType
 from coengage.config.scenarios import ScenarioConfig
 from coengage.core.errors import InvalidInputError
 from coengage.events.attributes import MAX_NAME_BYTES
+from coengage.events.id_text import format_value
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.retrieval.requests import (
     DEFAULT_COUNT,
@@ -35,7 +36,8 @@ SourceText: TypeAlias = Annotated[
     str, Meta(pattern=f"^{_SOURCE_PATTERN}(,{_SOURCE_PATTERN})*$", description="Comma-separated candidate sources.")
 ]
 SourceList: TypeAlias = Annotated[list[Annotated[str, Meta(pattern=f"^{_SOURCE_PATTERN}$")]], Meta(min_length=1)]
-AttributeValues: TypeAlias = dict[str, NodeId | list[NodeId]]
+AttributeValue: TypeAlias = NodeId | bool | Annotated[float, Meta(ge=1 - 2**53, le=2**53 - 1)]
+AttributeValues: TypeAlias = dict[str, AttributeValue | list[AttributeValue]]
 
 
 class FilterOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -89,6 +91,8 @@ def _encode_terms(option: str, value: Mapping[str, Any] | list[str]) -> tuple[by
         check_range(f"byte length of an attribute in {option}", len(name.encode()), 1, MAX_NAME_BYTES)
         if ":" in name:
             raise InvalidInputError(f"an attribute in {option} must not contain a colon, got {name!r}")
+        if isinstance(element, bool | float):
+            element = format_value(element)
         terms.append(name.encode() + b":" + (b"" if element is None else encode_id(element, f"a value in {option}")))
     return tuple(terms)
 

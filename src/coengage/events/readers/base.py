@@ -3,7 +3,7 @@
 import dataclasses
 import re
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidEventError, InvalidInputError, describe_option
 from coengage.events.columns import ColumnMatcher
+from coengage.events.id_text import format_name, is_time
 from coengage.events.read_options import IGNORED_COLUMN, ReadOptions
 from coengage.events.schema import DEFAULT_EVENT_TYPE
 
@@ -20,6 +21,7 @@ TEXT_BLOCK_SIZE = 1 << 22
 TIME_INDEX_NAME = "(datetime)"  # Names an unnamed pandas index of times, so that it is an alias of `timestamp`.
 NESTED_ADVICE = ", as parent.child for a nested field"
 _TIME_NAME_PATTERN = re.compile(r"(?i:timestamp|(\b|_)(time|date|day)(\b|_)|(time|date|_dat|_at|_ts)$)|[a-z]At$")
+_DATE_PATTERN = re.compile(r"(\d{4}[-/]\d\d[-/]\d\d|\d\d?[-/.]\d\d?[-/.]\d{4})($|[ T]\d)")
 
 
 @dataclasses.dataclass
@@ -31,6 +33,10 @@ class Chunk:
     locate_row: Callable[[int], str] = "row {}".format  # Describes such an index in an error message.
     malformed_rows: Mapping[int, str] = dataclasses.field(default_factory=dict)  # The causes of unparsable rows.
     has_untyped_cells: bool = False  # In delimited text and spreadsheets, numbers and lists are text too.
+    partition_fields: Collection[str] = ()  # These are untyped in every format.
+
+    def is_untyped(self, field: str) -> bool:
+        return self.has_untyped_cells or field in self.partition_fields
 
     def take(self, indexes: NDArray[np.int64]) -> "Chunk":
         columns = {
@@ -44,6 +50,7 @@ class ColumnSelector(ColumnMatcher):
     """Selects the columns of one input, and checks the options against them."""
 
     kept_markers: frozenset[str] = frozenset()  # The usual markers of missing values that are values by default.
+    reads_working_directory = True  # Whether a relative path has the partitions of the working directory.
 
     def __init__(
         self, options: ReadOptions, partitions: Mapping[str, str | None], on_columns: Callable[[dict[str, Any]], None]
@@ -53,6 +60,8 @@ class ColumnSelector(ColumnMatcher):
         self.partitions = partitions
         self.id_fields = [field.name for field in self.fields if field.is_required]
         self._on_columns = on_columns
+        self._columns: dict[str, Any] = {}
+        self._partition_keys_by_field: dict[str, str] = {}
 
     def select(self, names: Sequence[Any], advice: str = NESTED_ADVICE) -> dict[str, Any]:
         columns = self.match(names)
@@ -61,7 +70,7 @@ class ColumnSelector(ColumnMatcher):
 
     def check_fields(self, columns: dict[str, Any], names: Sequence[Any], advice: str) -> None:
         """Raise if a required column is absent or an option matches nothing."""
-        renames_types = any(str(name).casefold() != DEFAULT_EVENT_TYPE for name in self.options.event_type_map)
+        renames_types = any(format_name(name).casefold() != DEFAULT_EVENT_TYPE for name in self.options.event_type_map)
         dependent_options = {
             "event_type": renames_types and "--event-type (event_type_map in Python)",
             "timestamp": self.options.timestamp_format and describe_option("timestamp_format"),
@@ -81,11 +90,34 @@ class ColumnSelector(ColumnMatcher):
     def check_columns(self, columns: dict[str, Any], names: Sequence[Any], advice: str = NESTED_ADVICE) -> None:
         """Check and report `columns`."""
         self.check_fields(columns, names, advice)
-        is_untimed = "timestamp" not in columns and "timestamp" not in self.options.column_names
-        if is_untimed and (time_names := [name for name in names if _TIME_NAME_PATTERN.search(str(name))]):
+        self._columns = columns
+        self._partition_keys_by_field = {field: name for field, name in columns.items() if name not in names}
+        self.warn_about_times(name for name in names if _TIME_NAME_PATTERN.search(str(name)))
+        self._on_columns(columns)
+
+    def check_first_row(self, row: Mapping[Any, object]) -> None:
+        """Report the times in columns whose names don't suggest one."""
+        self.warn_about_times(
+            name
+            for name, value in row.items()
+            if (_DATE_PATTERN.match(value) if isinstance(value, str) else is_time(value))
+            and not _TIME_NAME_PATTERN.search(str(name))
+        )
+
+    def warn_about_times(self, names: Iterable[Any]) -> None:
+        is_untimed = "timestamp" not in self._columns and "timestamp" not in self.options.column_names
+        if is_untimed and (time_names := [name for name in names if name not in self._columns.values()]):
             advice = f"set {describe_option('timestamp_column')} to the events' time, or to {IGNORED_COLUMN} for none"
             warnings.warn(f"the columns {time_names!s:.300} are not read as timestamps; {advice}", stacklevel=1)
-        self._on_columns(columns)
+
+    def mark_partitions(self, chunk: Chunk) -> None:
+        """Turn the fields that come from the path into cells like those of delimited text."""
+        for field, key in self._partition_keys_by_field.items():
+            text, values = self.partitions[key], chunk.columns.get(field, [])
+            cells = values if isinstance(values, list) else values.unique().to_pylist()
+            if text and all(cell == text for cell in cells):  # A later JSON object may have the key itself.
+                chunk.columns[field] = pa.repeat(text.encode(), len(chunk.rows))
+                chunk.partition_fields = {*chunk.partition_fields, field}
 
     def get_absent_value(self, field: str) -> object:
         """Return the value of `field` in a record without its key."""

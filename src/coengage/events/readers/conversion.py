@@ -11,10 +11,10 @@ import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, describe_option
 from coengage.events.invalid_rows import InvalidRowsError
-from coengage.events.python_values import LIST_TYPES, convert_values
+from coengage.events.python_values import LIST_TYPES, convert_to_python, convert_values
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import Chunk
-from coengage.events.readers.cell_ids import CellIdConverter
+from coengage.events.readers.cell_ids import CellIdConverter, has_any_byte, reject_matches
 from coengage.events.schema import ID_FIELDS
 from coengage.events.timestamp_parser import TimestampParser
 from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events
@@ -38,7 +38,7 @@ def expand_item_lists(chunk: Chunk) -> Chunk:
     if set(map(type, items)).isdisjoint(LIST_TYPES) if isinstance(items, list) else not pa.types.is_nested(items.type):
         return chunk
     lists = {
-        field: values if isinstance(values, list) else values.to_pylist()
+        field: values if isinstance(values, list) else convert_to_python(values)
         for field, values in chunk.columns.items()
         if isinstance(values, list) or pa.types.is_nested(values.type)
     }
@@ -113,8 +113,11 @@ class EventConverter(ChunkConverter):
 
     def convert_columns(self, chunk: Chunk) -> pa.Table:
         columns = {field: simplify_column(values, field) for field, values in chunk.columns.items()}
-        for field in ID_FIELDS if chunk.has_untyped_cells else ():
+        for field in filter(chunk.is_untyped, ID_FIELDS):
             columns[field] = self._cell_converters[field].convert_numbers(columns[field])
+        if chunk.is_untyped("value") and "value" in columns and has_any_byte(columns["value"], b","):
+            cause = "has a decimal comma or thousands separators; export the numbers with only a decimal point"
+            reject_matches(columns["value"], r"^\d[\d.' ]*,[\d.,]+$", "value", cause)
         if "timestamp" in columns:
             columns["timestamp"] = self._timestamp_parser.parse(columns["timestamp"])
         return normalize_events(pa.table(columns), self._event_types, self._default_timestamp, self._event_type_map)

@@ -14,7 +14,16 @@ import pyarrow.csv as arrow_csv
 
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
-from coengage.events.readers.header import MAX_TITLE_LINES, SEPARATORS, SUBSTITUTE_SEPARATOR, create_header, find_header
+from coengage.events.readers.header import (
+    DECORATION,
+    MAX_TITLE_LINES,
+    ROW_COUNT_PATTERN,
+    SEPARATORS,
+    SUBSTITUTE_SEPARATOR,
+    create_header,
+    find_header,
+    warn_about_skipped_lines,
+)
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.quoting import MALFORMED_CELL, Dialect, encode_text
 
@@ -22,8 +31,6 @@ MAX_RECORD_SIZE = 1 << 26  # A quote that is open for more characters counts as 
 NULL_MARKERS = arrow_csv.ConvertOptions().null_values  # Several spellings of NA, NULL and NaN.
 NULL_MARKERS += [r"\N", r"\\N", "None", "Null", "(null)", "[NULL]", "<null>", "undefined", "<NA>", "NaT"]
 NULL_MARKERS += ["#REF!", "#VALUE!"]
-# A line without values: separators, a rule, or the row count that SQL shells print.
-_DECORATION = re.compile(r'[\s",;|+=`-]*|\(\d+ rows?( affected)?\)')
 _QUOTING_OPTION = describe_option("quoting")
 _LITERAL_ADVICE = f"set {_QUOTING_OPTION} to none if quotes are ordinary characters"
 
@@ -84,7 +91,7 @@ class DelimitedReader:
                     self._reject_possible_escapes(chunk)
                 if b"\0" in data:
                     self._mark_unclosed_quotes(chunk)
-                yield self._drop_non_events(chunk)
+                yield self._drop_non_events(block, chunk)
                 first_line, first_row = first_line + line_count, first_row + row_count
 
     def _detect_backslash_quoting(self, data: bytes, is_final: bool) -> None:
@@ -136,7 +143,7 @@ class DelimitedReader:
         malformed_rows = {
             first_row + row.number - 1: f"expected {row.expected_columns} columns, got {row.actual_columns}; {advice}"
             for row in ragged_rows
-            if not _DECORATION.fullmatch(row.text)
+            if not DECORATION.fullmatch(row.text)
         }
         rows = np.arange(first_row, first_row + len(table))
         return Chunk(columns, rows, malformed_rows=malformed_rows, has_untyped_cells=True), len(table)
@@ -147,11 +154,18 @@ class DelimitedReader:
             cells = pc.replace_substring(cells, self._delimiter, self._header.separator)
         return pc.ascii_trim_whitespace(cells).cast(pa.binary())
 
-    def _drop_non_events(self, chunk: Chunk) -> Chunk:
+    def _drop_non_events(self, block: str, chunk: Chunk) -> Chunk:
         """Drop empty rows, and the repeated headers of concatenated files. Other empty cells become null."""
         is_empty = {field: pc.equal(pc.binary_length(chunk.columns[field]), 0) for field in self._cell_names}
         is_dropped = functools.reduce(pc.and_, is_empty.values()).fill_null(False).to_numpy(zero_copy_only=False)
         is_dropped[self._find_repeated_headers(chunk)] = True
+        if len(self._header.names) == 1:  # With more columns, such a line is ragged.
+            is_count = pc.match_substring_regex(chunk.columns[next(iter(is_empty))], f"^{ROW_COUNT_PATTERN}$")
+            is_dropped[pc.indices_nonzero(is_count).to_numpy()] = True
+        if is_dropped.any():
+            records = self._dialect.split_records(block)
+            indexes = [index for index in np.flatnonzero(is_dropped) if chunk.rows[index] not in chunk.malformed_rows]
+            warn_about_skipped_lines([records[index][0] for index in indexes])
         for field, mask in is_empty.items():
             if pc.any(mask).as_py():
                 chunk.columns[field] = pc.if_else(mask, None, chunk.columns[field])

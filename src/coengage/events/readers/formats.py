@@ -56,4 +56,5 @@ def list_format_options(file: InputFile, table_name: str | None) -> list[str]:
         read_delimited_file: [*cell_options, "separator", "quoting"],
         read_spreadsheet: [*cell_options, "table"],
     }
-    return options.get(choose_reader(file, table_name), []) + (["table"] if file.member else [])
+    names = options.get(choose_reader(file, table_name), [])
+    return names + ["table"] * bool(file.member) + ["id_format"] * bool(file.parse_partitions())

@@ -4,6 +4,7 @@ import csv
 import difflib
 import itertools
 import re
+import warnings
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -15,11 +16,14 @@ MAX_TITLE_LINES = 50
 SEPARATORS = (",", "\t", ";", "|", "::", "\x01", " ")
 SUBSTITUTE_SEPARATOR = "\x1f"  # CSV parsers take one character, so this replaces a longer separator.
 _COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')}, such as user_id,item_id,-,timestamp"
-# A cell of a second header row: a rule, a unit in brackets, or a type of ClickHouse, SQL, pandas or Polars.
+# A line without values: separators, a rule, or the row count that SQL shells print.
+ROW_COUNT_PATTERN = r"\(\d+ rows?( affected)?\)"
+DECORATION = re.compile(rf'[\s",;:|+=`\x01\x1f-]*|{ROW_COUNT_PATTERN}\s*')
+# A cell of a second header row: a unit in brackets, or a type of ClickHouse, SQL, pandas or Polars.
 _ANNOTATION = re.compile(
-    r"(?i):?[-=]{2,}:?|[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger)?\d*|long|float\d*|double|decimal"
-    r"|number|numeric|(fixed)?str(ing)?|utf8|text|n?(var)?char2?|character( varying)?|chr|dbl|object|uuid"
-    r"|categor(y|ical)|nullable|lowcardinality|array|enum\d*)(\(.*\))?>?"
+    r"(?i)[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger|[248]|16|32|64|128|256)?|long|float([48]|16|32|64)?|double"
+    r"|decimal|number|numeric|(fixed)?str(ing)?|utf8|text|n?(char|varchar2?)|character( varying)?|chr|dbl|object|uuid"
+    r"|categor(y|ical)|nullable|lowcardinality|array|enum(8|16)?|bool(ean)?)(\(.*\))?>?"
 )
 _ID_COLUMN_NAME = re.compile(r"(?i:(user|item|[a-z]+[_ ])id|(user|item)$)|[A-Za-z][a-z]{3,}I[dD]")
 
@@ -42,13 +46,14 @@ def count_id_columns(names: Sequence[object], selector: ColumnSelector) -> int:
 
 def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector) -> Header:
     """Choose the first line and separator that give both ID columns, or else the most columns."""
-    best_score = (-1, 0)
-    for (index, line), candidate in itertools.product(enumerate(lines or [""]), separators):
-        cells = split_line(line, candidate)
-        score = (count_id_columns(cells, selector), 0 if candidate == " " else sum(map(bool, cells)))
-        if score > best_score:
-            best_score, line_count, separator, names = score, index + 1, candidate, cells
-        if score[0] == len(selector.id_fields):
+    best_score: tuple[int, ...] = (-1,)
+    for index, line in enumerate(lines or [""]):
+        for candidate in separators:
+            cells = split_line(line, candidate)
+            cell_counts = () if candidate == " " else (sum(map(bool, cells)), len(cells))
+            if (score := (count_id_columns(cells, selector), *cell_counts)) > best_score:
+                best_score, line_count, separator, names = score, index + 1, candidate, cells
+        if best_score[0] == len(selector.id_fields):
             break
     rows = [dict(zip(names, split_line(line, separator), strict=False)) for line in lines[line_count:]]
     if rows and names[:1] == [""] and re.match(r"\d{4}-\d\d-\d\d", rows[0].get("", "")):
@@ -60,19 +65,42 @@ def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSel
         raise InvalidInputError(f"line {line_count} has single quotes; export the file with double quotes or none")
     if is_data_row(names, id_names, rows):
         raise InvalidInputError(f"line {line_count} holds values, not names: {names!s:.300}; {_COLUMNS_ADVICE}")
-    for row in rows:
+    annotation_count = _count_annotation_lines(lines, Header(line_count, separator, names, columns), rows, selector)
+    warn_about_skipped_lines(lines[: line_count - 1] + lines[line_count : line_count + annotation_count])
+    selector.check_first_row(rows[annotation_count] if annotation_count < len(rows) else {})
+    return Header(line_count + annotation_count, separator, names, columns)
+
+
+def _count_annotation_lines(
+    lines: list[str], header: Header, rows: list[dict[str, str]], selector: ColumnSelector
+) -> int:
+    """Count the leading `rows` that are empty, rules, repeated names or the one row of column types."""
+    id_names, has_types = [header.columns[field] for field in selector.id_fields], False
+    for index, row in enumerate(rows):
         cells = [row.get(name, "") for name in id_names]
-        if any(row.values()) and list(map(normalize_name, cells)) != list(map(normalize_name, id_names)):
-            time_text = row.get(columns.get("timestamp", "timestamp"), "")
-            if not all(map(_ANNOTATION.fullmatch, cells)) or re.search(r"^\d|\d{4}", time_text):
-                break
-            if not time_text and "".join(cells).isalpha():
-                if selector.options.id_format:
-                    break
-                advice = f"remove the line, or set {describe_option('id_format')} to text if they are IDs"
-                raise InvalidInputError(f"line {line_count + 1}: {cells} may be column types; {advice}")
-        line_count += 1
-    return Header(line_count, separator, names, columns)
+        repeats_names = list(map(normalize_name, cells)) == list(map(normalize_name, id_names))
+        is_rule = DECORATION.fullmatch(line := lines[header.line_count + index]) and re.search("--|==", line)
+        if is_rule or repeats_names or not any(row.values()):
+            continue
+        time_text = row.get(header.columns.get("timestamp", "timestamp"), "")
+        if has_types or not all(map(_ANNOTATION.fullmatch, cells)) or re.search(r"^\d|\d{4}", time_text):
+            return index
+        type_cells = cells if len(cells) > 1 else list(row.values())  # One ID such as INT16 proves nothing.
+        are_types = len(type_cells) > 1 and all(map(_ANNOTATION.fullmatch, type_cells))
+        if not time_text and (not are_types or "".join(type_cells).isalpha()):
+            if selector.options.id_format:
+                return index
+            advice = f"remove the line, or set {describe_option('id_format')} to text if they are IDs"
+            raise InvalidInputError(f"line {header.line_count + index + 1}: {cells} may be column types; {advice}")
+        has_types = True
+    return len(rows)
+
+
+def warn_about_skipped_lines(lines: Sequence[str]) -> None:
+    """Report those of `lines` that have any text."""
+    if texts := [line.strip() for line in lines if not DECORATION.fullmatch(line)]:
+        message = f"skipped {len(texts)} lines as titles, headers, column types or rows without IDs: {texts!s:.300}"
+        warnings.warn(message, stacklevel=1)
 
 
 def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]]) -> bool:
@@ -101,6 +129,8 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
             id_cells = [cells[names.index(columns[field])] for field in selector.id_fields if columns[field] in names]
             has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
             is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))
+            if is_header:
+                warn_about_skipped_lines(lines[: index if has_field_name else index + 1])
             return Header(index + 1 if is_header else 0, separator, names, columns)
     raise InvalidInputError(
         f"expected {len(names)} columns, got the line {''.join(lines[:1])!r:.200}; "

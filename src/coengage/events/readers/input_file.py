@@ -42,6 +42,7 @@ class InputFile:
     filesystem: fs.FileSystem
     path: str
     size: int
+    working_directory: str = ""  # The prefix of `path` that the caller didn't write.
     member: str | None = None  # The file to read, if this is a ZIP archive.
     position: int = 0  # Bytes read so far, for progress reports.
     _text_source: pa.NativeFile | None = None
@@ -83,8 +84,8 @@ class InputFile:
     def encoding(self) -> str:
         return json.detect_encoding(self.sample)
 
-    @property
-    def partitions(self) -> dict[str, str | None]:
+    def parse_partitions(self, has_working_directory: bool = True) -> dict[str, str | None]:
         """The columns that Hive partitioning moved into the path, as in `event_type=like/part-0.csv`."""
-        pairs = re.findall(r"([^/=]+)=([^/]*)/", self.path)
+        path = self.path if has_working_directory else self.path.removeprefix(self.working_directory)
+        pairs = re.findall(r"([^/=]+)=([^/]*)/", path)
         return {unquote(key): None if value in (_HIVE_NULL, "") else unquote(value) for key, value in pairs}

@@ -1,10 +1,11 @@
 """The reader of JSON objects: one per line, concatenated, indented or in an array."""
 
+import dataclasses
 import functools
 import json
 import re
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, TextIO
 
 import msgspec
 import numpy as np
@@ -17,13 +18,14 @@ from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.records import RecordConverter, read_records
 
 _VALUE_START = re.compile(r"[^\s,]")
+_VALUE_END = re.compile(r"\n|\}(?=[ \t]*\{)")  # Of a line, or of one of concatenated objects.
 _DECODER = json.JSONDecoder()
 
 
 def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
     """Return the values by their position, and the position of an incomplete last value or else the block's end.
 
-    A malformed line gives a ValueError as its value. Unlike msgspec, `json` reports positions and accepts NaN.
+    A malformed object gives a ValueError as its value. Unlike msgspec, `json` reports positions and accepts NaN.
     """
     values, position = {}, 0
     while match := _VALUE_START.search(block, position):
@@ -34,7 +36,8 @@ def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
             if not is_final and getattr(error, "pos", 0) >= len(block):
                 return values, start
             values[start] = ValueError(f"JSON is malformed: {getattr(error, 'msg', error)}")
-            position = block.find("\n", start) + 1 or len(block)
+            boundary = _VALUE_END.search(block, start)
+            position = boundary.end() if boundary else len(block)
     return values, len(block)
 
 
@@ -70,20 +73,38 @@ def parse_uniform_block(block: str, schema: pa.Schema, selector: ColumnSelector,
     return Chunk(columns, np.arange(first_row, first_row + len(table)))
 
 
+def read_block(text: TextIO, remainder: str) -> str:
+    return text.read(max(TEXT_BLOCK_SIZE, len(remainder))) + text.readline()
+
+
+def decode_block(block: str, *, is_final: bool) -> tuple[list[Any], int]:
+    """Return the complete values, and their length in `block`."""
+    try:
+        return msgspec.json.Decoder().decode_lines(block), len(block)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        values, end = scan_values(block, is_final=is_final)
+        return list(values.values()), end
+
+
+def iterate_values(file: InputFile) -> Iterator[Any]:
+    remainder = ""
+    with dataclasses.replace(file).open_text(newline=None) as text:  # The copy has its own progress.
+        while block := remainder + (new_text := read_block(text, remainder)):
+            values, end = decode_block(block, is_final=not new_text)
+            yield from values
+            remainder = block[end:]
+
+
 def read_json_objects(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
     """Arrow is twice as fast and releases the GIL, but needs one type per key. An earlier block supplies the types."""
-    converter, schema, first_line, remainder = RecordConverter(selector), None, 1, ""
+    converter, schema, first_line, remainder = RecordConverter(selector, iterate_values(file)), None, 1, ""
     with file.open_text(newline=None) as text:
-        while block := remainder + (new_text := text.read(max(TEXT_BLOCK_SIZE, len(remainder))) + text.readline()):
+        while block := remainder + (new_text := read_block(text, remainder)):
             first_row, end = converter.row_count, len(block)
             if schema and (chunk := parse_uniform_block(block, schema, selector, first_row)):
                 converter.row_count += len(chunk.rows)
             else:
-                try:
-                    records = msgspec.json.Decoder().decode_lines(block)
-                except (msgspec.DecodeError, ValueError, RecursionError):
-                    values, end = scan_values(block, is_final=not new_text)
-                    records = list(values.values())
+                records, end = decode_block(block, is_final=not new_text)
                 chunk = converter.create_chunk(records)
                 schema = infer_schema(records) if len(new_text) >= TEXT_BLOCK_SIZE and not selector.parents else None
             chunk.locate_row = functools.partial(locate_value, block, first_line, first_row)

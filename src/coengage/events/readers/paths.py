@@ -49,7 +49,14 @@ def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
         raise InvalidInputError("expected a regular file, or a directory of Parquet, CSV, TSV, JSON or .xlsx files")
     if skipped_names := [child.base_name for child in visible if child.path not in sizes]:
         warnings.warn(f"{path}: skipped the files {skipped_names!s:.300}; pass them by name to read them", stacklevel=1)
-    return [InputFile(filesystem, name, size) for name, size in sorted(sizes.items())]
+    is_relative = isinstance(filesystem, fs.LocalFileSystem) and not Path(location).expanduser().is_absolute()
+    working_directory = str(Path.cwd()) if is_relative else ""
+    return [InputFile(filesystem, name, sizes[name], working_directory) for name in sort_paths(sizes)]
+
+
+def sort_paths(paths: Iterable[str]) -> list[str]:
+    """Compare numbers by value, so that an item's row in part-10 replaces that in part-2."""
+    return sorted(paths, key=lambda path: (re.sub(r"\d+", lambda digits: digits[0].zfill(32), path), path))
 
 
 def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
