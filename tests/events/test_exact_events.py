@@ -1,6 +1,8 @@
 """Events are saved as the input has them, or refused, wherever the chunks end."""
 
+import bz2
 import json
+import tarfile
 import time
 from decimal import Decimal
 
@@ -9,6 +11,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from fsspec.implementations.arrow import ArrowFSWrapper
 
 from coengage import InvalidInputError
 from coengage.client.json_records import convert_event
@@ -202,3 +205,41 @@ def test_name_of_the_local_zone_is_not_read_as_utc(monkeypatch, request):
     with pytest.raises(InvalidEventError, match="zone name"):
         read_events([PAIR | {"timestamp": "1970 JST"}], timestamp_format="%Y %Z")
     assert read_events([PAIR | {"timestamp": "1970 UTC"}], timestamp_format="%Y %Z") == [EVENT]
+
+
+def test_failed_listing_fails_a_pattern(tmp_path, monkeypatch):
+    def list_directory(filesystem, path, **options):
+        if path.endswith("/b"):
+            raise OSError("the connection failed")
+        return list_entries(filesystem, path, **options)
+
+    for name in "ab":
+        write_file(tmp_path / name / "0.json", json.dumps(PAIR))
+    list_entries = ArrowFSWrapper.ls
+    monkeypatch.setattr(ArrowFSWrapper, "ls", list_directory)
+    with pytest.raises(InvalidInputError, match="the connection failed"):
+        read_events(tmp_path / "*/*.json")
+
+
+def test_empty_parts_of_compressed_files_are_skipped(tmp_path):
+    content = b"user_id,item_id\nana,tent\n"
+    write_file(tmp_path / "a.csv.bz2", b"".join(map(bz2.compress, (content[:9], b"", content[9:]))))
+    write_file(tmp_path / "a.csv.zst", b"\x50\x2aM\x18" + bytes(4) + pa.compress(content, "zstd", asbytes=True))
+    assert read_events(tmp_path) == [EVENT] * 2
+
+
+def test_tar_archive_is_refused(tmp_path):
+    with tarfile.open(tmp_path / "a.tar.gz", "w:gz", format=tarfile.GNU_FORMAT) as archive:
+        archive.add(
+            write_file(tmp_path / "a.csv", "event_type,user_id,item_id\nlike,ana,tent\n"), "exported-events-2024.csv"
+        )
+    with pytest.raises(InvalidInputError, match="unsupported binary format"):
+        read_events(tmp_path / "a.tar.gz", skip_invalid_rows=True)
+
+
+def test_second_header_is_found_in_another_spelling(tmp_path):
+    with pytest.raises(InvalidInputError, match="line 3: a second header"):
+        read_events(write_file(tmp_path / "a.csv", "user_id,item_id\nana,tent\nITEM_ID,USER_ID\ntent,ana\n"))
+    with pytest.warns(UserWarning, match="skipped 1 lines"):
+        path = write_file(tmp_path / "a.csv", "userId,itemId\nana,tent\nUser ID,Item ID\nana,tent\n")
+        assert read_events(path) == [EVENT] * 2

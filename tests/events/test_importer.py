@@ -68,3 +68,10 @@ async def test_batches_shrink_to_the_limit_of_a_proxy(server):
     result = await server.client.send_events(pa.table({"user_id": range(10_000), "item_id": range(10_000)}))
     assert result.accepted == 10_000
     assert sorted(int(event["user_id"]) for event in server.saved_events) == list(range(10_000))
+
+
+async def test_type_map_is_the_same_for_every_input(server):
+    records = [EVENT | {"event_type": "like"}]
+    for events in (records, pa.Table.from_pylist(records)):
+        await server.client.send_events(events, event_type_map={"Click": "like", "Like": "click"})
+    assert server.saved_events[0] == server.saved_events[1]

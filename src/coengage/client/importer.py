@@ -87,7 +87,8 @@ class Importer(_Uploader):
     async def send_events(
         self, events: EventInput, options: ReadOptions, get_event_types: Callable[[], Awaitable[list[str]]]
     ) -> ImportResult:
-        if not is_short_record_list(events) or not await self._send_inline(events, options):
+        # A key of `event_type_map` matches in another letter case only what is no type of the cluster.
+        if not is_short_record_list(events) or options.event_type_map or not await self._send_inline(events, options):
             sources = await asyncio.to_thread(list_sources, events, options)
             await self._send_sources(sources, options, await get_event_types())
         return self._report.create_result(self._total.accepted, self._total.offset)

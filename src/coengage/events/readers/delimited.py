@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 
 from coengage.core.errors import InvalidInputError, describe_option
+from coengage.events.columns import normalize_name
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.header import (
     DECORATION,
@@ -37,6 +38,12 @@ _LITERAL_ADVICE = f"set {_QUOTING_OPTION} to none if quotes are ordinary charact
 
 def count_lines(text: str) -> int:
     return text.count("\n") + (text.count("\r") - text.count("\r\n") if "\r" in text else 0)
+
+
+def list_spellings(name: str) -> list[str]:
+    """Return `name` with the usual separators between its words, and with a byte order mark."""
+    words = re.split(r"[\W_]+|(?<=[a-z])(?=[A-Z])|(?i:(?<=[a-z])(?=id$))", name)
+    return [mark + text for mark in ("", "\ufeff") for text in (name, *(gap.join(words) for gap in ("", *"_ -.")))]
 
 
 def read_delimited_file(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
@@ -172,13 +179,26 @@ class DelimitedReader:
         return chunk.take(np.flatnonzero(~is_dropped)) if is_dropped.any() else chunk
 
     def _find_repeated_headers(self, chunk: Chunk) -> list[int]:
-        names = {encode_text(mark + name): name for name in self._header.names if name for mark in ("", "\ufeff")}
-        id_fields = self._selector.id_fields
-        candidates = pc.indices_nonzero(pc.is_in(chunk.columns[id_fields[0]], pa.array(list(names)))).to_pylist()
-        pairs = {index: {chunk.columns[field][index].as_py() for field in id_fields} for index in candidates}
-        indexes = [index for index, pair in pairs.items() if len(pair.intersection(names)) == len(id_fields)]
+        def normalize_cell(field: str, index: int) -> str:
+            return normalize_name((chunk.columns[field][index].as_py() or b"").decode(errors="replace"))
+
+        id_fields = [field for field in self._selector.id_fields if field in self._cell_names]
+        if not id_fields:
+            return []
+        # Numbers are names only if the caller said so, and then equal cells are IDs.
+        names = {name for name in map(normalize_name, self._header.names) if name and not name.isdigit()}
+        spellings = pa.array(
+            {encode_text(text).lower() for name in self._header.names for text in list_spellings(name)}
+        )
+        lowercase_cells = pc.ascii_lower(chunk.columns[id_fields[0]].cast(pa.string(), safe=False)).cast(pa.binary())
+        candidates = pc.indices_nonzero(pc.is_in(lowercase_cells, spellings)).to_pylist()
+        indexes = [
+            index
+            for index in candidates
+            if len({normalize_cell(field, index) for field in id_fields} & names) == len(id_fields)
+        ]
         for index in indexes:
-            if any(names.get(chunk.columns[field][index].as_py()) != name for field, name in self._cell_names.items()):
+            if any(normalize_cell(field, index) != normalize_name(name) for field, name in self._cell_names.items()):
                 cause = "a second header has other columns; pass the files without concatenating them"
                 raise InvalidInputError(f"{chunk.locate_row(chunk.rows[index])}: {cause}")
         return indexes

@@ -41,7 +41,7 @@ def choose_reader(file: InputFile, table_name: str | None) -> Reader:
     if not text and len(file.sample) < SAMPLE_BYTES:
         warnings.warn(f"{file.path} is empty", stacklevel=1)
         return read_json_objects
-    if "\0" in text[:16] or text.startswith(("Obj\x01", "ORC\n")):
+    if "\0" in text[:16] or text.startswith(("Obj\x01", "ORC\n")) or re.match(rb"ustar *\0", file.sample[257:]):
         raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV, JSON or a spreadsheet")
     if re.match(r"\[\s*[{\]]", text):
         return read_json_array

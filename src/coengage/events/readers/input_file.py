@@ -1,5 +1,6 @@
 """Access to the content of a file that may be compressed."""
 
+import bz2
 import contextlib
 import io
 import json
@@ -23,7 +24,7 @@ _XZ_SIGNATURE = b"\xfd7zXZ"
 _CODEC_SIGNATURES = {
     "gzip": rb"\x1f\x8b",
     "bz2": rb"BZh\d(1AY|\x17)",
-    "zstd": rb"\x28\xb5\x2f\xfd",
+    "zstd": rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2aM\x18",  # A data frame, or a skippable one.
     "lz4": rb"\x04\x22M\x18",
 }
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
@@ -59,6 +60,8 @@ class InputFile:
                 stream: Any = zipfile.ZipFile(source).open(self.member)  # noqa: SIM115
             elif signature.startswith(_XZ_SIGNATURE):
                 stream = lzma.LZMAFile(source)  # noqa: SIM115
+            elif codec == "bz2":  # Arrow fails on an empty part of a concatenated file.
+                stream = bz2.BZ2File(pa.input_stream(source, None, buffer_size=1 << 22))
             elif codec or not is_seekable:
                 stream = pa.input_stream(source, codec, buffer_size=1 << 22)  # The buffer keeps reads from S3 large.
             else:

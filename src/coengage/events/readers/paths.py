@@ -7,6 +7,7 @@ import re
 import warnings
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 from urllib.parse import unquote
 
 from fsspec.implementations.arrow import ArrowFSWrapper
@@ -23,12 +24,24 @@ _TABLE_LOG = re.compile(r"/(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json)$
 _S3_URL = re.compile(r"(s3://[^/?]*)(.*?)(\?(?:region|scheme|endpoint_override|allow_\w+|tls_\w+)=.*)?", re.DOTALL)
 
 
+class StrictFileSystem(ArrowFSWrapper):  # type: ignore[misc]
+    """fsspec's `glob` takes a directory for empty if its listing raises OSError."""
+
+    def ls(self, path: str, detail: bool = False, **options: Any) -> list[Any]:
+        try:
+            return super().ls(path, detail=detail, **options)
+        except FileNotFoundError:
+            return []
+        except OSError as error:
+            raise InvalidInputError(f"cannot list {path}: {error}") from error
+
+
 def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
     filesystem, path = resolve_location(os.fspath(location))
     matches = [filesystem.get_file_info(path)]
     is_single_file = matches[0].is_file
     if matches[0].type == fs.FileType.NotFound:
-        matches = filesystem.get_file_info(ArrowFSWrapper(filesystem).glob(path)) if glob.has_magic(path) else []
+        matches = filesystem.get_file_info(StrictFileSystem(filesystem).glob(path)) if glob.has_magic(path) else []
         matches = [match for match in matches if not is_hidden(match.path, path)]
     if not matches:
         raise InvalidInputError("no such file or directory")
