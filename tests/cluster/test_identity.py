@@ -62,7 +62,6 @@ async def test_disk_and_client_of_a_previous_cluster_at_the_same_addresses(stora
             cluster.get_data_directory(index).rename(tmp_path / f"old-{index}")
         for index in range(3):
             cluster.start_node(index)
-        cluster.wait_until_ready()  # A node can learn the ID before it has a log, and would be a second lost disk.
         async with EtcdClient(cluster.config) as etcd:
             assert wait_for_owners(cluster)[0].identity != old_identity
             await etcd.put("/key", b"new", timeout=60)

@@ -32,6 +32,7 @@ class Disk(NamedTuple):
     log: Entry | None = None
     applied: Entry | None = None  # As in etcd, a change of the members takes effect when it is applied.
     is_corrupt: bool = False
+    is_joining: bool = False
 
     @property
     def position(self):
@@ -91,12 +92,10 @@ class Simulation:
             self.run_steps(20)
             if all(node.is_voting and node.disk.has_history(self.committed.history) for node in self.nodes):
                 return
-            # Two cases need an operator. A readmitted node has no log either, so a majority can be without one.
-            # And a node that helped to commit its own removal can be the only one left with the newest log.
-            has_few_logs = sum(self.get_state(node).has_log for node in self.nodes) < self.majority
+            # A node that helped to commit its own removal can be the only one left with the newest log.
             for node in self.nodes:
                 node.has_crashed &= step_index % 1000 != 500
-            if step_index % 2000 == 1000 and (has_few_logs or self.committed.record.removal):
+            if step_index % 2000 == 1000 and self.committed.record.removal:
                 self.counts["final recoveries"] += 1
                 self.recover(self.nodes[0])
         assert self.has_lost_majority, "stuck: the cluster did not recover although all nodes run"
@@ -287,7 +286,10 @@ class Simulation:
     # A storage node, as in etcd_member.py and etcd_admin.py
 
     def get_state(self, node):
-        return self.admission.MemberState(node.disk.record, node.disk.position, node.is_running, node.has_crashed)
+        disk = node.disk
+        return self.admission.MemberState(
+            disk.record, disk.position, node.is_running, node.has_crashed, is_joining=disk.is_joining and not disk.log
+        )
 
     def adopt_record(self, node, record):
         if record.version > node.disk.record.version:
@@ -388,6 +390,7 @@ class Simulation:
                 case "COPY_SEGMENTS":
                     has_segments = True
                 case "READMIT_SELF":
+                    node.disk = node.disk._replace(is_joining=True)
                     record = self.voters.plan_readmission(observation.record, node.index)
                     readmission = record if self.replace_record(node, observation.record, record) else None
                     self.counts["readmissions"] += readmission is not None
@@ -399,7 +402,7 @@ class Simulation:
         if not has_log:  # An empty member asks any running peer for its ID.
             peers = [peer for peer in self.nodes if peer.is_voting and peer.disk.log and self.can_reach(node, peer)]
             member_id = self.random.choice(peers).disk.applied.member_ids[node.index] if peers else None
-            node.disk = Disk(node.disk.record, member_id)
+            node.disk = Disk(node.disk.record, member_id, is_joining=self.get_state(node).is_joining)
         node.has_crashed = node.disk.is_corrupt or node.disk.member_id is None
         node.is_running = node.is_voting = not node.has_crashed
         self.has_changed = True

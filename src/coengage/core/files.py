@@ -11,6 +11,7 @@ import xxhash
 from coengage.core.rows import Buffer
 
 TEMPORARY_SUFFIX = ".partial"
+_MIN_FREE_INODES = 16
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,11 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_directory(directory.parent)
+
+
+def lacks_inodes(directory: Path) -> bool:
+    usage = os.statvfs(directory)
+    return usage.f_files > 0 and usage.f_favail < _MIN_FREE_INODES  # Btrfs reports no inodes at all.
 
 
 def write_atomically(path: Path, chunks: Iterable[Buffer], *, sync: bool = True) -> None:

@@ -8,7 +8,6 @@ import http.client
 import json
 import os
 import ssl
-import tempfile
 import threading
 import time
 import urllib.request
@@ -50,10 +49,10 @@ def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
     config = load_config(options.config_path, os.environ)
     parse_scenarios(config.scenarios)  # Report a mistake before any node starts.
     check_custom_encoder(config)
-    with lock_directory(options.data_directory), tempfile.TemporaryDirectory(prefix="coengage-") as socket_directory:
+    with lock_directory(options.data_directory):
         config = add_credentials(config, options.data_directory)
         check_credentials(config, "server")
-        nodes = plan_nodes(options, config, Path(socket_directory))
+        nodes = plan_nodes(options, config, options.data_directory.absolute() / "sockets")
         for port in range(options.port, nodes[-1][1].node.port + PORTS_PER_NODE):
             bind_port(resolve_bind_address(config), port).close()
         write_storage_state(options, is_bootstrapped=is_storage_bootstrapped(options))

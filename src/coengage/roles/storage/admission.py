@@ -15,7 +15,14 @@ from coengage.config.cluster import compute_majority
 from coengage.roles.storage.etcd_wal import LogPosition
 from coengage.roles.storage.voters import VoterRecord
 
-_BOOTSTRAP_TERM = 1  # The first leader has term 2.
+BOOTSTRAP_TERM = 1  # The first leader has term 2.
+
+
+class DiscardedLog(NamedTuple):
+    """A log that a node has moved aside. If no other log remains, `coengage recover` continues from the greatest."""
+
+    is_intact: bool
+    position: LogPosition
 
 
 class MemberState(msgspec.Struct, frozen=True):
@@ -26,6 +33,8 @@ class MemberState(msgspec.Struct, frozen=True):
     is_running: bool = False  # Also while the node confirms its decision to start.
     has_crashed: bool = False  # etcd failed on this disk within the last seconds.
     needs_space: bool = False  # etcd is stopped, and its disk is too full to start it.
+    is_joining: bool = False  # The member is new, and has never had a log. So it lags, but has lost nothing.
+    discarded_log: DiscardedLog | None = None
 
     @property
     def has_log(self) -> bool:
@@ -70,6 +79,7 @@ class Action(enum.Enum):
     CREATE_CLUSTER = enum.auto()
     EXCLUDE_SELF = enum.auto()
     DISCARD_LOG = enum.auto()
+    RESTORE_LOG = enum.auto()
     COPY_SEGMENTS = enum.auto()
     READMIT_SELF = enum.auto()
     # The node first reports `is_running`, and starts only if a later observation gives START again. Of two nodes that
@@ -91,7 +101,9 @@ def decide_action(observation: Observation) -> Decision:
         return Decision(Action.DISCARD_LOG)
     if own_state.needs_space:
         return _wait_for_space({observation.own_index})
-    has_had_leader = record.version > (0, 0) or any(state.position.term > _BOOTSTRAP_TERM for state in states.values())
+    has_had_leader = record.version > (0, 0) or any(
+        state.position.term > BOOTSTRAP_TERM or state.discarded_log for state in states.values()
+    )
     if not has_had_leader and not observation.absent_indexes and not own_state.has_crashed:
         return Decision(Action.CREATE_CLUSTER)
     if not has_had_leader and observation.absent_indexes:
@@ -116,8 +128,9 @@ def find_awaited_nodes(observation: Observation) -> frozenset[int]:
         awaited_indexes |= absent_indexes
     if record.is_uncommitted_recovery:
         return awaited_indexes
-    empty_indexes = {index for index, state in voters.items() if not state.has_log}
-    if len(empty_indexes) > observation.node_count - observation.majority:
+    empty_indexes = {index for index, state in voters.items() if not (state.has_log or state.is_joining)}
+    has_any_log = any(state.has_log for state in voters.values())
+    if len(empty_indexes) > observation.node_count - observation.majority or not has_any_log:
         awaited_indexes |= empty_indexes
     # A member exits when it is removed, although its log is intact.
     for index in filter(record.is_removing, voters):
@@ -128,6 +141,7 @@ def find_awaited_nodes(observation: Observation) -> frozenset[int]:
 
 def can_recover(observation: Observation) -> bool:
     has_log = any(state.has_log for state in observation.voters.values())
+    has_log |= any(state.discarded_log for state in observation.states.values())
     return has_log and len(observation.states) >= observation.majority
 
 
@@ -189,6 +203,10 @@ def _form_quorum(observation: Observation) -> Decision:
         return Decision(Action.WAIT, reason, awaited_indexes, can_recover(observation))
     own_index, record, voters = observation.own_index, observation.record, observation.voters
     best_position = max(state.usable_position for state in voters.values())
+    if record.is_uncommitted_recovery and not best_position.entry_index:
+        discarded_logs = [(state.discarded_log, index) for index, state in voters.items() if state.discarded_log]
+        if discarded_logs and max(discarded_logs)[1] == own_index:
+            return Decision(Action.RESTORE_LOG)
     best_indexes = {index for index, state in voters.items() if state.usable_position == best_position}
     best_indexes = {index for index in best_indexes if not record.is_removing(index)} or best_indexes
     if all(voters[index].needs_space for index in best_indexes):

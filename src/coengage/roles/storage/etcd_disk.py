@@ -3,14 +3,18 @@
 import contextlib
 import shutil
 from pathlib import Path
+from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from coengage.config import Config
-from coengage.core.files import create_directory, sync_directory, write_atomically
+from coengage.core.files import create_directory, lacks_inodes, sync_directory, write_atomically
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.etcd.checksums import DamagedValueError, add_checksum, verify_checksum
+from coengage.roles.storage.admission import BOOTSTRAP_TERM, DiscardedLog
 from coengage.roles.storage.etcd_process import get_etcd_directory
+from coengage.roles.storage.etcd_wal import read_log_position
 from coengage.roles.storage.voters import VoterRecord
 
 MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
@@ -19,6 +23,14 @@ MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
 class _SavedState(msgspec.Struct, frozen=True):
     record: VoterRecord = VoterRecord()
     node_names: dict[int, str] = {}  # By index. They name an absent node while etcd has no quorum.
+    # Version 1 lacks the following fields.
+    bootstrap_token: str = ""  # etcd derives a new cluster's ID from it.
+    is_joining: bool = False
+    damage: str = ""  # Why etcd could not restart from the `member` directory.
+    is_discarded_log_intact: bool = True
+    # Of the database file, because etcd installs the leader's database as a new file. None: the first database.
+    confirmed_inode: int | None = None
+    format_version: Literal[2] = 2
 
 
 class EtcdDisk:
@@ -36,7 +48,7 @@ class EtcdDisk:
     def adopt_record(self, record: VoterRecord) -> None:
         """Sync `record` to the disk if it is newer than the own."""
         if record.version > self.record.version and not _is_foreign(record):
-            self._save_state(_SavedState(record, self._state.node_names))
+            self._update_state(record=record)
 
     def is_voter(self, address: str) -> bool:
         return self._addresses.index(address) not in self.record.nonvoters
@@ -45,30 +57,91 @@ class EtcdDisk:
         return self._state.node_names.get(index, self._addresses[index])
 
     def set_node_name(self, index: int, name: str) -> None:
-        if self._state.node_names.get(index) != name:
-            with contextlib.suppress(OSError):
-                self._save_state(_SavedState(self._state.record, self._state.node_names | {index: name}))
+        with contextlib.suppress(OSError):
+            self._update_state(node_names=self._state.node_names | {index: name})
+
+    @property
+    def bootstrap_token(self) -> str:
+        return self._state.bootstrap_token
+
+    def save_bootstrap_token(self, token: str) -> None:
+        self._update_state(bootstrap_token=token, is_joining=True)
+
+    @property
+    def is_joining(self) -> bool:
+        return self._state.is_joining
+
+    def set_joining(self, is_joining: bool) -> None:
+        self._update_state(is_joining=is_joining)
+
+    @property
+    def damage(self) -> str:
+        return self._state.damage
+
+    def set_damage(self, damage: str) -> None:
+        """If the disk refuses the write, `repair_state_file` repeats it."""
+        self._state = replace(self._state, damage=damage)
+        self.repair_state_file()
+
+    def read_database_inode(self) -> int:
+        with contextlib.suppress(OSError):
+            return (self.directory / "member/snap/db").stat().st_ino
+        return -1
+
+    def is_unconfirmed_copy(self) -> bool:
+        return self._state.confirmed_inode not in (None, self.read_database_inode())
+
+    def confirm_first_database(self) -> None:
+        if self._state.confirmed_inode is None:
+            self.confirm_database(self.read_database_inode())
+
+    def confirm_database(self, inode: int) -> None:
+        with contextlib.suppress(OSError):
+            self._update_state(confirmed_inode=inode)
 
     def repair_state_file(self) -> None:
         if _read_state(self._state_path) != self._state:
-            self._save_state(self._state)
+            with contextlib.suppress(OSError):
+                self._save_state(self._state)
 
     def is_full(self) -> bool:
         create_directory(self.directory)
-        return shutil.disk_usage(self.directory).free < MIN_FREE_BYTES
+        return lacks_inodes(self.directory) or shutil.disk_usage(self.directory).free < MIN_FREE_BYTES
 
-    def discard_member(self) -> None:
-        """Move etcd's files aside. The first such copy stays until a new member has caught up."""
+    def discard_member(self, *, is_intact: bool) -> None:
+        """Move etcd's files aside. The first such log stays until a new member has caught up and is verified."""
         if (member_directory := self.directory / "member").exists():
             target = self._discarded_directory
-            if target.exists():
+            if any(target.glob("snap/db")) or self.read_discarded_log():
                 target = target / "newer"
-                shutil.rmtree(target, ignore_errors=True)
+            else:
+                self._update_state(is_discarded_log_intact=is_intact)
+            if read_log_position(self.directory).term > BOOTSTRAP_TERM:
+                self.set_joining(False)
+            shutil.rmtree(target, ignore_errors=True)
             member_directory.rename(target)
             sync_directory(self.directory)
+        self._update_state(damage="", confirmed_inode=0)
+
+    def read_discarded_log(self) -> DiscardedLog | None:
+        position = read_log_position(self.directory, self._discarded_directory.name)
+        return DiscardedLog(self._state.is_discarded_log_intact, position) if position.term > BOOTSTRAP_TERM else None
+
+    def restore_discarded_member(self) -> None:
+        """Swap the discarded log with the member's, which is unusable."""
+        self.discard_member(is_intact=False)
+        member_directory = self._discarded_directory.rename(self.directory / "member")
+        with contextlib.suppress(FileNotFoundError):
+            (member_directory / "newer").rename(self._discarded_directory)
+        sync_directory(self.directory)
+        self._update_state(is_discarded_log_intact=False)
 
     def remove_discarded_members(self) -> None:
         shutil.rmtree(self._discarded_directory, ignore_errors=True)
+
+    def _update_state(self, **changes: object) -> None:
+        if (state := replace(self._state, **changes)) != self._state:
+            self._save_state(state)
 
     def _save_state(self, state: _SavedState) -> None:
         write_atomically(self._state_path, [add_checksum(b"", msgspec.json.encode(state))])

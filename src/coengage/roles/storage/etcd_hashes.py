@@ -8,6 +8,8 @@ import asyncio
 import collections
 import contextlib
 import enum
+import os
+from collections.abc import Collection
 from typing import NamedTuple
 
 import aiohttp
@@ -18,6 +20,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_process import get_peer_url
+from coengage.roles.storage.peers import StoragePeers
 from coengage.transport.security import create_tls_context, get_tls_files
 
 _CURRENT_REVISION = 0
@@ -38,23 +41,45 @@ class _Hash(NamedTuple):
     value: int
 
 
-async def compare_databases(config: Config, members: list[EtcdClient], own_index: int) -> Verdict:
+class Comparison(NamedTuple):
+    verdict: Verdict
+    damage: str = ""  # Describes DAMAGED and DISPUTED.
+    is_confirmed: bool = False  # A majority of the other members has the same hash.
+
+
+async def compare_databases(
+    config: Config, members: list[EtcdClient], peers: StoragePeers, *, needs_confirmation: bool = False
+) -> Comparison:
     """Return the verdict on the own member's database. `members` has a client of each storage node's member."""
-    if await _compare_once(config, members, own_index) is Verdict.INTACT:
-        return Verdict.INTACT
+    comparison = await _compare_once(config, members, peers)
+    if comparison.is_confirmed or (comparison.verdict is Verdict.INTACT and not needs_confirmation):
+        return comparison
     await asyncio.sleep(_RETRY_DELAY)
-    return await _compare_once(config, members, own_index)
+    return await _compare_once(config, members, peers)
 
 
-async def _compare_once(config: Config, members: list[EtcdClient], own_index: int) -> Verdict:
+async def verify_database(config: Config, members: list[EtcdClient], peers: StoragePeers) -> Comparison:
+    """Like `compare_databases`, but also find the damage of a sole member, or one that its copy shares."""
+    comparison = await compare_databases(config, members, peers, needs_confirmation=True)
+    if comparison.verdict is not Verdict.INTACT or comparison.is_confirmed:
+        return comparison
+    try:
+        damage = await _find_damaged_value(members[peers.own_index])
+    except UnavailableError:
+        return Comparison(Verdict.UNKNOWN)
+    return Comparison(Verdict.DISPUTED, damage) if damage else comparison
+
+
+async def _compare_once(config: Config, members: list[EtcdClient], peers: StoragePeers) -> Comparison:
+    own_index = peers.own_index
     try:
         status = await members[own_index].call("maintenance/status", {}, timeout=_TIMEOUT)
     except UnavailableError:
-        return Verdict.UNKNOWN
+        return Comparison(Verdict.UNKNOWN)
     timeout = _TIMEOUT + int(status["dbSize"]) / _BYTES_PER_SECOND
     addresses = config.cluster.storage_nodes
     if (own_hash := await _read_hash(config, addresses[own_index], _CURRENT_REVISION, timeout)) is None:
-        return Verdict.UNKNOWN
+        return Comparison(Verdict.UNKNOWN)
     # An idle cluster's current revision is compacted. For that number, etcd 3.4 has no hash, and 3.5 a cached one.
     compacted_revision, revision = own_hash.revisions
     revision = revision if revision > compacted_revision else _CURRENT_REVISION
@@ -66,18 +91,42 @@ async def _compare_once(config: Config, members: list[EtcdClient], own_index: in
             hashes[index] = peer_hash.value
 
     await asyncio.gather(*map(read_peer_hash, set(range(len(addresses))) - {own_index}))
-    suspected_indexes = list(hashes) if len(set(hashes.values())) > 1 else []
-    damaged_indexes = {index for index in suspected_indexes if await _has_damaged_value(members[index])}
-    return judge_hashes(hashes, damaged_indexes, own_index, config.cluster.majority)
+    majority, damages, copied_indexes = config.cluster.majority, {}, set()
+    if len(set(hashes.values())) > 1:
+        for index in hashes:
+            with contextlib.suppress(UnavailableError):
+                if damage := await _find_damaged_value(members[index]):
+                    damages[index] = damage
+        copied_indexes = set(hashes)
+        with contextlib.suppress(UnavailableError, OSError):
+            reports = await peers.collect_reports()
+            copied_indexes -= {index for index, report in reports.items() if not report.is_unconfirmed_copy}
+    verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
+    differing_addresses = [addresses[index] for index, value in sorted(hashes.items()) if value != own_hash.value]
+    if verdict in (Verdict.INTACT, Verdict.UNKNOWN):
+        return Comparison(verdict, is_confirmed=len(hashes) - len(differing_addresses) > majority)
+    difference = f"etcd's database differs from that of {' and '.join(differing_addresses)}"
+    return Comparison(verdict, damages.get(own_index, difference))
 
 
-def judge_hashes(hashes: dict[int, int], damaged_indexes: set[int], own_index: int, majority: int) -> Verdict:
-    """The members at `damaged_indexes` have a value that fails its checksum, so they can't outvote an intact one."""
+def judge_hashes(
+    hashes: dict[int, int],
+    damaged_indexes: set[int],
+    own_index: int,
+    majority: int,
+    copied_indexes: Collection[int] = (),
+) -> Verdict:
+    """Two kinds of members can't outvote another.
+
+    Those at `damaged_indexes` have a value that fails its checksum. Those at `copied_indexes` got their database from
+    the leader, and no third member has confirmed it.
+    """
     counts = collections.Counter(value for index, value in hashes.items() if index not in damaged_indexes)
     if own_index in damaged_indexes:
         return Verdict.DAMAGED if counts else Verdict.DISPUTED
     if len(counts) == 1:
         return Verdict.INTACT if len(hashes) >= majority else Verdict.UNKNOWN
+    counts.subtract(hashes[index] for index in set(copied_indexes) - damaged_indexes)
     if max(counts.values()) < majority:
         return Verdict.DISPUTED
     return Verdict.INTACT if counts[hashes[own_index]] >= majority else Verdict.DAMAGED
@@ -86,12 +135,14 @@ def judge_hashes(hashes: dict[int, int], damaged_indexes: set[int], own_index: i
 async def _read_hash(config: Config, address: str, revision: int, timeout: float) -> _Hash | None:
     url = get_peer_url(config, address)
     connector: aiohttp.BaseConnector
-    if socket_directory := config.cluster.etcd_socket_directory:
-        connector, url = aiohttp.UnixConnector(str(socket_directory / url.removeprefix("unix://"))), "http://localhost"
-    else:
-        tls_files = get_tls_files(config)
-        connector = aiohttp.TCPConnector(ssl=create_tls_context(tls_files, is_server=False) if tls_files else True)
-    with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+    with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError), contextlib.ExitStack() as stack:
+        if socket_directory := config.cluster.etcd_socket_directory:
+            stack.callback(os.close, descriptor := os.open(socket_directory, os.O_PATH))
+            socket_path = f"/proc/self/fd/{descriptor}/{url.removeprefix('unix://')}"  # The limit is 107 bytes.
+            connector, url = aiohttp.UnixConnector(socket_path), "http://localhost"
+        else:
+            tls_files = get_tls_files(config)
+            connector = aiohttp.TCPConnector(ssl=create_tls_context(tls_files, is_server=False) if tls_files else True)
         async with (
             aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(timeout)) as session,
             session.get(f"{url}/members/hashkv", json={"revision": revision}) as response,
@@ -102,9 +153,11 @@ async def _read_hash(config: Config, address: str, revision: int, timeout: float
     return None
 
 
-async def _has_damaged_value(member: EtcdClient) -> bool:
+async def _find_damaged_value(member: EtcdClient) -> str:
     try:
         await member.range("\0", end="\0", timeout=_TIMEOUT)
     except UnavailableError as error:
-        return CHECKSUM_FAILURE in str(error)
-    return False
+        if CHECKSUM_FAILURE not in str(error):
+            raise
+        return f"etcd's database is damaged: {error}"
+    return ""

@@ -2,8 +2,10 @@
 
 import asyncio
 import datetime
+import errno
 import math
 import random
+import secrets
 from collections.abc import Sequence
 from typing import NoReturn
 
@@ -19,8 +21,8 @@ from coengage.roles.storage.admission import Action, Decision, Observation, deci
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_binary import select_member_etcd
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_process import StartMode, check_etcd_ports
-from coengage.roles.storage.etcd_supervisor import EtcdSupervisor, MemberStoppedError
+from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, check_etcd_ports
+from coengage.roles.storage.etcd_supervisor import EtcdSupervisor
 from coengage.roles.storage.etcd_wal import read_member_id
 from coengage.roles.storage.peers import PeerReport, StoragePeers
 from coengage.roles.storage.recovery import check_recovery
@@ -29,6 +31,7 @@ from coengage.roles.storage.voters import VoterRecord
 
 _POLL_INTERVAL, _SLOW_POLL_INTERVAL, _SLOW_POLL_DELAY = 0.1, 0.5, 15.0
 _LOG_DELAY = 2.0
+_START_RETRY_DELAY = 1.0
 _OUTAGE_TIMEOUT = 1.0  # A running member names the peers that have been silent for this long.
 
 logger = structlog.get_logger(__name__)
@@ -48,7 +51,7 @@ class EtcdMember:
 
     async def run(self) -> NoReturn:
         if migration.was_learner(self._disk.directory):
-            self._discard_member()
+            self._discard_member(is_intact=False)
         while True:
             create_directory(self._disk.directory)
             self._disk.directory.chmod(0o700)
@@ -56,18 +59,22 @@ class EtcdMember:
             mode = await self._wait_for_admission()
             self._peers.is_running, self._peers.crash_time = True, -math.inf
             self._readmission, executable = None, await select_member_etcd(self._config)
+            retry_delay = 0.0
             try:
                 await asyncio.to_thread(migration.restore_database_file, self._disk.directory)
                 await run_isolated(self.supervisor.run_member(executable, mode))
             except (CorruptFileError, OSError) as error:
-                if not self._disk.is_full():  # A full disk isn't corrupt.
+                if (isinstance(error, OSError) and error.errno != errno.EIO) or self._disk.is_full():
+                    self.wait_reason = self._outage_reason = f"etcd cannot run on {self._config.node.name}: {error}"
+                    retry_delay = _START_RETRY_DELAY
+                else:
                     self._peers.crash_time = read_clock()
                 logger.error("etcd failed", cause=str(error))
             except MemberStoppedError as error:
                 logger.warning("etcd was stopped", cause=str(error))
             self._peers.is_running = False
-            self.supervisor.is_serving.clear()
             self._repairer.request_catch_up()
+            await asyncio.sleep(retry_delay)
 
     def is_voter(self) -> bool:
         return self._own_index not in self._disk.record.nonvoters
@@ -78,6 +85,8 @@ class EtcdMember:
         answering_count = len(self._config.cluster.storage_nodes) - len(absent_indexes)
         if self._peers.is_running and answering_count < self._config.cluster.majority:
             return self._describe_wait(Decision(Action.WAIT, "waiting for {nodes}", absent_indexes))
+        if damage := self.supervisor.damage:
+            return f"{self._config.node.name} doesn't count: {damage}"
         return self._outage_reason
 
     async def give_up_nodes(self, names: Sequence[str]) -> None:
@@ -111,9 +120,12 @@ class EtcdMember:
                 await asyncio.sleep(_POLL_INTERVAL if waited_seconds < _SLOW_POLL_DELAY else _SLOW_POLL_INTERVAL)
 
     async def _take_step(self) -> StartMode | None:
+        if self._disk.damage:
+            self._discard_member(is_intact=False)
         was_running, is_starting = self._peers.is_running, False
         try:
-            observation = await self._observe_cluster()
+            reports = await self._peers.collect_reports(needs_position=True)
+            observation = await self._observe_cluster(reports)
             decision = decide_action(observation)
             is_starting = decision.action is Action.START
         finally:
@@ -122,7 +134,7 @@ class EtcdMember:
         self._outage_reason = self.wait_reason if decision.node_indexes and not observation.has_quorum else None
         match decision.action:
             case Action.CREATE_CLUSTER:
-                return self._prepare_new_cluster()
+                return self._prepare_new_cluster(reports)
             case Action.START if was_running:
                 return await self._prepare_start(observation)
             case Action.EXCLUDE_SELF:
@@ -130,22 +142,30 @@ class EtcdMember:
                     self._admin.member_clients[_choose_running_peer(observation)], [self._own_index]
                 )
             case Action.DISCARD_LOG:
-                self._discard_member()
+                self._discard_member(is_intact=True)
+            case Action.RESTORE_LOG:
+                logger.warning("no storage node has a usable etcd log: continuing from this node's discarded one")
+                self._disk.restore_discarded_member()
+                self._peers.crash_time = -math.inf
             case Action.COPY_SEGMENTS:
                 await wait_for_event(self._repairer.has_caught_up, _LOG_DELAY)
             case Action.READMIT_SELF:
+                self._disk.set_joining(True)
                 self._readmission = await self._admin.readmit_self()
                 logger.info("this storage node has copied the log, and is readmitted")
         return None
 
-    async def _observe_cluster(self) -> Observation:
-        reports = await self._peers.collect_reports(needs_position=True)
+    async def _observe_cluster(self, reports: dict[int, PeerReport]) -> Observation:
         _check_forks(reports)
         running_count = sum(report.state.is_running for index, report in reports.items() if index != self._own_index)
         has_quorum = running_count >= self._config.cluster.majority and await self._admin.commit_barrier()
+        # During a dispute, no member serves the catalog. A member with its own log starts anyway, and decides it.
+        can_end_dispute = reports[self._own_index].state.has_log and any(
+            report.is_disputed for report in reports.values()
+        )
         return self._peers.create_observation(reports)._replace(
             has_quorum=has_quorum,
-            has_segments=self._repairer.has_caught_up.is_set(),
+            has_segments=self._repairer.has_caught_up.is_set() or can_end_dispute,
             readmission=self._readmission,
         )
 
@@ -162,19 +182,26 @@ class EtcdMember:
             return f"{reason}; `coengage recover {options}` gives those writes up"
         return reason
 
-    def _prepare_new_cluster(self) -> StartMode:
+    def _prepare_new_cluster(self, reports: dict[int, PeerReport]) -> StartMode | None:
+        """Return None until all nodes have saved the same random token, which the first node creates."""
         bootstrap_until = self._config.cluster.bootstrap_until
         if bootstrap_until is None or datetime.datetime.now(datetime.UTC) > bootstrap_until:
             raise CoengageError(
                 "all storage nodes are empty: restore their data directories, or create a new cluster "
                 "(a new directory for `coengage up`, else a future cluster.bootstrap_until)"
             )
-        return StartMode(is_new_cluster=True)
+        tokens = [report.bootstrap_token for _, report in sorted(reports.items())]
+        if len(set(tokens)) == 1 and tokens[0]:
+            return StartMode(is_new_cluster=True, bootstrap_token=tokens[0])
+        if token := next(filter(None, tokens), "" if self._own_index else secrets.token_hex(16)):
+            self._disk.save_bootstrap_token(token)
+        self.wait_reason = "the storage nodes agree on the ID of the new cluster"
+        return None
 
     async def _prepare_start(self, observation: Observation) -> StartMode | None:
         addresses = list(self._config.cluster.storage_nodes)
         if not observation.states[self._own_index].has_log:
-            self._discard_member()
+            self._discard_member(is_intact=False)
             # An empty member must list exactly the current members. Without a quorum, only an attempt shows whether
             # the member that is being replaced is among them.
             if (
@@ -191,13 +218,10 @@ class EtcdMember:
                 logger.warning("etcd's log belongs to another member, or to one that was replaced")
                 self._peers.crash_time = read_clock()
                 return None
-        # Opening the client port later takes a restart of etcd, which would end a quorum that needs this member.
-        record = observation.record
-        is_verified_first = observation.has_quorum or record.is_uncommitted_recovery or record.abandoned
-        return StartMode(member_addresses=addresses, serves_clients=not is_verified_first)
+        return StartMode(member_addresses=addresses, serves_clients=False)
 
-    def _discard_member(self) -> None:
-        self._disk.discard_member()
+    def _discard_member(self, *, is_intact: bool) -> None:
+        self._disk.discard_member(is_intact=is_intact)
         migration.remove_obsolete_files(self._disk.directory)
 
 

@@ -3,12 +3,18 @@
 import asyncio
 import contextlib
 import ctypes
+import os
+import re
 import signal
+import sys
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NoReturn
 
 from coengage.config import Config
+from coengage.core.errors import CorruptFileError
+from coengage.roles.storage.etcd_wal import RESOURCE_ERRORS
 from coengage.transport.addresses import (
     ETCD_CHECK_PORT_OFFSET,
     ETCD_CLIENT_PORT_OFFSET,
@@ -42,11 +48,19 @@ ETCD_ENVIRONMENT = {
     "ETCD_MAX_SNAPSHOTS": "2",
     "ETCD_UNSUPPORTED_ARCH": "arm64",  # Without it, etcd 3.4 exits on that architecture.
 }
+_MAX_OUTPUT_BYTES = 1 << 20
+_FATAL_LINE = re.compile(r'^(?:\{"level":"(?:fatal|panic)"|panic:|fatal error:|runtime[:/]).*', re.MULTILINE)
+_RESOURCE_MESSAGES = (*(os.strerror(code).lower() for code in RESOURCE_ERRORS), "out of memory", "new OS thread")
+
+
+class MemberStoppedError(Exception):
+    """etcd has ended for a cause that says nothing about its disk."""
 
 
 @dataclass(frozen=True)
 class StartMode:
     is_new_cluster: bool = False
+    bootstrap_token: str = ""  # Of a new cluster.
     member_addresses: Sequence[str] = ()  # The members that an empty member joins. All storage nodes by default.
     serves_clients: bool = True  # Otherwise only the check port accepts requests.
 
@@ -86,7 +100,7 @@ def create_etcd_arguments(config: Config, mode: StartMode) -> list[str]:
             f"{_get_member_name(config, peer)}={get_peer_url(config, peer)}" for peer in members
         ),
         "initial-cluster-state": "new" if mode.is_new_cluster else "existing",
-        "initial-cluster-token": f"coengage {config.cluster.bootstrap_until}",
+        "initial-cluster-token": f"coengage {mode.bootstrap_token}",
     }
     if files := get_tls_files(config):
         for prefix in ("",) if socket_directory else ("", "peer-"):
@@ -107,6 +121,7 @@ def check_etcd_ports(config: Config) -> None:
 
 @contextlib.asynccontextmanager
 async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
+    """The caller must run `raise_on_exit`, which reads the process's output."""
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
     environment = ETCD_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
     prctl = ctypes.CDLL(None).prctl
@@ -115,11 +130,14 @@ async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIt
         prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         prctl(_PR_SET_TIMERSLACK, _TIMER_SLACK_NANOSECONDS)
 
+    if socket_directory := config.cluster.etcd_socket_directory:
+        socket_directory.mkdir(0o700, exist_ok=True)
     process = await asyncio.create_subprocess_exec(
         executable.absolute(),
         *create_etcd_arguments(config, mode),
         env=environment,
-        cwd=config.cluster.etcd_socket_directory,
+        cwd=socket_directory,
+        stderr=asyncio.subprocess.PIPE,
         preexec_fn=prepare_child,
     )
     try:
@@ -131,3 +149,19 @@ async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIt
                 await asyncio.wait_for(process.wait(), 1)
             process.kill()
         await process.wait()
+
+
+async def raise_on_exit(process: asyncio.subprocess.Process) -> NoReturn:
+    """Copy etcd's output to this process's. Then raise OSError if etcd lacked a resource, or else another cause."""
+    output = b""
+    while process.stderr and (chunk := await process.stderr.read(_MAX_OUTPUT_BYTES)):
+        output = (output + chunk)[-_MAX_OUTPUT_BYTES:]
+        with contextlib.suppress(OSError):
+            print(chunk.decode(errors="replace"), end="", file=sys.stderr, flush=True)
+    exit_code = await process.wait()
+    if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
+        raise MemberStoppedError("etcd was killed")
+    fatal_text = "".join(_FATAL_LINE.findall(output.decode(errors="replace")))
+    if message := next((message for message in _RESOURCE_MESSAGES if message in fatal_text), None):
+        raise OSError(f"{exit_code=}: {message}")
+    raise CorruptFileError(f"{exit_code=}")

@@ -4,7 +4,6 @@ import asyncio
 import collections
 import contextlib
 import dataclasses
-import signal
 from pathlib import Path
 from typing import NoReturn
 
@@ -17,8 +16,8 @@ from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_hashes import Verdict, compare_databases
-from coengage.roles.storage.etcd_process import StartMode, run_etcd
+from coengage.roles.storage.etcd_hashes import Verdict, compare_databases, verify_database
+from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
 from coengage.roles.storage.etcd_verification import LogVerifier
 from coengage.roles.storage.peers import StoragePeers
 
@@ -27,14 +26,10 @@ _RETRY_INTERVAL = 0.2
 _CHECK_INTERVAL = 2.5
 _MIN_COMPARISON_INTERVAL, _COMPARED_BYTES_PER_SECOND = 10.0, 2e6
 _URGENT_INTERVAL_SHARE = 0.2  # After a damage report, or a comparison without a result.
-_DIVERGENCE = "etcd's database differs from the other members'"
+_RESTART_DELAY = 0.4  # The other members of a new quorum finish their verification, so that all restart at once.
 _MAX_FAILED_CHECKS = 30  # About a minute. A count, unlike a timeout, ignores a pause of this process.
 
 logger = structlog.get_logger(__name__)
-
-
-class MemberStoppedError(Exception):
-    """etcd has ended for a cause that says nothing about its disk."""
 
 
 class EtcdSupervisor:
@@ -42,21 +37,32 @@ class EtcdSupervisor:
         self._config, self._disk, self._peers, self._admin = config, disk, peers, admin
         self._own_member = admin.member_clients[peers.own_index]
         self._database_size = 0
+        self._database_damage = ""
         self._is_current = asyncio.Event()
         self.is_responsive = False  # etcd answered the last request that needs no quorum.
         self.is_serving = asyncio.Event()
         self.is_damage_reported = asyncio.Event()
 
-    async def run_member(self, executable: Path, mode: StartMode) -> None:
-        """Run until MemberStoppedError or CorruptFileError."""
-        if not mode.serves_clients:
-            await self._run_process(executable, mode)
-        await self._run_process(executable, dataclasses.replace(mode, serves_clients=True))
+    @property
+    def damage(self) -> str | None:
+        """Why the running member doesn't count toward an acknowledgement."""
+        return self._disk.damage or self._database_damage or None
+
+    async def run_member(self, executable: Path, mode: StartMode) -> NoReturn:
+        """Run until MemberStoppedError, CorruptFileError or OSError. Only a restart opens or closes the client port."""
+        try:
+            while not self._disk.damage:
+                await self._run_process(executable, mode)
+                mode = dataclasses.replace(mode, serves_clients=not mode.serves_clients)
+            raise CorruptFileError(self._disk.damage)
+        finally:
+            self._database_damage, self._peers.is_disputed = "", False
+            self.is_serving.clear()
 
     async def _run_process(self, executable: Path, mode: StartMode) -> None:
         self._is_current.clear()
         async with run_etcd(self._config, executable, mode) as process, create_task_group() as tasks:
-            monitors = _raise_on_exit(process), self._monitor_member(), self._monitor_peers()
+            monitors = raise_on_exit(process), self._monitor_member(), self._monitor_peers()
             monitor_tasks = list(map(tasks.create_task, monitors))
             await self._is_current.wait()
             await (self._monitor_database() if mode.serves_clients else self._wait_until_verified())
@@ -65,32 +71,44 @@ class EtcdSupervisor:
     async def _wait_until_verified(self) -> None:
         while self._disk.record.is_uncommitted_recovery or self._disk.record.abandoned:
             await asyncio.sleep(_RETRY_INTERVAL)
-        while (verdict := await self._compare_database()) is Verdict.UNKNOWN:
-            await asyncio.sleep(_RETRY_INTERVAL)
-        if verdict is Verdict.DAMAGED:
-            raise CorruptFileError(_DIVERGENCE)
+        while (verdict := await self._compare_database()) is not Verdict.INTACT:
+            await asyncio.sleep(_RETRY_INTERVAL if verdict is Verdict.UNKNOWN else _PEER_POLL_INTERVAL)
+        await asyncio.sleep(_RESTART_DELAY if self._config.cluster.majority > 1 else 0)
 
-    async def _monitor_database(self) -> NoReturn:
+    async def _monitor_database(self) -> None:
+        """Return when the database may be damaged."""
         logger.info("etcd has caught up and serves clients")
         self.is_serving.set()
-        await asyncio.to_thread(self._disk.remove_discarded_members)
         while True:
             self.is_damage_reported.clear()
-            if (verdict := await self._compare_database()) is Verdict.DAMAGED:
-                await self._stop_if_dispensable(CorruptFileError(_DIVERGENCE))
+            if (verdict := await self._compare_database()) in (Verdict.DAMAGED, Verdict.DISPUTED):
+                self.is_serving.clear()
+                return
             interval = max(_MIN_COMPARISON_INTERVAL, self._database_size / _COMPARED_BYTES_PER_SECOND)
             await asyncio.sleep(_URGENT_INTERVAL_SHARE * interval)
-            if verdict is Verdict.INTACT:
+            if verdict is Verdict.INTACT and not self._disk.is_unconfirmed_copy():
                 await wait_for_event(self.is_damage_reported, (1 - _URGENT_INTERVAL_SHARE) * interval)
 
     async def _compare_database(self) -> Verdict:
-        verdict = await compare_databases(self._config, self._admin.member_clients, self._peers.own_index)
-        if verdict is Verdict.DISPUTED:
-            logger.error("the etcd databases differ, and none has a majority: start all storage nodes")
+        inode, compare = (
+            self._disk.read_database_inode(),
+            compare_databases if self.is_serving.is_set() else verify_database,
+        )
+        verdict, damage, is_confirmed = await compare(self._config, self._admin.member_clients, self._peers)
+        if verdict is not Verdict.UNKNOWN:
+            self._database_damage, self._peers.is_disputed = damage, verdict is Verdict.DISPUTED
+        if is_confirmed:
+            self._disk.confirm_database(inode)
+            await asyncio.to_thread(self._disk.remove_discarded_members)
+        elif verdict is Verdict.DAMAGED:
+            await self._stop_if_dispensable(CorruptFileError(damage))
+        elif verdict is Verdict.DISPUTED:
+            logger.error("no etcd database is known to be intact: start all storage nodes", cause=damage)
         return verdict
 
     async def _stop_if_dispensable(self, error: CorruptFileError) -> None:
         if await self._admin.acquire_restart_lock():
+            self._disk.set_damage(str(error))
             raise error
         logger.error("etcd keeps running, because the quorum needs it", cause=str(error))
 
@@ -136,19 +154,16 @@ class EtcdSupervisor:
             raise
         self.is_responsive = True
         self._database_size = int(status["dbSize"])
+        with contextlib.suppress(OSError):
+            self._disk.set_joining(False)
+        self._disk.confirm_first_database()
         if read_clock() >= verifier.due_time:
-            self._disk.repair_state_file()
             try:
                 await asyncio.to_thread(verifier.verify_files, int(status.get("raftAppliedIndex", 0)))
+                self._disk.set_damage("")
             except CorruptFileError as error:
+                self._disk.set_damage(str(error))
                 await self._stop_if_dispensable(error)
         record, _ = await self._admin.read_record(self._own_member)
         if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version:
             raise MemberStoppedError("the other storage nodes are excluding this one")
-
-
-async def _raise_on_exit(process: asyncio.subprocess.Process) -> NoReturn:
-    exit_code = await process.wait()
-    if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
-        raise MemberStoppedError("etcd was killed")
-    raise CorruptFileError(f"{exit_code=}")

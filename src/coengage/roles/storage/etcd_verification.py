@@ -8,7 +8,13 @@ import xxhash
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError
-from coengage.roles.storage.etcd_wal import LogCursor, get_first_index, is_snapshot_intact, list_log_files
+from coengage.roles.storage.etcd_wal import (
+    RESOURCE_ERRORS,
+    LogCursor,
+    get_first_index,
+    is_snapshot_intact,
+    list_log_files,
+)
 
 _CPU_SHARE, _MAX_INTERVAL = 0.002, 30.0
 _READ_BYTES = 1 << 20
@@ -51,6 +57,8 @@ class LogVerifier:
             if self._has_snapshot_file and not (snapshot_path and is_snapshot_intact(snapshot_path)):
                 return "the newest snapshot file is missing or fails its checksum"
         except (OSError, CorruptFileError) as error:
+            if isinstance(error, OSError) and error.errno in RESOURCE_ERRORS:
+                raise
             return str(error)
         cursors = [prefix.cursor for prefix in self._prefixes.values()]
         first_indexes = list(map(get_first_index, paths))

@@ -4,6 +4,7 @@ A log file is a sequence of frames: a 64-bit length word, a Protocol Buffers rec
 """
 
 import contextlib
+import errno
 import mmap
 import struct
 from collections.abc import Iterator
@@ -12,6 +13,9 @@ from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import google_crc32c
+
+# These errors say nothing about the content of a disk.
+RESOURCE_ERRORS = errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN, errno.EADDRINUSE
 
 _LENGTH_WORD = struct.Struct("<Q")
 _MAX_RECORD_BYTES = 16 << 20
@@ -58,8 +62,17 @@ class LogCursor:
                 yield header + body, record_type, data
 
 
-def list_log_files(etcd_directory: Path) -> list[Path]:
-    return sorted(etcd_directory.glob("member/wal/*.wal"))
+def list_log_files(etcd_directory: Path, member_name: str = "member") -> list[Path]:
+    return sorted(etcd_directory.glob(f"{member_name}/wal/*.wal"))
+
+
+@contextlib.contextmanager
+def _ignore_unreadable_file() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno in RESOURCE_ERRORS:
+            raise
 
 
 def get_first_index(log_path: Path) -> int:
@@ -75,17 +88,21 @@ def is_snapshot_intact(path: Path) -> bool:
 
 def read_member_id(etcd_directory: Path) -> int | None:
     """Return the ID of the member that wrote the log."""
-    with contextlib.suppress(LookupError, OSError), list_log_files(etcd_directory)[-1].open("rb") as file:
+    with (
+        _ignore_unreadable_file(),
+        contextlib.suppress(LookupError),
+        list_log_files(etcd_directory)[-1].open("rb") as file,
+    ):
         for _, record_type, data in LogCursor().read_intact_records(file):
             if record_type == _METADATA_RECORD:
                 return int(_decode_fields(data)[_METADATA_MEMBER_ID])
     return None
 
 
-def read_log_position(etcd_directory: Path) -> LogPosition:
+def read_log_position(etcd_directory: Path, member_name: str = "member") -> LogPosition:
     """Return the position of the last readable entry or snapshot, or (0, 0) if there is none."""
     position = LogPosition()
-    for record_type, data in _read_records_backward(etcd_directory):
+    for record_type, data in _read_records_backward(list_log_files(etcd_directory, member_name)):
         with contextlib.suppress(LookupError, TypeError):
             position = max(position, _decode_position(record_type, data))
             if record_type == _ENTRY_RECORD:
@@ -105,9 +122,9 @@ def _decode_position(record_type: int, data: bytes) -> LogPosition:
     return LogPosition(*(fields[number] for number in _POSITION_FIELDS[record_type]))
 
 
-def _read_records_backward(etcd_directory: Path) -> Iterator[tuple[int, bytes]]:
+def _read_records_backward(paths: list[Path]) -> Iterator[tuple[int, bytes]]:
     """Yield the type and data of each readable record, without verifying it."""
-    for path in reversed(list_log_files(etcd_directory)):
+    for path in reversed(paths):
         for frame in _read_frames_backward(path):
             with contextlib.suppress(LookupError):  # A power loss can tear the last frames.
                 record = _decode_fields(frame)
@@ -116,7 +133,8 @@ def _read_records_backward(etcd_directory: Path) -> Iterator[tuple[int, bytes]]:
 
 def _read_frames_backward(path: Path) -> Iterator[bytes]:
     with (
-        contextlib.suppress(OSError, ValueError),  # The file is unreadable or empty.
+        _ignore_unreadable_file(),
+        contextlib.suppress(ValueError),  # The file is empty.
         path.open("rb") as file,
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content,
     ):

@@ -38,15 +38,23 @@ class HealthRoutes:
 
     async def check_copy_counts(self) -> None:
         """Raise UnavailableError unless the copy that this node has just saved counts toward a majority."""
-        if not self._repairer.has_caught_up.is_set():
-            await wait_for_event(self._repairer.has_caught_up, _CATCH_UP_WAIT)
-        if not (self._repairer.has_caught_up.is_set() and self._member.is_voter()):
+        supervisor = self._member.supervisor
+        conditions = self._repairer.has_caught_up, supervisor.is_serving
+        for condition in conditions:
+            if not (condition.is_set() or supervisor.damage):
+                await wait_for_event(condition, _CATCH_UP_WAIT / len(conditions))
+        if supervisor.damage:
+            raise UnavailableError(f"{self._name} is damaged: {supervisor.damage}")
+        if not (all(condition.is_set() for condition in conditions) and self._member.is_voter()):
             raise UnavailableError(f"{self._name} has not caught up")
 
     async def _serve_health(self, _: web.Request) -> web.Response:
         member, repairer = self._member, self._repairer
         log, missing_count = repairer.get_measurement()
-        if member.supervisor.is_serving.is_set() and repairer.has_caught_up.is_set():
+        pending_step: str | None
+        if member.supervisor.damage:
+            pending_step = member.supervisor.damage
+        elif member.supervisor.is_serving.is_set() and repairer.has_caught_up.is_set():
             pending_step = None if member.supervisor.is_responsive else "etcd does not answer"
         elif missing_count and not repairer.has_caught_up.is_set():
             pending_step = ": ".join(filter(None, [f"copying {missing_count} segments", repairer.last_error]))

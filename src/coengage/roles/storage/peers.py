@@ -38,6 +38,9 @@ class PeerReport(msgspec.Struct, frozen=True):
     state: MemberState
     absent_indexes: frozenset[int]  # The nodes that have not answered this node for EXCLUSION_TIMEOUT.
     forks: frozenset[Fork] | None
+    bootstrap_token: str
+    is_unconfirmed_copy: bool
+    is_disputed: bool
 
 
 class StoragePeers:
@@ -50,6 +53,7 @@ class StoragePeers:
         self.own_index = self._addresses.index(config.node.address)
         self.route = web.post(STATE_PATH, self._serve_report)
         self.is_running = False
+        self.is_disputed = False  # The last comparison of the databases could not tell which one is intact.
         self.crash_time = -math.inf
 
     async def __aenter__(self) -> Self:
@@ -94,16 +98,27 @@ class StoragePeers:
 
     async def _create_report(self, needs_position: bool) -> PeerReport:
         directory = self._disk.directory
+        is_joining, is_damaged = self._disk.is_joining, bool(self._disk.damage) and not self.is_running
+        # A restored log moves from the first directory to the second, so reads in this order can't miss it.
+        discarded_log = await asyncio.to_thread(self._disk.read_discarded_log) if needs_position else None
         position = await asyncio.to_thread(read_log_position, directory) if needs_position else LogPosition()
         state = MemberState(
             self._get_record(),
             position,
             self.is_running,
-            has_crashed=read_clock() < self.crash_time + _CRASH_BACKOFF,
+            has_crashed=read_clock() < self.crash_time + _CRASH_BACKOFF or is_damaged,
             needs_space=not self.is_running and self._disk.is_full(),
+            is_joining=is_joining and not position.entry_index,
+            discarded_log=discarded_log,
         )
         return PeerReport(
-            self._config.node.name, state, self.get_absent_indexes(EXCLUSION_TIMEOUT), read_forks(directory)
+            self._config.node.name,
+            state,
+            self.get_absent_indexes(EXCLUSION_TIMEOUT),
+            read_forks(directory),
+            self._disk.bootstrap_token,
+            self._disk.is_unconfirmed_copy(),
+            self.is_disputed,
         )
 
     async def _serve_report(self, http_request: web.Request) -> web.Response:

@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NoReturn
 
+from coengage.core.files import lacks_inodes
+
 _PROBES_PER_STALL_TIMEOUT = 4
 _MIN_FREE_BYTES = 1 << 20  # Writes stop slightly above 0, because a segment is saved whole.
 
@@ -38,7 +40,10 @@ class DiskMonitor:
 
     def _probe_disk(self) -> str | None:
         try:
-            if self._get_free_bytes() < _MIN_FREE_BYTES:
+            free_bytes = self._get_free_bytes()
+            if lacks_inodes(self._probe_path.parent):
+                return "disk has no free inodes"
+            if free_bytes < _MIN_FREE_BYTES:
                 return "disk is full"
             with self._probe_path.open("wb", buffering=0) as file:
                 file.write(b"\0")
