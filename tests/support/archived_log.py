@@ -8,7 +8,7 @@ import signal
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive import archiver
 from coengage.log.archive.archiver import Archiver
-from coengage.log.archive.bundle import expand_bundles
+from coengage.log.archive.bundle import INDEX_COPY_SUFFIX, expand_bundles
 from coengage.log.archive.store import Archive
 from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
@@ -50,7 +50,8 @@ class ArchivedLog(RecordedLog):
         """Assert that the archive has exactly the committed files, and return the users in them."""
         bundles = (await read_catalog(self.etcd)).bundles
         segments = await expand_bundles(self.archive, bundles)
-        assert await self.list_archived_names() == {segment.name for segment in (*bundles, *segments)}
+        copy_names = {bundle.name + INDEX_COPY_SUFFIX for bundle in bundles}
+        assert await self.list_archived_names() == {segment.name for segment in (*bundles, *segments)} | copy_names
         rows = await SegmentReader(self.files, self.addresses, ALL_SLOTS, archive=self.archive).read_rows(segments)
         return set(rows["user_id"].to_pylist())
 

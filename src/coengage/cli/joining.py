@@ -14,6 +14,7 @@ from coengage.cli.node_directories import (
     check_merged_location,
     get_merged_directory,
     list_stored_names,
+    list_stray_paths,
     quarantine_data,
     read_storage_owner,
     restore_owner_files,
@@ -157,6 +158,7 @@ async def _hold_directories(owners: dict[Path, DirectoryOwner]) -> NoReturn:
         await asyncio.to_thread(write_owner, directory, owner)
     process_membership.identity, process_membership.is_joining = owner.identity, False
     while True:
+        process_membership.stray_paths = await asyncio.to_thread(list_stray_paths, owners)
         await asyncio.sleep(_OWNER_CHECK_INTERVAL)
         await asyncio.to_thread(restore_owner_files, owners)
 

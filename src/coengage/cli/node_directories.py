@@ -1,6 +1,7 @@
 """What a node checks and changes in its directories before it joins a cluster."""
 
 import contextlib
+import filecmp
 import tempfile
 from pathlib import Path
 
@@ -18,7 +19,11 @@ from coengage.core.directory_owner import (
 from coengage.core.errors import InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, sync_directory
 from coengage.core.identity import ClusterIdentity
-from coengage.log.segment import MERGED_DIRECTORY
+from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.transport.files.store import is_valid_name
+
+_FOREIGN_PREFIX = "foreign-"
+_MAX_STRAY_PATHS = 5
 
 logger = structlog.get_logger(__name__)
 
@@ -57,26 +62,54 @@ def restore_owner_files(owners: dict[Path, DirectoryOwner]) -> None:
 
 
 def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
-    """Raise InvalidInputError if log.merged_directory has changed, and segments are still in the old directory."""
+    """If log.merged_directory has changed, delete the old directory's segments, which erasure would not reach.
+
+    Raise InvalidInputError instead, unless the new directory has an equal copy of each.
+    """
     default_directory = config.node.data_directory.absolute() / "files" / MERGED_DIRECTORY
     directory, old_directory = get_merged_directory(config) or default_directory, default_directory
     if owner and owner.merged_directory:
         old_owner = read_owner(Path(owner.merged_directory))
         if old_owner is None or old_owner.identity == owner.identity:
             old_directory = Path(owner.merged_directory)
-    if old_directory != directory and (names := list_stored_names(old_directory) - list_stored_names(directory)):
+    if not old_directory.exists() or (directory.exists() and old_directory.samefile(directory)):
+        return
+    old_names = [name for name in list_stored_names(old_directory) if "/" not in name]
+    copied_names, different_names, missing_names = filecmp.cmpfiles(old_directory, directory, old_names, shallow=False)
+    linked_names = [name for name in copied_names if (directory / name).is_symlink()]
+    if names := different_names + missing_names + linked_names:
         raise InvalidInputError(
             f"log.merged_directory or node.name has changed: move the {len(names)} segments in {old_directory} "
             f"to {directory}, or undo the change"
         )
+    for name in copied_names:
+        for path in directory / name, directory:  # `cp` doesn't sync.
+            sync_directory(path)
+        (old_directory / name).unlink()
 
 
 def quarantine_data(directory: Path, *, keep_segments: bool = False) -> None:
     """Move a data directory's cluster state to a subdirectory, from which no node serves or deletes them."""
-    target = Path(tempfile.mkdtemp(prefix="foreign-", dir=directory))
+    target = Path(tempfile.mkdtemp(prefix=_FOREIGN_PREFIX, dir=directory))
     names = ["etcd", "salvage"] if keep_segments else ["etcd", "salvage", "files"]  # Only 0.4.0 wrote salvage/.
     for name in (*names, OWNER_FILE_NAME):  # The owner is last, so that a restart finishes an interrupted move.
         with contextlib.suppress(FileNotFoundError):
             (directory / name).rename(target / name)
         sync_directory(directory)
     logger.error("moved the files of another cluster or node; delete them if nothing needs them", directory=str(target))
+
+
+def list_stray_paths(owners: dict[Path, DirectoryOwner]) -> tuple[str, ...]:
+    """Return paths that erasure doesn't reach. Each may be the only copy of something, so an operator deletes them."""
+    paths: list[Path] = []
+    for directory, owner in owners.items():
+        with contextlib.suppress(OSError):
+            paths += directory.glob(f"{_FOREIGN_PREFIX}*")
+            written, merged = directory / "files" / WRITTEN_DIRECTORY, directory / "files" / MERGED_DIRECTORY
+            current = Path(owner.merged_directory or merged)
+            paths += (
+                path for parent in (written, current) for path in parent.glob("*") if not is_valid_name(path.name)
+            )
+            if not current.resolve().is_relative_to(merged.resolve()) and list_stored_names(merged):
+                paths.append(merged)
+    return tuple(bytes(path.absolute()).decode(errors="replace") for path in sorted(set(paths))[:_MAX_STRAY_PATHS])

@@ -17,6 +17,7 @@ class RowTotals:
     first_offset: int
     count: int
     checksum: str  # Like `event_checksum`.
+    lost_count: int = 0  # The further saved rows of the history window that `coengage recover` has given up.
 
 
 @dataclass(frozen=True)

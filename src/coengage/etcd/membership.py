@@ -12,13 +12,14 @@ import structlog
 from coengage.config import Config
 from coengage.config.cluster import Role
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.identity import process_membership
 from coengage.core.resources import read_memory
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
 
 NODES_PREFIX = "/nodes/"
 KNOWN_NODES_PREFIX = "/known-nodes/"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 LEASE_TTL_SECONDS = 10
 _RENEWALS_PER_TTL = 4
 _RETRY_INTERVAL = 0.25
@@ -38,6 +39,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
     memory_bytes: int = 0  # Of the machine, or the limit of the node's cgroup.
     thread_count: int = 0  # Only of a worker.
     disk_bytes: int = 0  # Only of a worker: its files and its disk's free space, at its start.
+    stray_paths: tuple[str, ...] = ()  # Since format version 2. See ProcessMembership.
     warning: str | None = None  # What needs attention, although the node does its job.
     crash_count: int = 0  # Consecutive earlier processes that ended without leaving, soon after their start.
 
@@ -139,7 +141,9 @@ class Registration:
             self._lease, self._stored_node = await self._etcd.grant_lease(self._ttl_seconds), None
         if not self.is_registered.is_set():
             await self._count_crashes()
-        node = msgspec.structs.replace(self._node, fault=self._get_fault(), warning=self._get_warning())
+        node = msgspec.structs.replace(
+            self._node, fault=self._get_fault(), stray_paths=process_membership.stray_paths, warning=self._get_warning()
+        )
         key, value = NODES_PREFIX + node.name, msgspec.json.encode(node)
         while self._stored_node != node:
             item = await self._etcd.get(key)

@@ -17,6 +17,7 @@ RECENT_PREFIX = "/log/recent/"  # + epoch ID/index: copies of each writer's last
 COMMIT_COUNTER_KEY = f"{RECENT_PREFIX}counter"  # Its version counts the commits of all writers.
 NEWEST_KEY = "/log/newest"  # Its mod_revision is the offset of the last commit that changes a graph.
 NEWEST_RETRACTION_KEY = "/log/newest-retraction"  # Its mod_revision is the offset of the last retraction or undo.
+NEWEST_DELETION_KEY = "/log/newest-deletion"  # Its mod_revision is the offset of the last user deletion.
 PIN_KEY = "/log/pin"  # The revisions in the names of the running build's files, one per line. Empty: all files.
 
 # Their descriptors take 40% of etcd's quota, and their names fit into one request, which a cut's pin needs.
@@ -77,6 +78,10 @@ async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
     written, merged, *archived = result.ranges
     bundles = tuple(_decode_segment(item) for read in archived for item in read.items)  # Names sort by offset.
     return decode_catalog(result.revision, [*written.items, *merged.items])._replace(bundles=bundles)
+
+
+async def read_bundles(etcd: EtcdClient) -> tuple[Segment, ...]:
+    return tuple(map(_decode_segment, (await etcd.range(BUNDLES_PREFIX, prefix=True)).items))
 
 
 async def count_segments(etcd: EtcdClient, name_prefix: str = "") -> int:

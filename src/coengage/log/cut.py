@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from coengage.config import Config
 from coengage.config.build import EPOCHS_PER_WINDOW
+from coengage.core.directory_owner import OWNER_FILE_NAME
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
@@ -17,7 +18,10 @@ from coengage.log.archive.store import Archive
 from coengage.log.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.epoch import get_name_revision
 from coengage.log.hash_key import get_hash_key
+from coengage.log.intact_reader import IntactBlockReader
+from coengage.log.losses import Loss, read_losses
 from coengage.log.reader import SegmentReader, Window
+from coengage.log.records import RecordType
 from coengage.log.restore_state import check_no_restore
 from coengage.log.retractions import Retraction, read_retractions, remove_retracted
 from coengage.log.segment import Segment
@@ -43,10 +47,22 @@ class LogCut:
     deletion_segments: list[Segment]
     hash_key: bytes = field(repr=False)
     retractions: Sequence[Retraction] = field(default=(), kw_only=True)
+    losses: Sequence[Loss] = field(default=(), kw_only=True)
+    skip_damaged: bool = field(default=False, kw_only=True)  # Then `read_rows` omits blocks without an intact copy.
 
     @property
     def row_count(self) -> int:
         return sum(segment.row_count for segment in self.event_segments)
+
+    @property
+    def lost_row_count(self) -> int:
+        """The events of the window that `coengage recover` has given up."""
+        return sum(
+            loss.row_count
+            for loss in self.losses
+            if loss.record_type == RecordType.EVENT
+            and (loss.last_offset > self.window.after_offset or loss.acknowledged_at >= self.window.start_time_ms)
+        )
 
     @property
     def epoch_ms(self) -> int:
@@ -63,6 +79,13 @@ class LogCut:
             for retraction in self.retractions
             if retraction.offset > log_offset
         )
+
+    def has_loss_after(self, log_offset: int) -> bool:
+        return any(loss.offset > log_offset for loss in self.losses)
+
+    def check_archive(self) -> None:
+        """Raise UnavailableError if the archive fails or stalls. Tasks would take several timeouts to find that."""
+        asyncio.run(Archive(self.config).read_file(OWNER_FILE_NAME))
 
     def create_filter(self, slots: range) -> Callable[[pa.Table], pa.Table]:
         """Return a function that removes the rows of `slots` that are deleted, retracted or outside the window."""
@@ -86,7 +109,8 @@ class LogCut:
 
     async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
         async with FileClient(config := self.process_config or self.config) as files:
-            reader = SegmentReader(files, self.config.cluster.storage_nodes, slots, archive=Archive(config))
+            reader_type = IntactBlockReader if self.skip_damaged else SegmentReader
+            reader = reader_type(files, self.config.cluster.storage_nodes, slots, archive=Archive(config))
             async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
                 async for _, rows in groups:
                     yield rows
@@ -146,7 +170,17 @@ async def open_cut(
             reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
             retractions = await read_retractions(reader, catalog.retraction_segments)
         segments = event_segments, deletion_segments
-        yield LogCut(config, catalog.revision, now.earliest_ms, window, *segments, hash_key, retractions=retractions)
+        losses = [loss for loss in await read_losses(etcd) if loss.offset <= catalog.revision]
+        yield LogCut(
+            config,
+            catalog.revision,
+            now.earliest_ms,
+            window,
+            *segments,
+            hash_key,
+            retractions=retractions,
+            losses=losses,
+        )
     finally:
         with contextlib.suppress(UnavailableError):
             is_own_pin = Compare(PIN_KEY, "mod_revision", "==", pin_revision)

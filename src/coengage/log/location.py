@@ -44,7 +44,8 @@ class Location:
 
     def read_range(self, name: str, start: int = 0, end: int | None = None) -> bytes:
         with self._filesystem.open_input_file(f"{self.directory}/{name}") as stream:
-            return stream.read_at((stream.size() if end is None else end) - start, start)
+            end = stream.size() if end is None else min(end, stream.size())
+            return stream.read_at(end - start, start) if start < end else b""
 
     def read_file(self, name: str) -> bytes:
         """Return the content. A file that is missing or has a bad sector is empty, so it fails its checksum."""

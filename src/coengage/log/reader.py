@@ -83,9 +83,7 @@ class SegmentReader:
 
         The next group is fetched meanwhile. No read fails between the parts of a segment.
         """
-        groups = list(
-            self._group_segments(await expand_bundles(self._archive, segments) if self._archive else segments)
-        )
+        groups = list(self._group_segments(await self._expand_bundles(segments)))
         next_fetch = None
         try:
             for index, group in enumerate(groups, 1):
@@ -122,6 +120,9 @@ class SegmentReader:
 
     async def read_deletions(self, segments: Iterable[Segment], hash_key: bytes) -> pa.Table:
         return await self.read_rows(segments, RecordType.DELETION, hash_key)
+
+    async def _expand_bundles(self, segments: Iterable[Segment]) -> Iterable[Segment]:
+        return await expand_bundles(self._archive, segments) if self._archive else segments
 
     async def _fetch_blocks(self, group: Sequence[Segment], is_bulk: bool) -> tuple[list[Block], list[memoryview]]:
         """Return the blocks and their contents."""

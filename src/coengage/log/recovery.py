@@ -1,11 +1,13 @@
-"""The request of `coengage recover`. roles/storage/recovery.py executes it."""
+"""The requests of `coengage recover`. roles/storage/recovery.py gives up nodes, and the leading controller segments."""
 
 from collections.abc import Sequence
 
 import msgspec
 
-from coengage.core.errors import UnavailableError
-from coengage.log.status import read_storage_health
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.etcd.client import EtcdClient, Put
+from coengage.log.losses import GIVE_UP_PREFIX
+from coengage.log.status import read_log_status, read_storage_health
 from coengage.transport.files.client import FileClient
 
 _HEALTH_TIMEOUT = 1.0
@@ -15,6 +17,10 @@ _CONSEQUENCES = (
     "then send the writes since that disk's state again, and expect their offsets to be reused. "
     "Version numbers skip ahead, and every running node restarts itself. "
     "A node that was given up discards its own state when it returns."
+)
+_SEGMENT_CONSEQUENCES = (
+    "The controller keeps the intact blocks, and the status lists a segment until that is done. "
+    "The rows of the other blocks are lost: send them again, above all hides and user deletions."
 )
 
 
@@ -30,3 +36,17 @@ async def request_recovery(files: FileClient, addresses: Sequence[str], node_nam
             await files.give_up_nodes(address, node_names)
             return Recovery(node_names)
     raise UnavailableError("no storage node answers")
+
+
+async def give_up_segments(etcd: EtcdClient, files: FileClient, addresses: Sequence[str], names: list[str]) -> Recovery:
+    """Have the controller drop those blocks of the segments with `names` that have no intact copy."""
+    status = await read_log_status(etcd)
+    if unknown_names := set(names).difference(segment.name for segment in (status.damaged_segments if status else ())):
+        raise InvalidInputError(f"{min(unknown_names)} is not among the status's log.damaged_segments")
+    for address, health in (await read_storage_health(files, dict.fromkeys(addresses, _HEALTH_TIMEOUT))).items():
+        if health is None:
+            raise InvalidInputError(
+                f"storage node {address} does not answer, and may have an intact copy: start it, or an empty node there"
+            )
+    await etcd.txn([], [Put(GIVE_UP_PREFIX + name, b"") for name in set(names)], idempotent=True)
+    return Recovery(names, _SEGMENT_CONSEQUENCES)

@@ -13,9 +13,10 @@ from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, UnavailableError
-from coengage.etcd.client import Compare, Delete, EtcdClient
+from coengage.etcd.client import Compare, Delete, EtcdClient, Operation
 from coengage.log.archive.bundle import (
     MAX_BUNDLE_INPUTS,
+    MAX_BUNDLE_SPAN_MS,
     generate_directory_name,
     generate_segment_name,
     get_directory,
@@ -31,21 +32,27 @@ from coengage.log.archive.store import Archive
 from coengage.log.catalog import BUNDLES_PREFIX, Catalog, read_catalog
 from coengage.log.epoch import CommitRejectedError
 from coengage.log.hash_key import get_hash_key
+from coengage.log.losses import encode_loss, read_losses
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, split_runs
+from coengage.log.maintenance.damage import KnownDamage, verify_on_nodes
 from coengage.log.maintenance.erasure import ERASURE_KEY, ErasureState, encode_erasure_state, read_erasure_state
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
-from coengage.log.maintenance.retention import select_expired_segments
+from coengage.log.maintenance.merge_space import read_min_free_bytes
+from coengage.log.maintenance.retention import Retention, select_expired_segments
 from coengage.log.reader import Window
 from coengage.log.restore_state import read_restore_state
 from coengage.log.segment import Segment
 from coengage.log.status import ArchiveStatus
 from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.client import CopyError
 
 AggregateReader: TypeAlias = Callable[[], Awaitable[StoredAggregates | None]]  # Of the newest published cut.
 
 _STEP_TIMEOUT = 3600.0  # A request to a stalled network file system never fails by itself.
 _CHECKPOINT_BACKOFF = 4  # After a failure, the next attempt waits this many times as long as that one took.
+
+_COPY_REQUEST = MergeRequest("", [], [])
 
 logger = structlog.get_logger(__name__)
 
@@ -58,6 +65,7 @@ class Archiver:
         leader_condition: Compare,
         clock: ClusterClock,
         read_aggregates: AggregateReader | None = None,
+        damage: KnownDamage | None = None,
     ) -> None:
         self._config, self._etcd, self._leader_condition, self._clock = config, etcd, leader_condition, clock
         self._read_aggregates = read_aggregates
@@ -65,7 +73,9 @@ class Archiver:
         self._checkpoint_error: str | None = None
         self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
-        self._collector = ArchiveCollector(self._archive, etcd, leader_condition)
+        self._damage = damage or KnownDamage()
+        self._retention = Retention(config, etcd, leader_condition, clock)
+        self._collector = ArchiveCollector(config, self._archive, etcd, leader_condition, self._damage)
         self.last_error: str | None = None  # Of the last `maintain_archive`.
 
     def get_status(self, catalog: Catalog) -> ArchiveStatus:
@@ -73,7 +83,7 @@ class Archiver:
             bundle_count=len(catalog.bundles),
             row_count=sum(bundle.row_count for bundle in catalog.bundles),
             byte_count=sum(bundle.size for bundle in catalog.bundles),
-            error=self.last_error or next(iter(self._collector.problems.values()), None),
+            error=self.last_error or next(iter(self._collector.problems.values()), self._collector.repair_notice),
             checkpoint_cut_time=self._checkpoint.cut_time_ms / 1000 if self._checkpoint else None,
         )
 
@@ -84,7 +94,8 @@ class Archiver:
             errors += [
                 await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
                 await _capture_error(self._continue_erasure(catalog, addresses)),
-                await _capture_error(self._expire_bundles(catalog, retained_offset)),
+                await _capture_error(self._give_up_segments(catalog, addresses)),
+                await _capture_error(self._expire_bundles(catalog, addresses, retained_offset)),
                 await _capture_error(self._maintain_checkpoint()) or self._checkpoint_error,
                 await _capture_error(self._collector.collect_garbage(catalog)),
             ]
@@ -105,13 +116,20 @@ class Archiver:
         """Archive the oldest merged events that neither an incremental build nor a server's replay reads."""
         if await read_restore_state(self._etcd):  # The backup may be larger than the storage disks.
             retained_offset = catalog.revision
-        replay_start_ms = (await self._clock.read_time()).expiry_ms - 1000 * self._config.serving.pool_window
+        now_ms = (await self._clock.read_time()).expiry_ms
+        replay_start_ms = now_ms - 1000 * self._config.serving.pool_window
 
         def is_covered(segment: Segment) -> bool:
             is_replayed = segment.holds_live_events and segment.acknowledged_at >= replay_start_ms
             return segment.is_merged and segment.last_offset <= retained_offset and not is_replayed
 
-        if not (inputs := plan_bundle(list(itertools.takewhile(is_covered, catalog.event_segments)), catalog.bundles)):
+        if not (covered := list(itertools.takewhile(is_covered, catalog.event_segments))):
+            return
+        # More events may never come, above all while full disks refuse them.
+        is_old = now_ms - covered[0].acknowledged_at > MAX_BUNDLE_SPAN_MS
+        min_free_bytes = max(sum(segment.size for segment in covered), MAX_MERGED_BYTES)
+        is_due = is_old or await read_min_free_bytes(self._config, addresses) < min_free_bytes
+        if not (inputs := plan_bundle(covered, catalog.bundles, is_due=is_due)):
             return
         directory = generate_directory_name(inputs[0].first_offset)
         state = await self._mark_directory(directory, catalog.revision)
@@ -126,44 +144,91 @@ class Archiver:
         row_count, expected_count = (sum(segment.row_count for segment in run) for run in (segments, inputs))
         if row_count != expected_count:
             raise UnavailableError(f"the archived segments have {row_count=}, but their inputs {expected_count}")
-        await self._commit_segments(state, segments, inputs)
+        await self._commit_segments(state, addresses, segments, inputs)
         logger.info("archived segments", input_count=len(inputs), row_count=row_count, directory=directory)
 
     async def _continue_erasure(self, catalog: Catalog, addresses: Sequence[str]) -> None:
         """Advance the pass over its next bundle. The Compactor starts and ends passes, and purges local segments."""
+        item = await self._etcd.get(ERASURE_KEY)
         erasure, now_ms = await read_erasure_state(self._etcd), (await self._clock.read_time()).earliest_ms
         due_segments = erasure.select_due_segments(catalog, now_ms, self._config.log.erasure_period)
-        if not due_segments or not (bundle := due_segments[0]).is_bundle:
+        if not item or not due_segments or not (bundle := due_segments[0]).is_bundle:
             return
-        segments = {segment.first_offset: segment for segment in await read_index(self._archive, bundle.name)}
-        state = await self._mark_directory(directory := get_directory(bundle), catalog.revision)
-        runs = [[segment] for segment in Window(erasure.cursor).select_segments(segments.values())]
-        if outputs := await self._write_segments(state, directory, addresses, runs, erasure):
-            segments |= {output.first_offset: output for output in outputs}
-            await self._commit_segments(state, list(segments.values()), [bundle])
-        is_same_pass = Compare(ERASURE_KEY, "value", "==", encode_erasure_state(erasure).value)
-        advanced = msgspec.structs.replace(erasure, cursor=bundle.last_offset)
+        damaged_names = {name for name in self._damage.segments if name.startswith(f"{get_directory(bundle)}/")}
+        if bundle.name not in damaged_names:
+            segments = await read_index(self._archive, bundle.name)
+            inputs = Window(erasure.cursor).select_segments(segments)
+            inputs = [segment for segment in inputs if segment.name not in damaged_names]
+            await self._rewrite_bundle(catalog, addresses, bundle, inputs, erasure)
+        has_skipped = erasure.has_skipped or bool(damaged_names)
+        advanced = msgspec.structs.replace(erasure, cursor=bundle.last_offset, has_skipped=has_skipped)
+        is_same_pass = Compare(ERASURE_KEY, "mod_revision", "==", item.mod_revision)
         await self._etcd.txn([self._leader_condition, is_same_pass], [encode_erasure_state(advanced)], idempotent=True)
 
-    async def _expire_bundles(self, catalog: Catalog, retained_offset: int) -> None:
-        expired = await select_expired_segments(self._config, self._clock, catalog.bundles, retained_offset)
+    async def _rewrite_bundle(
+        self,
+        catalog: Catalog,
+        addresses: Sequence[str],
+        bundle: Segment,
+        inputs: list[Segment],
+        rule: MergeRequest | ErasureState,
+    ) -> None:
+        """Replace those `inputs` of `bundle` that `rule` changes."""
+        segments = {segment.first_offset: segment for segment in await read_index(self._archive, bundle.name)}
+        state = await self._mark_directory(directory := get_directory(bundle), catalog.revision)
+        if outputs := await self._write_segments(state, directory, addresses, [[segment] for segment in inputs], rule):
+            for output in outputs:
+                del segments[output.first_offset]
+            loss = encode_loss(inputs[0], outputs) if isinstance(rule, MergeRequest) and rule.skip_damaged else []
+            await self._commit_segments(state, addresses, outputs, [bundle], list(segments.values()), loss)
+
+    async def _give_up_segments(self, catalog: Catalog, addresses: Sequence[str]) -> None:
+        """Execute one request of `coengage recover --without-segment` per bundle."""
+        names = {name.partition("/")[0]: name for name in self._damage.given_up_names}
+        for bundle in catalog.bundles:
+            if not (name := names.get(directory := get_directory(bundle))):
+                continue
+            try:
+                segments = await read_index(self._archive, bundle.name)
+            except CopyError:
+                if name != bundle.name:
+                    raise
+                state = await self._mark_directory(directory, catalog.revision)
+                await state.commit_changes([Delete(BUNDLES_PREFIX + name), *encode_loss(bundle)])
+            else:
+                inputs = [segment for segment in segments if segment.name == name]
+                rule = MergeRequest("", [], [], skip_damaged=True)
+                await self._rewrite_bundle(catalog, addresses, bundle, inputs, rule)
+            self._damage.forget_segment(name)
+
+    async def _expire_bundles(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
+        window = await self._retention.read_window(retained_offset)
+        expired = select_expired_segments(window, catalog.bundles)
         if directories := [get_directory(bundle) for bundle in expired[:MAX_BUNDLE_INPUTS]]:
             state = await read_archive_state(self._etcd, self._leader_condition)
             state.mark_directories(directories, catalog.revision)
             await state.commit_changes([Delete(f"{BUNDLES_PREFIX}{name}/", prefix=True) for name in directories])
+        elif window and catalog.bundles and self._retention.is_trim_due():
+            segments = await read_index(self._archive, catalog.bundles[0].name)
+            inputs = select_expired_segments(window, segments) + window.select_segments(segments)[:1]
+            inputs = [segment for segment in inputs if segment.row_count and segment.name not in self._damage.segments]
+            rule = MergeRequest("", [], [], retained_window=window)
+            await self._rewrite_bundle(catalog, addresses, catalog.bundles[0], inputs, rule)
+            self._retention.record_trim()
 
     async def _maintain_checkpoint(self) -> None:
-        """Remove a checkpoint that may hold an erased user, and replace a missing or old one."""
+        """Remove a checkpoint that may hold an erased user or lost events, and replace a missing or old one."""
         state = await read_archive_state(self._etcd, self._leader_condition)
         purged_offset = (await read_erasure_state(self._etcd)).purged_offset
-        if state.checkpoint and state.checkpoint.log_offset < purged_offset:
+        min_offset = max([purged_offset, *(loss.offset for loss in await read_losses(self._etcd))])
+        if state.checkpoint and state.checkpoint.log_offset < min_offset:
             state.replace_checkpoint(None)
             await state.commit_changes()
         self._checkpoint = state.checkpoint
         if not self._read_aggregates or (start_time := read_clock()) < self._checkpoint_retry_time:
             return
         aggregates, self._checkpoint_error = await self._read_aggregates(), None
-        if aggregates is None or aggregates.unread_offset or aggregates.log_offset < purged_offset:
+        if aggregates is None or aggregates.unread_offset or aggregates.log_offset < min_offset:
             return
         if self._checkpoint is None or self._checkpoint.is_superseded_by(aggregates):
             self._checkpoint_error = await _capture_error(self._add_checkpoint(aggregates))
@@ -173,7 +238,8 @@ class Archiver:
     async def _add_checkpoint(self, aggregates: StoredAggregates) -> None:
         directory = generate_checkpoint_name(aggregates.log_offset)
         state = await self._mark_directory(directory, aggregates.log_offset)
-        state.replace_checkpoint(checkpoint := await write_checkpoint(self._config, aggregates, directory))
+        checkpoint = await write_checkpoint(self._config, aggregates, directory, state.revision)
+        state.replace_checkpoint(checkpoint)
         await state.commit_changes()
         self._checkpoint = checkpoint
         logger.info("archived aggregates", size=checkpoint.size, directory=directory)
@@ -191,20 +257,21 @@ class Archiver:
         directory: str,
         addresses: Sequence[str],
         runs: list[list[Segment]],
-        erasure: ErasureState | None = None,
+        rule: MergeRequest | ErasureState = _COPY_REQUEST,
     ) -> list[Segment]:
-        """Merge each run into `directory`. With `erasure`, only the runs from which its pass removes an event."""
+        """Merge each run into `directory`. `rule` is an erasure pass, or a request without name and inputs."""
 
         async def merge_run(address: str, run: list[Segment]) -> None:
             name = generate_segment_name(directory, state.revision)
             request = msgspec.structs.replace(template, name=name, inputs=run)
-            if output := await request_merge(self._config, address, request):
-                outputs.append(output)
+            with self._damage.suspect_failures(run):
+                if output := await request_merge(self._config, address, request):
+                    outputs.append(output)
 
         outputs: list[Segment] = []
         pending_runs = deque(runs)
         while pending_count := len(pending_runs):  # Repeats while runs succeed, with the current deletion segments.
-            template = await self._create_purge_request(erasure) if erasure else MergeRequest("", [], [])
+            template = await self._create_purge_request(rule) if isinstance(rule, ErasureState) else rule
             error = await distribute_runs(pending_runs, addresses, merge_run)
             if len(pending_runs) == pending_count:
                 raise error or UnavailableError("no storage node answers")
@@ -216,14 +283,30 @@ class Archiver:
         deletion_segments = [segment for segment in unapplied if segment.first_offset <= erasure.target_offset]
         return MergeRequest("", [], deletion_segments, erasure.purged_offset, hash_key=await get_hash_key(self._etcd))
 
-    async def _commit_segments(self, state: ArchiveState, segments: list[Segment], replaced: list[Segment]) -> None:
+    async def _commit_segments(
+        self,
+        state: ArchiveState,
+        addresses: Sequence[str],
+        outputs: list[Segment],
+        replaced: list[Segment],
+        unchanged: Sequence[Segment] = (),
+        operations: Sequence[Operation] = (),
+    ) -> None:
+        """Commit the bundle of `outputs` and `unchanged`, once a storage majority has read its new files."""
+        segments = sorted([*outputs, *unchanged], key=lambda segment: segment.first_offset)
         bundle = await write_index(self._archive, segments, state.revision)
-        if names := list_missing_names(segments, await self._archive.list_files(get_directory(bundle))):
+        if names := list_missing_names(outputs, await self._archive.list_files(get_directory(bundle))):
             raise UnavailableError(
                 f"the controller does not see {names[0]}, which a storage node wrote to log.archive: "
                 "every node must reach the same directory or bucket"
             )
-        await state.commit_bundle(bundle, replaced)
+        for names in await verify_on_nodes(self._config, addresses, [bundle, *outputs], self._config.cluster.majority):
+            if names:
+                raise UnavailableError(
+                    f"a storage node finds no intact {names[0]} in log.archive: "
+                    "every node must reach the same directory or bucket"
+                )
+        await state.commit_bundle(bundle, replaced, operations)
 
 
 async def _capture_error(step: Awaitable[None]) -> str | None:

@@ -17,7 +17,9 @@ from coengage.events.checksum import CHECKSUM_MODULUS
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
 from coengage.log.records import RecordType
 from coengage.log.segment import BUNDLE_PREFIX, INDEX_SUFFIX, CommittedRows, Segment, unite_event_types
+from coengage.transport.files.client import CopyError
 
+INDEX_COPY_SUFFIX = "-copy"  # No segment is readable without the index, so it is stored twice.
 MAX_BUNDLE_BYTES = 12 << 30  # Before compression: about 400M events.
 MAX_BUNDLE_SPAN_MS = 86_400_000  # Retention deletes whole bundles.
 MAX_BUNDLE_INPUTS = 1000  # One transaction replaces them all.
@@ -29,7 +31,7 @@ class _BundleIndex(msgspec.Struct):
     segments: list[Segment]
 
 
-def plan_bundle(segments: Sequence[Segment], bundles: Sequence[Segment]) -> list[Segment]:
+def plan_bundle(segments: Sequence[Segment], bundles: Sequence[Segment], *, is_due: bool = False) -> list[Segment]:
     """Return the prefix of `segments` that forms the next bundle, or nothing if the bundle should wait for more."""
     size = 0
     for index, segment in enumerate(segments):
@@ -37,7 +39,7 @@ def plan_bundle(segments: Sequence[Segment], bundles: Sequence[Segment]) -> list
         span_ms = segment.acknowledged_at - segments[0].acknowledged_at
         if index and (size > MAX_BUNDLE_BYTES or span_ms > MAX_BUNDLE_SPAN_MS or index == MAX_BUNDLE_INPUTS):
             return list(segments[:index])
-    return list(segments) if size >= _MIN_GROWTH * sum(bundle.decoded_size for bundle in bundles) else []
+    return list(segments) if is_due or size >= _MIN_GROWTH * sum(bundle.decoded_size for bundle in bundles) else []
 
 
 def generate_directory_name(first_offset: int) -> str:
@@ -82,12 +84,28 @@ async def write_index(archive: Archive, segments: list[Segment], revision: int) 
     """Return the bundle of `segments`. A log cut pins it by the `revision` in its name."""
     content = msgspec.msgpack.encode(_BundleIndex(1, segments))
     name = f"{get_directory(segments[0])}/{revision:012d}-{compute_checksum([content])}{INDEX_SUFFIX}"
+    await archive.write_file(name + INDEX_COPY_SUFFIX, content)
     await archive.write_file(name, content)
     return describe_bundle(name, segments)
 
 
+async def repair_index(archive: Archive, index_name: str) -> str | None:
+    """Rewrite a missing or damaged copy of the index, and return its name. Raise CopyError if both copies are."""
+    names, checksum = (index_name, index_name + INDEX_COPY_SUFFIX), _get_index_checksum(index_name)
+    for name, other_name in names, names[::-1]:
+        try:
+            await archive.read_file(name, checksum)
+        except CopyError:
+            await archive.write_file(name, await archive.read_file(other_name, checksum))
+            return name
+    return None
+
+
 async def read_index(archive: Archive, index_name: str) -> list[Segment]:
-    content = await archive.read_file(index_name, _get_index_checksum(index_name))
+    try:
+        content = await archive.read_file(index_name, _get_index_checksum(index_name))
+    except CopyError:
+        content = await archive.read_file(index_name + INDEX_COPY_SUFFIX, _get_index_checksum(index_name))
     try:
         return msgspec.msgpack.decode(content, type=_BundleIndex).segments
     except msgspec.DecodeError as error:

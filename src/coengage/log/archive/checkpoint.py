@@ -17,7 +17,7 @@ from coengage.core.aggregates import FORMAT_VERSION, StoredAggregates
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.tasks import map_concurrently
-from coengage.log.archive.store import Archive
+from coengage.log.archive.store import MIN_BYTES_PER_SECOND, Archive
 from coengage.transport.peer_session import create_peer_session
 
 CHECKPOINT_PREFIX = "checkpoint-"
@@ -26,7 +26,6 @@ TRANSFER_PATH = "/v1/checkpoint-transfers"
 _DESCRIPTION_NAME = "aggregates.json"
 _TRANSFERS_PER_WORKER = 2
 _MIN_TRANSFER_TIMEOUT = 60.0
-_MIN_BYTES_PER_SECOND = 0.3e6  # All concurrent transfers may share one S3 server.
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -46,18 +45,21 @@ class TransferRequest(msgspec.Struct):
     file: FileReference  # On the worker.
     archived_name: str
     is_upload: bool
+    state_revision: int = 0  # Of ArchiveState, for an upload.
 
 
 def generate_checkpoint_name(log_offset: int) -> str:
     return f"{CHECKPOINT_PREFIX}{log_offset:012d}-{secrets.token_hex(8)}"
 
 
-async def write_checkpoint(config: Config, aggregates: StoredAggregates, directory: str) -> Checkpoint:
+async def write_checkpoint(
+    config: Config, aggregates: StoredAggregates, directory: str, state_revision: int
+) -> Checkpoint:
     """Have the holders of `aggregates` copy them to the archive's `directory`. Each file is read back and checked."""
 
     async def upload_file(index: int) -> None:
         await _request_transfer(
-            config, files[index].addresses, TransferRequest(files[index], f"{directory}/{index}", True)
+            config, files[index].addresses, TransferRequest(files[index], f"{directory}/{index}", True, state_revision)
         )
 
     files, description = aggregates.files, msgspec.json.encode(aggregates)
@@ -102,9 +104,7 @@ def _shuffle_indexes(part_count: int) -> list[int]:
 async def _request_transfer(config: Config, workers: Iterable[str], request: TransferRequest) -> str:
     """Return the first of `workers` that completes `request`."""
     cause = "no worker is connected"
-    async with create_peer_session(
-        config, _MIN_TRANSFER_TIMEOUT + request.file.size / _MIN_BYTES_PER_SECOND
-    ) as session:
+    async with create_peer_session(config, _MIN_TRANSFER_TIMEOUT + request.file.size / MIN_BYTES_PER_SECOND) as session:
         for worker in workers:
             try:
                 async with session.post(

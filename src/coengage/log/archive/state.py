@@ -9,6 +9,7 @@ import msgspec
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put
 from coengage.log.archive.bundle import get_directory
 from coengage.log.archive.checkpoint import Checkpoint
+from coengage.log.archive.store import Archive
 from coengage.log.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX
 from coengage.log.epoch import CommitRejectedError
 from coengage.log.segment import Segment
@@ -54,12 +55,15 @@ class ArchiveState:
             raise CommitRejectedError("the log has changed during a change of its archive")
         self.revision = result.revision
 
-    async def commit_bundle(self, bundle: Segment, replaced: Sequence[Segment]) -> None:
+    async def commit_bundle(
+        self, bundle: Segment, replaced: Sequence[Segment], operations: Sequence[Operation] = ()
+    ) -> None:
         """Replace local segments, or an earlier version of `bundle`, if all of them are still committed."""
         assert get_directory(bundle) in self.dirty_directories
         keys = [(BUNDLES_PREFIX if segment.is_bundle else SEGMENTS_PREFIX) + segment.name for segment in replaced]
         put = Put(BUNDLES_PREFIX + bundle.name, msgspec.msgpack.encode(bundle))
-        await self.commit_changes([put, *map(Delete, keys)], [Compare(key, "version", ">", 0) for key in keys])
+        conditions = [Compare(key, "version", ">", 0) for key in keys]
+        await self.commit_changes([put, *map(Delete, keys), *operations], conditions)
 
 
 async def read_archive_state(etcd: EtcdClient, *leader_conditions: Compare) -> ArchiveState:
@@ -67,3 +71,13 @@ async def read_archive_state(etcd: EtcdClient, *leader_conditions: Compare) -> A
         stored = msgspec.json.decode(item.value, type=_StoredState)
         return ArchiveState(etcd, leader_conditions, item.mod_revision, stored.dirty_directories, stored.checkpoint)
     return ArchiveState(etcd, leader_conditions, 0, {})
+
+
+async def check_upload(archive: Archive, etcd: EtcdClient, state_revision: int) -> None:
+    """Raise UnavailableError unless an upload that was requested at `state_revision` can still be committed.
+
+    The caller lists the upload in `archive.running_writes` first, so ArchiveCollector either sees or prevents it.
+    """
+    await archive.check_owner(await etcd.read_cluster_id())
+    if (await read_archive_state(etcd)).revision != state_revision:
+        raise CommitRejectedError(f"the controller has abandoned the upload of {state_revision=}")

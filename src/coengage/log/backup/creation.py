@@ -175,7 +175,7 @@ class _LogCopier:
 
     async def _fetch_segment(self, segment: Segment) -> Buffer:
         if segment.is_archived:
-            return await self._archive.read_file(segment.name, segment.checksum)
+            return await self._archive.read_file(segment.name, segment.checksum, segment.size)
         return await self._files.get(segment.get_file(self._storage_nodes))
 
     async def _copy_segment(self, source: Segment, event_filter: _EventFilter) -> BackupFile:

@@ -1,6 +1,7 @@
 """The controller's changes to the catalog: merges, removal of deleted users' events, and retention."""
 
 import contextlib
+import itertools
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 
@@ -13,30 +14,44 @@ from coengage.etcd.client import Compare, Delete, EtcdClient, Put
 from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
 from coengage.log.epoch import Epoch, end_epoch, start_epoch
 from coengage.log.hash_key import get_hash_key
+from coengage.log.losses import encode_loss
 from coengage.log.maintenance.compaction_plan import (
     MAX_INPUT_COUNT,
     plan_attribute_merges,
     plan_conversion,
     plan_merges,
 )
+from coengage.log.maintenance.damage import KnownDamage
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state, read_erasure_state
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
-from coengage.log.maintenance.retention import select_expired_segments
+from coengage.log.maintenance.retention import Retention, select_expired_segments
 from coengage.log.reader import Window
 from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, Segment
 from coengage.transport.cluster_clock import ClusterClock
 
 _PURGES_PER_NODE = 4  # Segments per call, so that a purge of the whole log doesn't hold up merges.
+_REPORTED_FAILURE_COUNT = 3
 
 logger = structlog.get_logger(__name__)
 
 
 class Compactor:
-    def __init__(self, config: Config, etcd: EtcdClient, leader_condition: Compare, clock: ClusterClock) -> None:
+    def __init__(
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        leader_condition: Compare,
+        clock: ClusterClock,
+        damage: KnownDamage | None = None,
+    ) -> None:
         self._config, self._etcd, self._leader_condition, self._clock = config, etcd, leader_condition, clock
         self.output_names: set[str] = set()  # Of the running merges.
+        self._damage = damage or KnownDamage()
+        self._retention = Retention(config, etcd, leader_condition, clock)
+        self._failure_count = 0  # Of consecutive calls.
+        self.repeated_error: str | None = None
         self._purged_offset = self._retained_offset = 0
         self._superseding_segments: list[Segment] = []  # The merged attribute segments after the sweep's run.
 
@@ -50,7 +65,8 @@ class Compactor:
         overdue_offset: int,
     ) -> None:
         """Have the nodes at `addresses` merge segments up to `settled_offset`, and all up to `overdue_offset`."""
-        catalog = await self._expire_segments(catalog, retained_offset)
+        window = await self._retention.read_window(retained_offset)
+        catalog = await self._expire_segments(catalog, window)
         self._retained_offset = retained_offset
         runs = []
         for record_type in RecordType:
@@ -61,9 +77,33 @@ class Compactor:
         for segment in catalog.deletion_segments:
             if 0 < segment.first_user_id_offset <= retained_offset and segment.name not in planned_names:
                 runs.append([segment])
-        await self._replace_runs(catalog, addresses, runs, is_purge=False)
+        runs = [part for run in runs for part in self._split_at_damage(run)]
+        runs += [[segment] for segment in catalog.segments if segment.name in self._damage.given_up_names]
+        error = await self._replace_runs(catalog, addresses, runs, is_purge=False)
+        self._failure_count = self._failure_count + 1 if error else 0
+        self.repeated_error = str(error) if self._failure_count >= _REPORTED_FAILURE_COUNT else None
         if Window(self._purged_offset).select_segments(catalog.deletion_segments):
             await self._continue_erasure(await read_catalog(self._etcd) if runs else catalog, addresses)
+
+        if window and self._retention.is_trim_due():
+            await self._trim_oldest_segment(addresses, window)
+
+    def _split_at_damage(self, run: list[Segment]) -> list[list[Segment]]:
+        """Return the parts of `run` that are worth merging without its damaged segments."""
+        groups = itertools.groupby(run, lambda segment: segment.name in self._damage.segments)
+        parts = [list(group) for is_damaged, group in groups if not is_damaged]
+        return [part for part in parts if part == run or len(part) > 1 or not part[0].is_merged]
+
+    async def _trim_oldest_segment(self, addresses: Sequence[str], window: Window) -> None:
+        async def trim_run(address: str, run: list[Segment]) -> None:
+            await self._replace_run(address, MergeRequest("", run, [], retained_window=window))
+
+        segments = (await read_catalog(self._etcd)).event_segments
+        oldest = [segment for segment in segments if segment.name not in self._damage.segments][:1]
+        pending_runs = deque([segment] for segment in oldest if segment.is_merged)
+        await distribute_runs(pending_runs, addresses, trim_run)
+        if not pending_runs:
+            self._retention.record_trim()
 
     def _plan_runs(self, record_type: RecordType, segments: list[Segment], overdue_offset: int) -> list[list[Segment]]:
         if record_type == RecordType.DIRECTIVE:
@@ -77,21 +117,24 @@ class Compactor:
         """Rewrite the due segments that hold events of deleted users, oldest first."""
         now_ms, period = (await self._clock.read_time()).earliest_ms, self._config.log.erasure_period
         stored_state = await read_erasure_state(self._etcd)
-        if (state := stored_state.advance_pass(catalog, now_ms, period)) != stored_state:
+        damaged = {segment for segment in catalog.event_segments if segment.name in self._damage.segments}
+        catalog = catalog._replace(segments=[segment for segment in catalog.segments if segment not in damaged])
+        state = stored_state.skip_segments(damaged).advance_pass(catalog, now_ms, period).skip_segments(damaged)
+        if state != stored_state:
             await self._save_erasure_state(state)
         self._purged_offset = state.purged_offset
         segments = state.select_due_segments(catalog, now_ms, period)[: _PURGES_PER_NODE * len(addresses)]
         if segments and segments[0].is_bundle:  # The Archiver moves the cursor past the bundles.
             return
         runs = [[segment] for segment in segments]
-        if runs and await self._replace_runs(catalog, addresses, runs, is_purge=True):
+        if runs and not await self._replace_runs(catalog, addresses, runs, is_purge=True):
             await self._save_erasure_state(msgspec.structs.replace(state, cursor=segments[-1].last_offset))
 
     async def _save_erasure_state(self, state: ErasureState) -> None:
         await self._etcd.txn([self._leader_condition], [encode_erasure_state(state)], idempotent=True)
 
-    async def _expire_segments(self, catalog: Catalog, retained_offset: int) -> Catalog:
-        expired = set(await select_expired_segments(self._config, self._clock, catalog.event_segments, retained_offset))
+    async def _expire_segments(self, catalog: Catalog, window: Window | None) -> Catalog:
+        expired = set(select_expired_segments(window, catalog.event_segments))
         if not expired:
             return catalog
         deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in expired]
@@ -101,15 +144,20 @@ class Compactor:
 
     async def _replace_runs(
         self, catalog: Catalog, addresses: Sequence[str], runs: list[list[Segment]], *, is_purge: bool
-    ) -> bool:
-        """Merge the runs, and return whether all succeeded."""
+    ) -> UnavailableError | None:
+        """Merge the runs. Unless all succeed, return the last failure."""
         pending_runs, deletion_segments = deque(runs), catalog.deletion_segments
 
         async def merge_run(address: str, run: list[Segment]) -> None:
-            await self._replace_run(address, await self._create_request(run, deletion_segments, is_purge))
+            request = await self._create_request(run, deletion_segments, is_purge)
+            skip_damaged = len(run) == 1 and not is_purge and run[0].name in self._damage.given_up_names
+            with self._damage.suspect_failures(run + request.deletion_segments):
+                await self._replace_run(address, msgspec.structs.replace(request, skip_damaged=skip_damaged))
+            if skip_damaged:
+                self._damage.forget_segment(run[0].name)
 
-        await distribute_runs(pending_runs, addresses, merge_run)
-        return not pending_runs
+        error = await distribute_runs(pending_runs, addresses, merge_run)
+        return (error or UnavailableError("no storage node answers")) if pending_runs else None
 
     async def _create_request(
         self, run: list[Segment], deletion_segments: list[Segment], is_purge: bool
@@ -142,7 +190,11 @@ class Compactor:
             conditions = [self._leader_condition, *(Compare(key, "version", ">", 0) for key in keys)]
             conditions += [epoch.unchanged_condition for epoch in epochs[1:]]
             puts = [Put(SEGMENTS_PREFIX + output.name, msgspec.msgpack.encode(output)) for output in outputs[1:]]
-            await epochs[0].commit_segment(self._etcd, outputs[0], [*puts, *map(Delete, keys)], conditions)
+            operations = [*map(Delete, keys), *(encode_loss(run[0], outputs) if request.skip_damaged else ())]
+            if request.skip_damaged and not any(output.row_count for output in outputs):
+                await self._etcd.txn(conditions, operations, idempotent=True)
+                return
+            await epochs[0].commit_segment(self._etcd, outputs[0], [*puts, *operations], conditions)
             for output in outputs:
                 logger.info("merged segments", input_count=len(run), row_count=output.row_count, size=output.size)
 

@@ -1,6 +1,6 @@
 """The schedule of the passes that remove deleted users' events from merged segments. See journal/user-deletion.md."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal, Self
 
 import msgspec
@@ -24,7 +24,8 @@ class ErasureState(msgspec.Struct, frozen=True):
     target_offset: int = 0  # The last pass applies the deletions up to this offset.
     cursor: int = 0  # The last pass has finished the events up to this offset.
     started_at_ms: int = 0
-    format_version: Literal[1] = 1
+    has_skipped: bool = False  # The last pass has skipped a damaged segment, so it must be repeated.
+    format_version: Literal[1, 2] = 2  # Version 2 introduced `has_skipped`.
 
     @property
     def is_running(self) -> bool:
@@ -35,11 +36,17 @@ class ErasureState(msgspec.Struct, frozen=True):
         segments = self._select_segments(catalog)
         if self.is_running:
             is_finished = not segments or segments[-1].last_offset <= self.cursor
+            if is_finished and self.has_skipped:
+                return replace(self, target_offset=self.purged_offset, has_skipped=False)
             return replace(self, purged_offset=self.target_offset) if is_finished else self
         deletion_offset = max((segment.last_offset for segment in catalog.deletion_segments), default=0)
         if deletion_offset > self.purged_offset and self._get_elapsed_share(segments, now_ms, max_period) >= 1:
             return replace(self, target_offset=deletion_offset, cursor=0, started_at_ms=now_ms)
         return self
+
+    def skip_segments(self, segments: Iterable[Segment]) -> Self:
+        is_affected = self.is_running and any(segment.first_offset < self.target_offset for segment in segments)
+        return replace(self, has_skipped=True) if is_affected else self
 
     def select_due_segments(self, catalog: Catalog, now_ms: int, max_period: float) -> list[Segment]:
         """Return the next segments, up to the share of the pass's bytes that is due at `now_ms`."""
@@ -64,7 +71,7 @@ class ErasureState(msgspec.Struct, frozen=True):
 
 
 def encode_erasure_state(state: ErasureState) -> Put:
-    return Put(ERASURE_KEY, msgspec.json.encode(state))
+    return Put(ERASURE_KEY, msgspec.json.encode(replace(state, format_version=2)))
 
 
 async def read_erasure_state(etcd: EtcdClient) -> ErasureState:

@@ -1,8 +1,8 @@
-"""Measures which deletions have left the disks of all storage nodes, and the archive."""
+"""Measures which deletions have left the disks of all nodes, and the archive."""
 
 import itertools
-from collections.abc import Collection, Mapping
-from typing import Literal
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from typing import Literal, TypeAlias
 
 import msgspec
 import pyarrow.compute as pc
@@ -15,10 +15,14 @@ from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.epoch import get_name_revision
 from coengage.log.hash_key import get_hash_key
 from coengage.log.maintenance.erasure import get_first_user_id_offset, read_erasure_state
+from coengage.log.maintenance.listing import list_segment_files
 from coengage.log.reader import SegmentReader, Window
+from coengage.log.running_writes import read_running_writes
 from coengage.log.segment import Segment
 from coengage.log.status import ErasureStatus
 from coengage.transport.files.client import FileClient
+
+GraphCheck: TypeAlias = Callable[[int], Awaitable[bool]]  # Whether a disk may have a graph from before this offset.
 
 _ERASED_KEY = "/log/erased"
 _CLEANUP_SECONDS = 600.0  # For the last merges and the removal of the replaced files.
@@ -40,7 +44,15 @@ def encode_erased_offset(offset: int) -> Put:
 
 
 class ErasureMonitor:
-    def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, leader_condition: Compare) -> None:
+    def __init__(
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        files: FileClient,
+        leader_condition: Compare,
+        has_graphs_before: GraphCheck | None = None,
+    ) -> None:
+        self._files, self._has_graphs_before = files, has_graphs_before
         self._config, self._etcd, self._leader_condition = config, etcd, leader_condition
         self._reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
         # The catalog of this revision had no ID and no event of the deletions up to this offset.
@@ -70,19 +82,32 @@ class ErasureMonitor:
                 return erased_offset
             catalog = await read_catalog(self._etcd)  # The caller's catalog may predate the end of the pass.
             self._clean_revision, self._clean_offset = catalog.revision, clean_offset
-        uncommitted_names = set(itertools.chain(*listings.values())) - {segment.name for segment in catalog.segments}
-        has_replaced_files = any(
-            get_name_revision(name) <= f"{self._clean_revision:012d}" for name in uncommitted_names
-        )
-        if has_replaced_files or len(listings) < len(self._config.cluster.storage_nodes):
+        if self._has_replaced_files(catalog, listings):
             return erased_offset
         archive = await read_archive_state(self._etcd)
         if any(revision <= self._clean_revision for revision in archive.dirty_directories.values()):
             return erased_offset
         if archive.checkpoint and archive.checkpoint.log_offset < self._clean_offset:
             return erased_offset
+        if self._has_graphs_before and await self._has_graphs_before(self._clean_offset):
+            return erased_offset
+        # An abandoned merge may have read a replaced file. Its output is a running write, or else in a later listing.
+        addresses = self._config.cluster.storage_nodes
+        running_names = await read_running_writes(self._config, addresses)
+        if running_names is None or any(map(self._is_old_name, running_names)):
+            return erased_offset
+        if self._has_replaced_files(catalog, await list_segment_files(self._files, addresses, len(catalog.segments))):
+            return erased_offset
         await self._etcd.txn([self._leader_condition], [encode_erased_offset(self._clean_offset)], idempotent=True)
         return self._clean_offset
+
+    def _is_old_name(self, name: str) -> bool:
+        return get_name_revision(name) <= f"{self._clean_revision:012d}"
+
+    def _has_replaced_files(self, catalog: Catalog, listings: Mapping[str, Collection[str]]) -> bool:
+        """A storage node without a listing may have any file."""
+        names = set(itertools.chain(*listings.values())) - {segment.name for segment in catalog.segments}
+        return len(listings) < len(self._config.cluster.storage_nodes) or any(map(self._is_old_name, names))
 
     async def _summarize_segment(self, segment: Segment, after_offset: int) -> tuple[int, int]:
         """Return the count and the earliest time of the deletions above `after_offset`. The last result is cached."""

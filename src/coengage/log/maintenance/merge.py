@@ -13,6 +13,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.events.schema import EVENT_SCHEMA
 from coengage.log.archive.store import Archive
+from coengage.log.intact_reader import IntactBlockReader
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, MAX_OLD_SEGMENT_BYTES
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import ATTRIBUTE_KEY, RecordType, remove_superseded
@@ -33,6 +34,8 @@ class MergeRequest(msgspec.Struct, frozen=True):
     hash_key: bytes = b""
     retained_offset: int = 0  # No retained version predates the deletions up to this offset, so their IDs are erased.
     superseding_segments: list[Segment] = []  # Later attribute records, whose keys the output omits.
+    retained_window: Window | None = None  # If set, merge only if the one input has events outside it, and omit those.
+    skip_damaged: bool = False  # Omit the one input's blocks that have no intact copy, also from `committed_rows`.
 
     @property
     def read_size(self) -> int:
@@ -58,19 +61,24 @@ async def merge_segments(
     step = max(block_width, _choose_step(request))
     encoder = MergedSegmentEncoder(record_type, event_types, block_width)
     committed = [segment.committed_rows or CommittedRows(segment.row_count, 0) for segment in inputs]
-    committed_count, checksum = map(sum, zip(*committed, strict=True))
+    committed_count, checksum = (0, 0) if request.skip_damaged else map(sum, zip(*committed, strict=True))
     for first_slot in range(0, SLOT_COUNT, step):
         slots = range(first_slot, first_slot + step)
         reader = SegmentReader(files, storage_nodes, slots, archive=archive)
-        rows = await reader.read_rows(inputs, record_type, request.hash_key)
+        input_reader = (
+            IntactBlockReader(files, storage_nodes, slots, archive=archive) if request.skip_damaged else reader
+        )
+        rows = await input_reader.read_rows(inputs, record_type, request.hash_key)
         if record_type != RecordType.EVENT:
             rows = await asyncio.to_thread(remove_superseded, record_type, rows)
         elif rows.num_rows:
-            checksum += await asyncio.to_thread(_sum_new_hashes, rows, inputs)
+            checksum += await asyncio.to_thread(_sum_new_hashes, rows, request)
+            committed_count += len(rows) if request.skip_damaged else 0
             # A deletion that precedes all these events, by offset and by timestamp, removes none.
             window = Window(inputs[0].first_offset, pc.min(rows["timestamp"]).as_py())
             deletions = await reader.read_deletions(window.select_segments(request.deletion_segments), request.hash_key)
             rows = await asyncio.to_thread(_remove_deleted, rows, deletions, request.hash_key)
+            rows = request.retained_window.select_rows(rows) if request.retained_window else rows
         if request.superseding_segments:
             later_keys = (await reader.read_rows(request.superseding_segments, record_type)).select(ATTRIBUTE_KEY)
             rows = await asyncio.to_thread(_remove_keys, rows, later_keys)
@@ -102,10 +110,11 @@ def load_merge_kernels() -> None:
     hash_events(pa.Table.from_pylist([event], EVENT_SCHEMA))
 
 
-def _sum_new_hashes(events: pa.Table, inputs: Sequence[Segment]) -> int:
-    """Return the checksum of the `events` whose input segment has no `committed_rows` yet."""
+def _sum_new_hashes(events: pa.Table, request: MergeRequest) -> int:
+    """Return the checksum of the `events` whose input segment has no usable `committed_rows`."""
+    inputs = request.inputs
     indexes = np.searchsorted([segment.last_offset for segment in inputs], events["offset"].to_numpy())
-    is_new = np.array([segment.committed_rows is None for segment in inputs])[indexes]
+    is_new = np.array([segment.committed_rows is None or request.skip_damaged for segment in inputs])[indexes]
     return int(hash_events(events)[is_new].sum()) if is_new.any() else 0
 
 

@@ -1,9 +1,10 @@
-"""The controller's requests to the storage nodes for merges."""
+"""The controller's requests to the storage nodes for merges and verifications."""
 
 import asyncio
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -17,6 +18,7 @@ from coengage.log.segment import Segment
 from coengage.transport.peer_session import create_peer_session
 
 MERGE_PATH = "/v2/log/merges"
+VERIFICATION_PATH = "/v2/log/verifications"
 # A running merge sends heartbeats, so that the request times out quickly if the node is paused or has lost power.
 MERGE_HEARTBEAT, _HEARTBEAT_TIMEOUT = b"\0", 4.0
 _MERGE_TIMEOUT = 120.0
@@ -54,16 +56,28 @@ async def distribute_runs(
 
 async def request_merge(config: Config, address: str, request: MergeRequest) -> Segment | None:
     """Return the merged segment, durable but not committed, or None if no merge was needed."""
+    return await _send_request(config, address, "merge", MERGE_PATH, request, request.read_size, Segment | None)
+
+
+async def request_verification(config: Config, address: str, segments: list[Segment]) -> list[str]:
+    """Have a node read `segments` from its own disk or the archive. Return the names of the missing or damaged ones."""
+    size = sum(segment.decoded_size for segment in segments if not segment.is_bundle)
+    return await _send_request(config, address, "verify segments", VERIFICATION_PATH, segments, size, list[str])
+
+
+async def _send_request(
+    config: Config, address: str, action: str, path: str, request: object, read_size: int, result_type: Any
+) -> Any:
     try:
         async with (
-            asyncio.timeout(_MERGE_TIMEOUT * max(request.read_size / MAX_OLD_SEGMENT_BYTES, 1)),
+            asyncio.timeout(_MERGE_TIMEOUT * max(read_size / MAX_OLD_SEGMENT_BYTES, 1)),
             create_peer_session(config, _HEARTBEAT_TIMEOUT) as session,
-            session.post(f"http://{address}{MERGE_PATH}", data=msgspec.msgpack.encode(request)) as response,
+            session.post(f"http://{address}{path}", data=msgspec.msgpack.encode(request)) as response,
         ):
             response.raise_for_status()
-            result = msgspec.msgpack.decode((await response.read()).lstrip(MERGE_HEARTBEAT), type=Segment | str | None)
+            result = msgspec.msgpack.decode((await response.read()).lstrip(MERGE_HEARTBEAT), type=result_type | str)
     except (aiohttp.ClientError, OSError) as error:
-        raise UnavailableError(f"storage node {address} cannot merge: {error!r}") from error
+        raise UnavailableError(f"storage node {address} cannot {action}: {error!r}") from error
     if isinstance(result, str):
-        raise UnavailableError(f"storage node {address} cannot merge: {result}")
+        raise UnavailableError(f"storage node {address} cannot {action}: {result}")
     return result

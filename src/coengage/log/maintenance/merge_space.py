@@ -16,7 +16,7 @@ from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import Compare, Delete, EtcdClient
 from coengage.log.catalog import PIN_KEY
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
-from coengage.log.segment import WRITTEN_DIRECTORY
+from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
 
 STALL_TIMEOUT = 30.0  # The cut proceeds if merges free nothing for this long.
@@ -43,6 +43,17 @@ async def wait_for_merge_space(config: Config, etcd: EtcdClient, leader_conditio
                 is_unchanged = Compare(PIN_KEY, "mod_revision", "==", pin.mod_revision)
                 await etcd.txn([leader_condition, is_unchanged], [Delete(PIN_KEY)], idempotent=True)
             await asyncio.sleep(_POLL_INTERVAL)
+
+
+async def read_min_free_bytes(config: Config, addresses: Sequence[str]) -> float:
+    """Return the least space for segments on any disk of the nodes that answer."""
+    byte_counts = [math.inf]
+    async with FileClient(config) as files:
+        for address in addresses:
+            with contextlib.suppress(UnavailableError):
+                for directory in WRITTEN_DIRECTORY, MERGED_DIRECTORY:
+                    byte_counts.append(await files.read_free_bytes(address, directory))
+    return min(byte_counts)
 
 
 async def _read_majority_missing_bytes(files: FileClient, addresses: Sequence[str]) -> int:

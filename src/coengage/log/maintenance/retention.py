@@ -1,9 +1,13 @@
 """The rule of log.retention."""
 
+import math
 from collections.abc import Sequence
 
 from coengage.config import Config
 from coengage.config.build import EPOCHS_PER_WINDOW
+from coengage.core.clock import read_clock
+from coengage.etcd.client import Compare, Delete, EtcdClient
+from coengage.log.maintenance.clock_gaps import CLOCK_GAPS_KEY, update_clock_gaps
 from coengage.log.reader import Window
 from coengage.log.segment import Segment
 from coengage.transport.cluster_clock import ClusterClock
@@ -17,12 +21,31 @@ def get_max_age(config: Config) -> float | None:
     return max(retention, history_window * (1 + 1 / EPOCHS_PER_WINDOW), config.serving.pool_window)
 
 
-async def select_expired_segments(
-    config: Config, clock: ClusterClock, segments: Sequence[Segment], retained_offset: int
-) -> list[Segment]:
-    """Return the event `segments` that are past retention, and that no build or replay from `retained_offset` reads."""
-    if (max_age := get_max_age(config)) is None:
-        return []
-    window = Window(retained_offset, (await clock.read_time()).expiry_ms - max_age * 1000)
-    retained = set(window.select_segments(segments))
-    return [segment for segment in segments if segment not in retained]
+def select_expired_segments(window: Window | None, segments: Sequence[Segment]) -> list[Segment]:
+    return [segment for segment in segments if not window.select_segments([segment])] if window else []
+
+
+class Retention:
+    """A segment may span any time, so the oldest one is trimmed once per 1/EPOCHS_PER_WINDOW of the retention."""
+
+    def __init__(self, config: Config, etcd: EtcdClient, leader_condition: Compare, clock: ClusterClock) -> None:
+        self._etcd, self._leader_condition, self._clock = etcd, leader_condition, clock
+        self._max_age = get_max_age(config)
+        self._trim_time = -math.inf
+        self._has_cleared_gaps = False
+
+    async def read_window(self, retained_offset: int) -> Window | None:
+        """Return the events that are within the retention, or that a build or replay from `retained_offset` reads."""
+        if self._max_age is not None:
+            gaps = await update_clock_gaps(self._etcd, self._leader_condition, self._clock)
+            return Window(retained_offset, gaps.subtract_age(1000 * self._max_age))
+        if not self._has_cleared_gaps and await self._etcd.get(CLOCK_GAPS_KEY):  # It would be outdated at its next use.
+            await self._etcd.txn([self._leader_condition], [Delete(CLOCK_GAPS_KEY)], idempotent=True)
+        self._has_cleared_gaps = True
+        return None
+
+    def is_trim_due(self) -> bool:
+        return self._max_age is not None and read_clock() >= self._trim_time + self._max_age / EPOCHS_PER_WINDOW
+
+    def record_trim(self) -> None:
+        self._trim_time = read_clock()

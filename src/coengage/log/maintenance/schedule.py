@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from typing import NoReturn
 
@@ -15,20 +16,24 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.log.archive.archiver import AggregateReader, Archiver
+from coengage.log.catalog import Catalog
 from coengage.log.forecast import measure_growth
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
-from coengage.log.maintenance.erasure_monitor import ErasureMonitor
+from coengage.log.maintenance.damage import DamageMonitor, KnownDamage
+from coengage.log.maintenance.erasure_monitor import ErasureMonitor, GraphCheck
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import SECONDS_PER_SEGMENT, list_segment_files
 from coengage.log.maintenance.retention import get_max_age
-from coengage.log.status import STATUS_KEY, LogStatus, summarize_catalog
+from coengage.log.status import STATUS_KEY, LogStatus, read_log_status, read_storage_health, summarize_catalog
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 PASS_INTERVAL = 5.0
 MAX_UNMERGED_PASSES = 12  # A segment is merged after this many passes, however small the result.
 _BACKLOG_PASS_INTERVAL = 0.5
+_HEALTH_TIMEOUT = 3.0
+_MAX_REPORTED_SEGMENTS = 100
 
 logger = structlog.get_logger(__name__)
 
@@ -40,13 +45,14 @@ async def run_maintenance(
     leader_condition: Compare,
     get_retained_offset: Callable[[], int],
     read_aggregates: AggregateReader | None = None,
+    has_graphs_before: GraphCheck | None = None,
 ) -> NoReturn:
     """Compact, archive and collect garbage until cancelled.
 
     `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
     """
     async with asyncio.TaskGroup() as tasks:
-        maintenance = _Maintenance(config, etcd, files, leader_condition, tasks, read_aggregates)
+        maintenance = _Maintenance(config, etcd, files, leader_condition, tasks, read_aggregates, has_graphs_before)
         while True:
             await _log_failure(maintenance.run_pass(get_retained_offset()))
             await asyncio.sleep(maintenance.get_pass_interval())
@@ -70,14 +76,17 @@ class _Maintenance:
         leader_condition: Compare,
         tasks: asyncio.TaskGroup,
         read_aggregates: AggregateReader | None,
+        has_graphs_before: GraphCheck | None,
     ) -> None:
         self._etcd, self._files, self._leader_condition, self._tasks = etcd, files, leader_condition, tasks
         self._addresses = config.cluster.storage_nodes
-        self._config, clock = config, ClusterClock(config, files)
-        self._compactor = Compactor(config, etcd, leader_condition, clock)
-        self._archiver = Archiver(config, etcd, leader_condition, clock, read_aggregates)
+        self._config, self._clock, self._damage = config, ClusterClock(config, files), KnownDamage()
+        self._compactor = Compactor(config, etcd, leader_condition, self._clock, self._damage)
+        self._archiver = Archiver(config, etcd, leader_condition, self._clock, read_aggregates, self._damage)
+        self._damage_monitor = DamageMonitor(config, etcd, leader_condition, self._damage)
+        self._damage_task: asyncio.Task[None] | None = None
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
-        self._erasure_monitor = ErasureMonitor(config, etcd, files, leader_condition)
+        self._erasure_monitor = ErasureMonitor(config, etcd, files, leader_condition, has_graphs_before)
         self._compaction_task: asyncio.Task[None] | None = None
         self._archive_task: asyncio.Task[None] | None = None
         self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
@@ -94,14 +103,19 @@ class _Maintenance:
         is_archiving = self._archive_task and not self._archive_task.done()
         listings = await list_segment_files(self._files, self._addresses, self._segment_count)
         catalog = await self._collector.collect_garbage(listings)
+        if self._damage_task is None and (stored := await read_log_status(self._etcd)):  # The previous leader's.
+            self._damage.segments = {segment.name: segment for segment in stored.damaged_segments}
+        if self._damage_task is None or self._damage_task.done():
+            self._damage_task = self._tasks.create_task(_log_failure(self._find_damage(catalog, list(listings))))
         if not is_compacting:
+            overdue_offset = await self._find_overdue_offset(catalog)
             # Segments that are newer than the previous pass stay unmerged, because tailers are reading them.
             compaction = self._compactor.compact_log(
                 catalog,
                 list(listings),
                 retained_offset=retained_offset,
-                settled_offset=self._past_revisions[-1],
-                overdue_offset=self._past_revisions[0],
+                settled_offset=max(self._past_revisions[-1], overdue_offset),
+                overdue_offset=overdue_offset,
             )
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
         archive = growth = None
@@ -116,7 +130,23 @@ class _Maintenance:
         self._segment_count, erasure = len(catalog.segments), None
         with contextlib.suppress(UnavailableError):  # An unreadable segment must not hide the rest of the status.
             erasure = await self._erasure_monitor.measure_erasure(catalog, listings)
-        await self._publish_status(replace(summarize_catalog(catalog), erasure=erasure, archive=archive, growth=growth))
+        status = replace(summarize_catalog(catalog), erasure=erasure, archive=archive, growth=growth)
+        damaged = tuple(itertools.islice(self._damage.segments.values(), _MAX_REPORTED_SEGMENTS))
+        await self._publish_status(
+            replace(status, damaged_segments=damaged, merge_error=self._compactor.repeated_error)
+        )
+
+    async def _find_overdue_offset(self, catalog: Catalog) -> int:
+        """This leader's passes don't depend on the clocks, and the segments' times don't restart with each leader."""
+        due_ms = (await self._clock.read_time()).earliest_ms - 1000 * MAX_UNMERGED_PASSES * PASS_INTERVAL
+        offsets = (segment.last_offset for segment in catalog.segments if segment.acknowledged_at <= due_ms)
+        return max([self._past_revisions[0], *offsets])
+
+    async def _find_damage(self, catalog: Catalog, addresses: Sequence[str]) -> None:
+        for health in (await read_storage_health(self._files, dict.fromkeys(addresses, _HEALTH_TIMEOUT))).values():
+            self._damage.suspected_names.update(health.unrestorable_names if health else ())
+        await self._damage_monitor.check_segments(addresses)
+        await self._damage_monitor.scrub_archive(catalog, addresses)
 
     async def _publish_status(self, status: LogStatus) -> None:
         if status != self._status:

@@ -9,7 +9,7 @@ import pyarrow as pa
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
-from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
+from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_DELETION_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
 from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
 from coengage.log.records import RecordType
 from coengage.log.restore_state import NO_RESTORE_CONDITION, check_no_restore
@@ -108,6 +108,8 @@ class Committer:
             operations.append(Put(NEWEST_KEY, b""))
         if segment.record_type == RecordType.RETRACTION:
             operations.append(Put(NEWEST_RETRACTION_KEY, b""))
+        if segment.record_type == RecordType.DELETION:
+            operations.append(Put(NEWEST_DELETION_KEY, b""))
         operations += collect_operations(write.checks, segment)
         operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]

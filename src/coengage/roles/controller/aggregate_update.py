@@ -1,5 +1,6 @@
 """Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
 
+import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
@@ -9,7 +10,7 @@ from coengage.build.aggregate_merger import AggregateMerger
 from coengage.build.executor import Executor
 from coengage.build.stages.aggregates import LogRows
 from coengage.core.aggregates import MAX_LEVEL, AggregatePart, RetentionRule, StoredAggregates
-from coengage.core.errors import CorruptFileError
+from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
 from coengage.log.cut import LogCut
@@ -32,7 +33,12 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     Those that may lack an event must be marked as unread.
     """
     rule = RetentionRule(cut.cut_time_ms, cut.config.events.lifetimes, cut.epoch_ms, cut.first_epoch)
-    if previous is None or previous.rule.epoch_ms != rule.epoch_ms or cut.is_changed_by_retraction(previous.log_offset):
+    if (
+        previous is None
+        or previous.rule.epoch_ms != rule.epoch_ms
+        or cut.is_changed_by_retraction(previous.log_offset)
+        or cut.has_loss_after(previous.log_offset)
+    ):
         return StoredAggregates(rule, published_offset, (AggregatePart(unread_offset=published_offset),))
     old_lifetimes = previous.rule.lifetimes
     has_lower_levels = rule.cut_time_ms < previous.rule.cut_time_ms or any(
@@ -76,13 +82,16 @@ def update_aggregates(
     """Read the segments after the cut of `previous`, or else `published_offset`. Then the older ones that parts lack.
 
     Those are read in rounds of `event_budget` rows: at least one, and further ones while `has_time()`. If the new
-    events' publication `is_overdue`, it doesn't wait for older segments that are unreadable.
+    events' publication `is_overdue`, it reads what is readable of the older ones, and leaves them marked as unread.
     """
 
-    def merge_segments(segments: list[Segment], after_offset: int, unread_offset: int) -> None:
-        part, last_offsets = replace(cut, event_segments=segments), [segment.last_offset for segment in segments]
+    def merge_segments(
+        segments: list[Segment], after_offset: int, unread_offset: int, skip_damaged: bool = False
+    ) -> None:
+        part = replace(cut, event_segments=segments, skip_damaged=skip_damaged)
+        last_offsets = [segment.last_offset for segment in segments]
         rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset)
-        if (totals := merger.merge_rows(rows, unread_offset)) is not None:
+        if (totals := merger.merge_rows(rows, unread_offset)) is not None and not skip_damaged:
             for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):
                 _check_segment(segment, row_count, row_checksum)
                 checksums[segment.last_offset] = row_checksum
@@ -90,16 +99,29 @@ def update_aggregates(
     def read_old_segments() -> None:
         end_offset = merger.aggregates.unread_offset
         unread_segments = [segment for segment in cut.event_segments if segment.first_offset <= end_offset]
-        for segments in _split_rounds(unread_segments, event_budget) if end_offset else ():
+        failed_offset = 0
+        if bundles := [segment for segment in unread_segments if segment.is_bundle]:
             try:
-                merge_segments(segments, 0, 0 if segments[:1] == unread_segments[:1] else segments[0].first_offset - 1)
+                cut.check_archive()
+            except UnavailableError as error:
+                failed_offset = accept_failure(BuildError("merge", str(error)), bundles[-1].last_offset)
+                unread_segments = unread_segments[len(bundles) :]
+        for segments in _split_rounds(unread_segments, event_budget) if end_offset else ():
+            unread_offset = 0 if segments[:1] == unread_segments[:1] else segments[0].first_offset - 1
+            try:
+                merge_segments(segments, 0, max(unread_offset, failed_offset))
             except BuildError as error:
-                if not (is_overdue and new_segments):
-                    raise
-                logger.error("cannot reread the log", unread_offset=merger.aggregates.unread_offset, cause=error.cause)
-                return
+                failed_offset = accept_failure(error, merger.aggregates.unread_offset)
+                with contextlib.suppress(BuildError):
+                    merge_segments(segments, 0, failed_offset, skip_damaged=True)
             if not has_time():
                 return
+
+    def accept_failure(error: BuildError, unread_offset: int) -> int:
+        if not (is_overdue and new_segments):
+            raise error
+        logger.error("cannot reread the log", unread_offset=unread_offset, cause=error.cause)
+        return unread_offset
 
     merger = AggregateMerger(executor, cut.config, event_budget, _adopt_aggregates(previous, cut, published_offset))
     checksums, stored_offset = dict(merger.aggregates.segment_checksums), merger.aggregates.log_offset
@@ -109,6 +131,10 @@ def update_aggregates(
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset)
     read_old_segments()
     stored = merger.aggregates
+    if previous and (event_count := sum(part.event_count for part in stored.parts)) > cut.row_count:
+        # Release 0.5.0 recorded neither the segments that it gave up, nor those that it expired early.
+        logger.error("discarding aggregates that exceed the log", event_count=event_count, row_count=cut.row_count)
+        return update_aggregates(executor, cut, None, published_offset, event_budget, has_time, is_overdue)
     if not stored.unread_offset and stored.max_level < MAX_LEVEL and sum(stored.level_counts) <= event_budget:
         merger.aggregates = _mark_unread(stored)  # The budget has room for evicted events.
         read_old_segments()
@@ -127,4 +153,5 @@ def sum_read_rows(cut: LogCut, aggregates: StoredAggregates) -> RowTotals:
         segments[0].first_offset if segments else cut.log_offset + 1,
         sum(row_count for row_count, _ in totals),
         format_checksum(sum(checksum for _, checksum in totals)),
+        cut.lost_row_count,
     )

@@ -1,6 +1,7 @@
 """The leading controller's main loop: it starts builds, rollbacks and cleanups, one at a time, and ends holds."""
 
 import asyncio
+import time
 from dataclasses import replace
 from typing import NoReturn
 
@@ -12,6 +13,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.log.catalog import read_catalog
 from coengage.log.cut import read_newest_offset
 from coengage.log.retractions import read_retraction_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
@@ -98,7 +100,7 @@ class JobScheduler:
             return
         graph_age = self._switch_driver.get_newest_age()
         if graph_age is None:
-            self._schedule.observe_log(await read_newest_offset(self._leadership.etcd), read_clock())
+            await self._observe_log()
         request, status = self._keys.get(BUILD_REQUEST_KEY), self._runner.status
         request_id = request.mod_revision if request else 0
         answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
@@ -114,6 +116,14 @@ class JobScheduler:
             self._job = self._tasks.create_task(self._run_build(reason, request_id))
         elif read_clock() >= self._cleanup_time:
             self._job = self._tasks.create_task(self._delete_unused_builds())
+
+    async def _observe_log(self) -> None:
+        """The first build's delay counts from the first event, so that it doesn't restart with each leader."""
+        offset, log_age = await read_newest_offset(self._leadership.etcd), 0.0
+        if offset and not self._schedule.has_observed_events:
+            for segment in (await read_catalog(self._leadership.etcd)).history_segments[:1]:
+                log_age = max(time.time() - segment.acknowledged_at / 1000, 0)
+        self._schedule.observe_log(offset, read_clock(), log_age)
 
     async def _run_build(self, reason: str, request_id: int) -> None:
         start_time = read_clock()

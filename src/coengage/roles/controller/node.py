@@ -14,6 +14,7 @@ from coengage.etcd.membership import Registration
 from coengage.log.maintenance.schedule import run_maintenance
 from coengage.publication.store import read_aggregates
 from coengage.roles.controller.build_runner import BuildRunner
+from coengage.roles.controller.graph_file_monitor import GraphFileMonitor
 from coengage.roles.controller.job_scheduler import JobScheduler
 from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
 from coengage.roles.controller.switch_driver import SwitchDriver
@@ -60,6 +61,7 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
                 leadership.leader_condition,
                 get_retained_offset,
                 read_published_aggregates,
+                GraphFileMonitor(leadership.etcd, files, switch_driver.get_kept_graphs).has_graphs_before,
             )
         )
         async with start_scheduler(config, leadership.etcd, files) as scheduler:

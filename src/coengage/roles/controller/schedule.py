@@ -19,11 +19,15 @@ class Schedule:
     _retry_time: float | None = None
     _earliest_refresh_time: float = float("-inf")
 
-    def observe_log(self, log_offset: int, now: float) -> None:
+    @property
+    def has_observed_events(self) -> bool:
+        return self._log_offset > 0
+
+    def observe_log(self, log_offset: int, now: float, log_age: float = 0.0) -> None:
         """Record the offset of the newest event, or 0 if there is none. Needed only before the first version."""
         if log_offset != self._log_offset:
             self._log_offset, self._last_event_time = log_offset, now
-            self._first_event_time = min(self._first_event_time, now)
+            self._first_event_time = min(self._first_event_time, now - log_age)
 
     def record_outcome(self, failure_count: int, now: float) -> None:
         """Record the end of a build. `failure_count` is the number of consecutive failures."""

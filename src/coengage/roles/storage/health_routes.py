@@ -61,7 +61,13 @@ class HealthRoutes:
         else:
             pending_step = member.wait_reason or "catching up"
         health = StorageHealth(
-            self._name, pending_step, member.describe_outage(), log, missing_count, repairer.free_bytes
+            self._name,
+            pending_step,
+            member.describe_outage(),
+            log,
+            missing_count,
+            repairer.free_bytes,
+            unrestorable_names=repairer.get_unrestorable_names(),
         )
         return web.Response(body=msgspec.msgpack.encode(health))
 

@@ -5,9 +5,13 @@ import gc
 import sys
 
 from coengage.config import Config
+from coengage.core.files import TEMPORARY_SUFFIX
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
+from coengage.log.maintenance.leaderless import run_leaderless_merges
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.status import MERGED_DISK_FAULT
+from coengage.publication.store import LEADER_KEY
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_member import EtcdMember
@@ -52,10 +56,25 @@ async def run_node(config: Config) -> None:
             stall_timeout=10,
             sync=True,
         )
+        merged_disk_monitor = DiskMonitor(
+            service.store.get_path(MERGED_DIRECTORY),
+            lambda: service.store.get_free_bytes(MERGED_DIRECTORY),
+            stall_timeout=10,
+            sync=True,
+            probe_name=f"disk-probe{TEMPORARY_SUFFIX}",  # Listings omit it.
+        )
+
+        def get_disk_fault() -> str | None:
+            merged_fault = merged_disk_monitor.get_fault()
+            return disk_monitor.get_fault() or (merged_fault and MERGED_DISK_FAULT + merged_fault)
+
         async with service, asyncio.TaskGroup() as tasks:
+            if merged_directory:
+                tasks.create_task(merged_disk_monitor.run())
             for work in (disk_monitor.run(), repairer.run(), member.run(), clock.run()):
                 tasks.create_task(work)
             await member.supervisor.is_serving.wait()
             await repairer.has_caught_up.wait()
             remove_obsolete_files(disk.directory)
-            await Registration(etcd, config, "storage", disk_monitor.get_fault).run()
+            tasks.create_task(run_leaderless_merges(config, etcd, files, LEADER_KEY))
+            await Registration(etcd, config, "storage", get_disk_fault).run()

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from coengage.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.etcd.client import EtcdClient, Operation, Put
+from coengage.etcd.client import Delete, EtcdClient, Operation, Put
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.losses import encode_loss
 from coengage.log.maintenance.listing import list_segment_files
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
@@ -63,7 +64,7 @@ async def prepare_recovery(
             logger.error(
                 "gave up a segment", name=segment.name, row_count=segment.row_count, offset=segment.last_offset
             )
-            await etcd.delete(SEGMENTS_PREFIX + segment.name)
+            await etcd.txn([], [Delete(SEGMENTS_PREFIX + segment.name), *encode_loss(segment)], idempotent=True)
     logger.warning("the log continues without the storage nodes that were given up", offset=catalog.revision)
     publication = decode_optional(await etcd.range(PUBLICATION_KEY), PublicationState) or PublicationState()
     writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count)))]

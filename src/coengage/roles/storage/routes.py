@@ -12,15 +12,15 @@ from coengage.config import Config
 from coengage.core.errors import CoengageError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
-from coengage.log.archive.store import Archive
-from coengage.log.maintenance.merge import MergeRequest, is_merge_needed, load_merge_kernels, merge_segments
-from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH
+from coengage.log.maintenance.merge import MergeRequest, load_merge_kernels
+from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH, VERIFICATION_PATH
 from coengage.log.relay import AppendRelay, TailRelay
 from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
 from coengage.log.segment import Segment
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.quorum import QuorumUploader
 from coengage.roles.storage.local_files import StorageFileClient
+from coengage.roles.storage.merge_service import MergeService
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.service import FileService
 from coengage.transport.send_window import ByteRate
@@ -32,42 +32,19 @@ Result = TypeVar("Result")
 def add_log_routes(
     service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient, clock: ClusterClock
 ) -> None:
-    storage_nodes, archive = config.cluster.storage_nodes, Archive(config)
-    # A large merged segment must not count toward the backlog at which commits skip a node.
-    uploader, merge_uploader = QuorumUploader(files), QuorumUploader(files)
-
-    async def run_merge(request: MergeRequest) -> Segment | str | None:
-        try:
-            if not await is_merge_needed(files, storage_nodes, request, archive):
-                return None
-            segment, blocks = await merge_segments(files, storage_nodes, request, archive)
-            if segment.is_archived:
-                await archive.check_owner(await etcd.read_cluster_id())
-                await archive.write_file(segment.name, await asyncio.to_thread(b"".join, blocks), segment.checksum)
-            else:
-                await merge_uploader.upload_file(segment.get_file(storage_nodes), blocks)
-        except CoengageError as error:
-            return str(error)
-        return segment
-
-    async def handle_merge(http_request: web.Request) -> web.StreamResponse:
-        request, response = msgspec.msgpack.decode(await http_request.read(), type=MergeRequest), web.StreamResponse()
-        with contextlib.suppress(ConnectionError):
-            await response.prepare(http_request)
-            result = await _run_with_heartbeats(run_merge(request), lambda: response.write(MERGE_HEARTBEAT))
-            await response.write(msgspec.msgpack.encode(result))
-        return response
-
+    uploader, merges = QuorumUploader(files), MergeService(config, etcd, files, service.store)
     asyncio.get_running_loop().run_in_executor(None, load_merge_kernels)
     poller = EtcdPoller(config, etcd)
     append_relay = AppendRelay(config, etcd, uploader, clock, poller)
     tail_relay = TailRelay(poller, service.store)
     service.application.on_cleanup.extend(
-        [lambda _: uploader.close(), lambda _: merge_uploader.close(), lambda _: tail_relay.close()]
+        [lambda _: uploader.close(), lambda _: merges.uploader.close(), lambda _: tail_relay.close()]
     )
     service.application.add_routes(
         [
-            web.post(MERGE_PATH, handle_merge),
+            _create_maintenance_route(MERGE_PATH, MergeRequest, merges.run_merge),
+            _create_maintenance_route(VERIFICATION_PATH, list[Segment], merges.verify_segments),
+            merges.archive.running_writes.route,
             _create_relay_route(APPEND_PATH, AppendRequest, append_relay.handle_request, service.priority_traffic),
             _create_relay_route(TAIL_PATH, TailRequest, tail_relay.handle_request, service.priority_traffic),
         ]
@@ -84,6 +61,26 @@ async def _run_with_heartbeats(
         return task.result()
     finally:
         await cancel_tasks(task)
+
+
+def _create_maintenance_route(
+    path: str, request_type: type[Request], handle_request: Callable[[Request], Awaitable[object]]
+) -> web.RouteDef:
+    async def compute_result(request: Request) -> object:
+        try:
+            return await handle_request(request)
+        except (CoengageError, OSError) as error:
+            return str(error)
+
+    async def handle_post(http_request: web.Request) -> web.StreamResponse:
+        request, response = msgspec.msgpack.decode(await http_request.read(), type=request_type), web.StreamResponse()
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(http_request)
+            result = await _run_with_heartbeats(compute_result(request), lambda: response.write(MERGE_HEARTBEAT))
+            await response.write(msgspec.msgpack.encode(result))
+        return response
+
+    return web.post(path, handle_post)
 
 
 def _create_relay_route(

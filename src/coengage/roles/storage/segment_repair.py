@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 from collections.abc import Callable, Sequence
@@ -26,6 +27,7 @@ from coengage.transport.files.store import FileStore
 _PASS_INTERVAL, _INTERVAL_PER_SEGMENT = 5.0, 1e-3
 _RETRY_INTERVAL = 0.25
 _CONCURRENT_COPIES = 4
+_MAX_REPORTED_NAMES = 100
 _MAX_FAILURE_COUNT = 8  # Per pass.
 _COPY_SECONDS = 10.0  # Per pass, beyond the pass interval. After that, the catalog is outdated.
 _MIN_SCRUB_RATE = 2e6  # Bytes per second.
@@ -52,6 +54,7 @@ class SegmentRepairer:
         self.has_caught_up = asyncio.Event()
         self.last_error: str | None = None
         self.free_bytes: int | None = None  # For merged segments, at the last pass.
+        self._unrestorable_names: set[str] = set()
 
     def request_catch_up(self) -> None:
         self.has_caught_up.clear()
@@ -60,6 +63,9 @@ class SegmentRepairer:
     def get_measurement(self) -> tuple[LogStatus | None, int | None]:
         """Return the log's size and the number of copies that this node lacks, unless the last pass is too old."""
         return (self._log_status, len(self._missing_names)) if read_clock() < self._expiry_time else (None, None)
+
+    def get_unrestorable_names(self) -> tuple[str, ...]:
+        return tuple(itertools.islice(self._unrestorable_names, _MAX_REPORTED_NAMES))
 
     async def run(self) -> NoReturn:
         while True:
@@ -89,6 +95,7 @@ class SegmentRepairer:
             summarize_catalog(catalog),
             {segment.name for segment in missing_segments},
         )
+        self._unrestorable_names &= self._missing_names
         self._expiry_time = read_clock() + 2 * self._interval + _COPY_SECONDS
         if await self._copy_segments(missing_segments) and not self._is_catch_up_requested.is_set():
             self.has_caught_up.set()
@@ -139,6 +146,7 @@ class SegmentRepairer:
                 if has_copy or not await self._etcd.get(SEGMENTS_PREFIX + file.name):  # A merge may have replaced it.
                     raise
                 logger.error("no reachable storage node has an intact copy of a segment", name=file.name)
+                self._unrestorable_names.add(file.name)
                 return
         self._missing_names.discard(file.name)
         self._corrupt_names.discard(file.name)

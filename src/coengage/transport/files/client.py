@@ -39,11 +39,11 @@ _MIN_BYTES_PER_SECOND = 5e6  # Extends the timeout of requests that are silent w
 _PACED_RECEIVE_BUFFER = socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10
 
 
-class _CopyError(PeerError):
+class CopyError(PeerError):
     """A node answered, but has no intact copy of a requested file."""
 
 
-class MissingFileError(_CopyError):
+class MissingFileError(CopyError):
     """A node does not have the requested file."""
 
 
@@ -234,7 +234,7 @@ class FileClient:
                 try:
                     return dict(zip(indexes, await fetch(address, indexes, progress), strict=True))
                 except CorruptFileError as error:
-                    raise _CopyError(f"file service {address}: {error}") from error
+                    raise CopyError(f"file service {address}: {error}") from error
 
             async def fetch_others(_: Progress) -> dict[int, Result]:
                 self._slow_until[address] = time.monotonic() + _SLOW_PEER_SECONDS
@@ -244,7 +244,7 @@ class FileClient:
                 return await run_hedged(
                     [fetch_preferred, fetch_others], hedge_delay or self._hedge_delay, _combine_errors
                 )
-            except _CopyError:
+            except CopyError:
                 if len(indexes) == 1 or excluded:
                     raise
             # One bad copy fails a whole request, and each node may lack a different file.
@@ -288,7 +288,7 @@ class FileClient:
         try:
             async with self._session.request(method, f"http://{address}/v1/{route}", **options) as response:
                 if not response.ok:
-                    error_type = {404: MissingFileError, 422: _CopyError}.get(response.status, PeerError)
+                    error_type = {404: MissingFileError, 422: CopyError}.get(response.status, PeerError)
                     raise error_type(f"file service {address}: {await response.text() or f'{route} not found'}")
                 yield response
         except (aiohttp.ClientError, OSError) as error:
@@ -309,7 +309,5 @@ class FileClient:
 
 def _combine_errors(errors: list[PeerError]) -> PeerError:
     error_types = {type(error) for error in errors}
-    error_type = next(
-        (candidate for candidate in (MissingFileError, _CopyError) if candidate in error_types), PeerError
-    )
+    error_type = next((candidate for candidate in (MissingFileError, CopyError) if candidate in error_types), PeerError)
     return error_type("; ".join(map(str, errors)))

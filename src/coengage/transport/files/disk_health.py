@@ -16,10 +16,16 @@ _MIN_FREE_BYTES = 1 << 20  # Writes stop slightly above 0, because a segment is 
 
 class DiskMonitor:
     def __init__(
-        self, data_directory: Path, get_free_bytes: Callable[[], int], *, stall_timeout: float, sync: bool
+        self,
+        data_directory: Path,
+        get_free_bytes: Callable[[], int],
+        *,
+        stall_timeout: float,
+        sync: bool,
+        probe_name: str = "disk-probe",
     ) -> None:
         self._get_free_bytes, self._stall_timeout, self._sync = get_free_bytes, stall_timeout, sync
-        self._probe_path = data_directory / "disk-probe"
+        self._probe_path = data_directory / probe_name
         self._fault: str | None = None
         self._probe_start: float | None = None
 

@@ -1,6 +1,7 @@
 """A directory of immutable files. Methods block, and any thread may call them."""
 
 import contextlib
+import errno
 import functools
 import os
 import re
@@ -28,6 +29,10 @@ _MAP_LOCK_COUNT = 256
 _MAX_UNCHECKED_END = 64 << 20  # Bounds the buffer that a range beyond the end of a file allocates.
 
 
+def is_valid_name(name: str) -> bool:
+    return _NAME_PATTERN.fullmatch(name) is not None
+
+
 def _map_verified_arrays(path: Path, checksum: str, _file_identity: object) -> Arrays:
     content = map_file(path)
     if compute_checksum([content]) != checksum:
@@ -50,7 +55,7 @@ class FileStore:
                 path.unlink()
 
     def get_path(self, name: str) -> Path:
-        if not _NAME_PATTERN.fullmatch(name):
+        if not is_valid_name(name):
             raise InvalidInputError(f"invalid file name {name!r}")
         mount, _, remainder = name.partition("/")
         return self._mounts[mount] / remainder if mount in self._mounts else self._directory / name
@@ -88,6 +93,10 @@ class FileStore:
             if is_valid and len(data := os.pread(descriptor, end - start, start)) == end - start:
                 return data
             raise CorruptFileError(f"range {start}:{end} is outside {name} of size={os.fstat(descriptor).st_size}")
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise CorruptFileError(f"cannot read range {start}:{end} of {name}: {error.strerror}") from error
         finally:
             os.close(descriptor)
 
@@ -110,18 +119,22 @@ class FileStore:
         return locate_rows(tables, row_counts, np.frombuffer(b"".join(query.rows for query in queries), np.uint32))
 
     def list_files(self, prefix: str = "") -> dict[str, int]:
-        """Return the size of each complete file whose name starts with `prefix`."""
+        """Return the size of each complete file whose name is valid and starts with `prefix`."""
         sizes = {}
         for name, path in self._walk_tree(prefix):
             with contextlib.suppress(OSError):  # An unreadable file counts as missing.
-                if not name.endswith(("/", TEMPORARY_SUFFIX)):
+                if is_valid_name(name) and not name.endswith(TEMPORARY_SUFFIX):
                     sizes[name] = path.stat().st_size
         return sizes
 
     def delete(self, names: Iterable[str] = (), prefix: str | None = None) -> None:
         """Remove the files in `names`, and the files and directories whose names start with `prefix`."""
+        errors = []
         for name in names:
-            self.get_path(name).unlink(missing_ok=True)
+            try:
+                self.get_path(name).unlink(missing_ok=True)
+            except OSError as error:  # One file that can't be deleted must not keep the others.
+                errors.append(error)
         for name, path in self._walk_tree(prefix) if prefix is not None else ():
             if name.endswith("/"):
                 with contextlib.suppress(OSError):  # A concurrent write keeps its directory.
@@ -130,6 +143,8 @@ class FileStore:
                 path.unlink(missing_ok=True)
         self._map_arrays.cache_clear()  # A mapping would keep a deleted file's blocks allocated.
         self._open_listing.cache_clear()
+        if errors:
+            raise errors[0]
 
     def _describe_listing(self, listing: bytes, _second: int) -> RowTables:
         files = msgspec.msgpack.decode(listing, type=list[tuple[str, str]])
@@ -144,6 +159,8 @@ class FileStore:
         for root_name, root in roots.items():
             for directory, _, file_names in os.walk(root, topdown=False):
                 base = "".join(f"{part}/" for part in (root_name / Path(directory).relative_to(root)).parts)
+                if not root_name and base.partition("/")[0] in self._mounts:  # `get_path` never leads here.
+                    continue
                 is_mount_point = base[:-1] in ("", *self._mounts)
                 for entry in set(file_names).difference(OWNERSHIP_FILE_NAMES) if is_mount_point else (*file_names, ""):
                     if (base + entry).startswith(prefix):

@@ -13,7 +13,7 @@ from coengage.config.cluster import Role
 from coengage.etcd.membership import Members, NodeInfo
 from coengage.log.catalog import MAX_SEGMENT_COUNT
 from coengage.log.restore_state import RestoreState
-from coengage.log.status import LogStatus, StorageHealth
+from coengage.log.status import MERGED_DISK_FAULT, LogStatus, StorageHealth
 from coengage.publication.progress import INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
 
@@ -115,6 +115,7 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
     if state.restore:
         yield Problem(state.restore.describe_progress(), ("writes", "builds"))
     cluster, up_count = state.config.cluster, len(state.list_names("storage", "up"))
+    up_count += sum(node.detail.startswith(MERGED_DISK_FAULT) for node in state.nodes)
     if up_count < cluster.majority:
         text = f"{up_count} of {len(cluster.storage_nodes)} storage nodes can save events, {cluster.majority} needed"
         can_read = len(state.list_names("storage", "up", "failing")) >= cluster.majority
@@ -123,6 +124,19 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
         yield Problem(f"the log is full: segment_count={state.log.segment_count}", ("writes",))
     if state.log and (erasure := state.log.erasure) and erasure.due_at and erasure.due_at < time.time():
         yield Problem(f"the erasure of deleted users is overdue: {erasure.pending_deletion_count} are pending")
+    for segment in state.log.damaged_segments if state.log else ():
+        yield Problem(
+            f"segment {segment.name} with {segment.row_count} {segment.record_type} rows has no intact copy: "
+            f"put one back, or run `coengage recover --without-segment {segment.name}`"
+        )
+    if state.log and state.log.merge_error:
+        yield Problem(f"merges of the log are failing: {state.log.merge_error}")
+    for node in state.members.live:
+        if node.stray_paths:
+            yield Problem(
+                f"{node.name} has files from which deleted users are not erased: {', '.join(node.stray_paths)}. "
+                "Delete them, or move them elsewhere"
+            )
     if state.log and state.log.archive and state.log.archive.error:
         yield Problem(f"the archive is failing: {state.log.archive.error}")
 

@@ -16,7 +16,7 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.results import Readiness
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.membership import remove_node
-from coengage.log.recovery import Recovery, request_recovery
+from coengage.log.recovery import Recovery, give_up_segments, request_recovery
 from coengage.publication.commands import read_status
 from coengage.roles.server.app.health import describe_unserved_shards
 from coengage.roles.server.app.openapi import create_document
@@ -37,7 +37,14 @@ class NodeName(Struct, forbid_unknown_fields=True):
 
 
 class RecoveryRequest(Struct, forbid_unknown_fields=True):
-    without: Annotated[list[str], Meta(min_length=1, description="The names or addresses of storage nodes.")]
+    without: Annotated[list[str], Meta(description="The names or addresses of storage nodes.")] = []
+    without_segments: Annotated[
+        list[str], Meta(description="Instead, names from the status's log.damaged_segments.")
+    ] = []
+
+    def __post_init__(self) -> None:
+        if bool(self.without) == bool(self.without_segments):
+            raise ValueError("expected names in either `without` or `without_segments`")
 
 
 class NodeRemoval(Struct):
@@ -91,9 +98,12 @@ async def remove_down_node(context: ServerContext, body: NodeName) -> NodeRemova
 
 
 async def recover_storage(context: ServerContext, body: RecoveryRequest) -> Recovery:
-    """Give up the storage nodes that the cluster waits for, with any acknowledged write that only they have."""
+    """Give up storage nodes that the cluster waits for, or damaged segments, with the writes that only they have."""
+    addresses = context.config.cluster.storage_nodes
     try:
-        return await request_recovery(context.files, context.config.cluster.storage_nodes, body.without)
+        if body.without_segments:
+            return await give_up_segments(context.etcd, context.files, addresses, body.without_segments)
+        return await request_recovery(context.files, addresses, body.without)
     except InvalidInputError as refusal:
         raise HttpError(409, str(refusal)) from refusal
 

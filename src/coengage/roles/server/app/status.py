@@ -115,6 +115,8 @@ async def read_cluster_status(context: ServerContext) -> Status:
         address: _LIVE_NODE_TIMEOUT if address in live_addresses else _DOWN_NODE_TIMEOUT for address in addresses
     }
     storage_health = await read_storage_health(context.files, timeouts)
+    if log and controller.leader is None:  # Nothing measures the erasure.
+        log = dataclasses.replace(log, erasure=None)
     log = combine_log_status(storage_health, log)
     status = Status(
         server=config.node.name,

@@ -13,6 +13,7 @@ from typing import NoReturn
 import msgspec
 import structlog
 
+from coengage.core.clock import read_boot_id
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
 from coengage.core.manifest import Manifest
@@ -25,7 +26,6 @@ from coengage.transport.files.client import FileClient
 CONCURRENT_DOWNLOADS = 8
 MODIFICATION_CHECK_INTERVAL = 2.0
 _FILES_PER_INTERVAL = 50  # A version with more files is checked less often.
-_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 logger = structlog.get_logger(__name__)
 
@@ -38,7 +38,7 @@ class VersionFiles:
         self.directory = directory
         self._client = client
         self._cut_times_path = directory / "cut-times.json"
-        self._boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
+        self._boot_id = read_boot_id()
         directory.mkdir(parents=True, exist_ok=True)
         for path in directory.rglob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()

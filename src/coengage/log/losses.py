@@ -1,0 +1,38 @@
+"""An operator's requests to give up damaged segments, and the records of the rows that the log has lost."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+
+from coengage.etcd.client import Delete, EtcdClient, Operation, Put
+from coengage.log.catalog import NEWEST_KEY
+from coengage.log.records import RecordType
+from coengage.log.segment import Segment
+
+GIVE_UP_PREFIX = "/log/give-up/"  # + segment name, with an empty value. The leading controller executes it.
+_LOSSES_PREFIX = "/log/losses/"  # + segment name.
+
+
+class Loss(msgspec.Struct, frozen=True):
+    record_type: RecordType
+    row_count: int  # For other records than events, it may include superseded ones.
+    last_offset: int
+    acknowledged_at: int
+    offset: int = 0  # Of the loss itself. It is stored as 0, because it is the commit's revision.
+    format_version: Literal[1] = 1
+
+
+def encode_loss(segment: Segment, outputs: Sequence[Segment] = ()) -> list[Operation]:
+    """Return the writes for the transaction that replaces `segment` by `outputs`, which have its intact blocks."""
+    intact_count = sum((output.committed_rows or output).row_count for output in outputs)
+    loss = Loss(segment.record_type, segment.row_count - intact_count, segment.last_offset, segment.acknowledged_at)
+    writes = [Put(_LOSSES_PREFIX + segment.name, msgspec.json.encode(loss)), Put(NEWEST_KEY, b"")]
+    return [Delete(GIVE_UP_PREFIX + segment.name), *(writes if loss.row_count else ())]
+
+
+async def read_losses(etcd: EtcdClient) -> list[Loss]:
+    return [
+        msgspec.structs.replace(msgspec.json.decode(item.value, type=Loss), offset=item.mod_revision)
+        for item in (await etcd.range(_LOSSES_PREFIX, prefix=True)).items
+    ]
