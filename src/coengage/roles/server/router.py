@@ -44,6 +44,7 @@ class Router:
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
         route = self.routes.get_route(request)
+        self.access.check_access(route.scopes, request.headers)  # The keys may have changed since the request's head.
         if route.runner == "batcher":
             arguments = route.handler(self.retriever, **route.parse_arguments(request))
             connection.learn_template(request, *arguments)

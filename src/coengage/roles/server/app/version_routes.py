@@ -34,7 +34,7 @@ class ExportQuery(Struct):
     include_deleted: bool = False
 
 
-class RollbackQuery(Struct):
+class RollbackQuery(Struct, forbid_unknown_fields=True):
     force: Annotated[bool, Meta(description="Allow a graph that predates a retraction.")] = False
 
 

@@ -59,7 +59,7 @@ class Route:
         arguments: dict[str, Any] = {"request": request} if "request" in annotations else {}
         if "query" in annotations:
             arguments["query"] = parse_query(request.query, annotations["query"])
-        elif request.query and self.runner != "main":
+        elif request.query and self.method == "POST":
             raise HttpError(400, f"POST {self.path} takes its parameters in the JSON body, not in the query")
         if "body" in annotations:
             arguments["body"] = parse_body(request.decode_body(self.body_limit), annotations["body"])
