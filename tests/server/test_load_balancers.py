@@ -8,15 +8,18 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
 import pytest
+import yaml
 
 from coengage import Client
 from coengage.core.slots import compute_slot
+from coengage.roles.storage.etcd_binary import install_program
 from tests.support.cluster import LocalCluster
 from tests.support.http_socket import HttpSocket
 from tests.support.sample_events import generate_group_events
@@ -27,6 +30,7 @@ DEPLOY_DIRECTORY = ROOT_DIRECTORY / "deploy"
 REQUESTS = [
     ("/v1/recommendations?user_id=user-1-0",),
     *(("/v1/recommendations", "POST", b'{"user_id": %d}' % user_id) for user_id in range(4)),
+    ("/v1/similar-items", "POST", b'{"item_id": "item"}'),
     ("/v1/events", "POST", b'[{"user_id": "user", "item_id": "item"}]'),
 ]
 
@@ -35,6 +39,16 @@ REQUESTS = [
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("cluster"), storage_nodes=1, workers=1) as cluster:
         with Client(cluster.url) as client:
+            client.send_events(generate_group_events(), backfill=True)
+            client.build()
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def replica_cluster(tmp_path_factory):
+    options = {"shards": 1, "replicas": 2, "storage_nodes": 1, "workers": 1}
+    with LocalCluster(tmp_path_factory.mktemp("replicas"), **options) as cluster:
+        with Client(cluster.url, timeout=60) as client:
             client.send_events(generate_group_events(), backfill=True)
             client.build()
         yield cluster
@@ -56,6 +70,7 @@ def is_ready(port):
 
 def read_example(name, cluster, port):
     ports, text = list_ports(cluster), (DEPLOY_DIRECTORY / name).read_text()
+    text = re.sub(r".*server serve(\d).*\n", lambda line: line[0] * (int(line[1]) <= len(ports)), text)
     text = re.sub(r"serve(\d):8400", lambda match: f"127.0.0.1:{ports[int(match[1]) - 1]}", text)
     return re.sub(r" :?8080\b", f" 127.0.0.1:{port}", text).replace("/etc/haproxy", str(DEPLOY_DIRECTORY))
 
@@ -113,6 +128,45 @@ def test_a_graceful_restart_fails_no_request(cluster, configure, first_port, tmp
         finally:
             stop_requested.set()
         assert list(sum((client.result() for client in clients), Counter())) == [(200, None)]
+
+
+@pytest.mark.parametrize("configure", [configure_nginx, configure_haproxy])
+def test_rolling_restart_of_both_replicas_fails_no_request(replica_cluster, configure, first_port, tmp_path):
+    def restart_server(name, port):
+        os.kill(process_id := replica_cluster.get_node(name)["pid"], signal.SIGTERM)
+        wait_until(lambda: replica_cluster.get_node(name)["pid"] != process_id, "the restart")
+        wait_until(lambda: is_ready(port), "the restarted server", 180)
+
+    stop_requested = threading.Event()
+    with run_proxy(configure, replica_cluster, first_port, tmp_path), ThreadPoolExecutor(4) as executor:
+        clients = [executor.submit(count_statuses, first_port, stop_requested) for _ in range(4)]
+        try:
+            for index, port in enumerate(list_ports(replica_cluster)):
+                restart_server(f"server-{index}", port)
+        finally:
+            stop_requested.set()
+        assert list(sum((client.result() for client in clients), Counter())) == [(200, None)]
+
+
+@pytest.mark.parametrize("configure", [configure_nginx, configure_haproxy])
+def test_refusals_affect_no_other_request(replica_cluster, configure, first_port, tmp_path):
+    with run_proxy(configure, replica_cluster, first_port, tmp_path):
+        replica_cluster.signal_node("storage-0", signal.SIGSTOP)
+        try:
+            wait_until(lambda: not any(map(is_ready, list_ports(replica_cluster))), "unconfirmed versions")
+            deadline = time.monotonic() + 8  # HAProxy's health checks fail within this time.
+            while time.monotonic() < deadline:
+                assert send_request(first_port, "/v1/recommendations?user_id=1&min_version=999").status == 503
+                assert send_request(first_port, "/v1/recommendations?user_id=1&min_version=1").status == 200
+        finally:
+            replica_cluster.signal_node("storage-0", signal.SIGCONT)
+
+
+def test_chart_has_a_service_with_the_servers_that_refuse_reads():
+    command = [install_program("helm", "kubernetes-helm"), "template", "coengage", DEPLOY_DIRECTORY / "helm"]
+    text = subprocess.check_output([*command, "--set=image=coengage", "--show-only=templates/services.yaml"])
+    services = {service["metadata"]["name"]: service["spec"] for service in yaml.safe_load_all(text)}
+    assert services["coengage-all"] == services["coengage"] | {"publishNotReadyAddresses": True}
 
 
 def test_haproxy_sends_each_user_to_a_server_of_that_users_shard(cluster, first_port, tmp_path):
