@@ -264,12 +264,19 @@ class Recommender:
 
     def send_events(self, events: EventInput, **read_options: Any) -> ImportResult:
         """Apply live events: they become seeds, seen items and pool entries, but don't change the graph."""
-        # An event without a timestamp is new, even in the millisecond of a deletion.
-        now_ms, options = max(_read_time_ms(self._clock), self._last_deletion_ms + 1), ReadOptions(**read_options)
-        report = ReadReport()
+
+        def read_time() -> int:  # An event without a timestamp is new, even in the millisecond of a deletion.
+            return max(_read_time_ms(self._clock), self._last_deletion_ms + 1)
+
         table = read_event_table(
-            events, options, report=report, event_types=self.manifest.event_weights, default_timestamp=now_ms
+            events,
+            ReadOptions(**read_options),
+            report=(report := ReadReport()),
+            event_types=self.manifest.event_weights,
+            default_timestamp=read_time(),
+            stream_clock=read_time,
         )
+        now_ms = read_time()
         with self._write_lock:
             self._offset += 1
             rows = add_log_columns(table, self._offset, now_ms)

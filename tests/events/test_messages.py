@@ -93,3 +93,17 @@ def test_event_needs_own_timestamp_if_message_timestamp_is_invalid(message_times
     events, causes = decode_messages(values, [message_timestamp] * 2, ReadOptions(), EVENT_TYPES)
     assert events["timestamp"].cast(pa.int64()).to_pylist() == [MESSAGE_TIME]
     assert list(causes) == [0]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [[{"timestamp": "2024-03-04T12"}, {"timestamp": "2024-03-04T12:00:00Z"}], [{"timestamp": 5}, {"ts": 10**9}]],
+)
+def test_valid_message_is_not_refused_for_its_batch(fields):
+    assert decode_records([EVENT | field for field in fields])[1] == {}
+
+
+@pytest.mark.parametrize("options", [{}, {"user_column": "user_id.id"}])
+def test_message_of_any_depth_is_only_invalid(options):
+    values = [b'{"item_id": 1, "user_id": %b1%b}' % (b"[" * depth, b"]" * depth) for depth in range(300, 1100)]
+    assert len(decode_records(values, **options)[1]) == len(values)

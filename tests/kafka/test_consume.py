@@ -2,11 +2,13 @@
 
 import base64
 import json
+import socket
 import subprocess
 import sys
 import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
 import httpx
 import pytest
@@ -14,6 +16,10 @@ from click.testing import CliRunner
 from prometheus_client.parser import text_string_to_metric_families
 
 from coengage.cli.consume import command
+from coengage.core.errors import InvalidInputError
+from coengage.events.read_options import ReadOptions
+from coengage.kafka.consumer import TopicConsumer
+from coengage.kafka.properties import read_properties
 from tests.support.cluster import COMMAND, LocalCluster
 from tests.support.kafka import MockKafka
 from tests.support.waiting import wait_until
@@ -227,3 +233,30 @@ def test_invalid_arguments_and_missing_extra_are_explained(kafka, cluster, monke
     ]:
         result = CliRunner().invoke(command, [*arguments, "--url", cluster.url], standalone_mode=False)
         assert expected_error in str(result.exception)
+
+
+@pytest.mark.parametrize(
+    "line", ["auto.offset.reset=latest", "topic.auto.offset.reset=end", "auto.commit.enable=false"]
+)
+def test_property_that_can_lose_messages_is_refused(tmp_path, line):
+    (path := tmp_path / "kafka.properties").write_text(line)
+    with pytest.raises(InvalidInputError, match="line 1"):
+        read_properties(path)
+
+
+def test_message_of_a_new_event_type_is_saved():
+    client, message = mock.Mock(), mock.Mock()
+    client.get_event_types = lambda refresh=False: ["click", "view"] if refresh else ["click"]
+    client.send_events.return_value.accepted = 1
+    message.value.return_value, message.timestamp.return_value = INVALID_VALUES[2], (0, MESSAGE_TIME)
+    TopicConsumer(None, client, ReadOptions(), None, backfill=False)._save_messages([message])
+    assert client.send_events.call_args.args[0]["event_type"].to_pylist() == ["view"]
+
+
+def test_signal_stops_a_consumer_whose_broker_is_silent(kafka, start_consumer):
+    with socket.create_server(("127.0.0.1", 0)) as broker:
+        kafka.url = f"kafka://127.0.0.1:{broker.getsockname()[1]}/events"
+        consumer = start_consumer()
+        with broker.accept()[0]:
+            consumer.terminate()
+            assert consumer.wait(60) == 0

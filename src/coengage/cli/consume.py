@@ -4,7 +4,6 @@ import contextlib
 import functools
 import importlib.util
 import re
-import signal
 import threading
 from pathlib import Path
 
@@ -69,16 +68,15 @@ def command(
     from coengage.kafka import dead_letters, properties
     from coengage.kafka.consumer import TopicConsumer
     from coengage.kafka.metrics import serve_metrics
+    from coengage.kafka.shutdown import run_until_signal
 
     configure_logging("consumer")
     shared_properties = properties.read_properties(kafka_config) if kafka_config else {}
     shared_properties["bootstrap.servers"] = brokers
     consumer_properties = properties.CONSUMER_DEFAULTS | shared_properties | properties.CONSUMER_REQUIREMENTS
     consumer_properties["group.id"] = group
-    stop_event = threading.Event()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, lambda *_: stop_event.set())
-    try:
+
+    def consume_topic(stop_event: threading.Event) -> None:
         write_dead_letters = None if read_options.skip_invalid_rows else dead_letters.refuse_dead_letters
         if dead_letter_topic:
             producer = Producer(shared_properties | properties.PRODUCER_REQUIREMENTS)
@@ -90,5 +88,8 @@ def command(
             if metrics_port:
                 stack.enter_context(serve_metrics(metrics_host, metrics_port, consumer_properties, topic))
             TopicConsumer(consumer, client, read_options, write_dead_letters, backfill).consume_topic(topic, stop_event)
+
+    try:
+        run_until_signal(consume_topic)
     except KafkaException as error:
         raise CoengageError(f"{source}: {error.args[0].str()}") from error

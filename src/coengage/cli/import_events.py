@@ -68,10 +68,10 @@ def run_import(
         except CoengageError as error:
             if not accepted_count:
                 raise
-            advice = "importing them again adds nothing" + (
-                f", and `{retraction}` retracts them" if first_offset else ""
-            )
-            raise CoengageError(f"{error} (earlier {noun} are saved; {advice})") from error
+            state = f"at least {accepted_count:,} {noun} are saved, but rows before the error may be missing"
+            advice = "repeat the whole import, which saves nothing twice"
+            advice += f", or run `{retraction}`" if first_offset else ""
+            raise CoengageError(f"{error} ({state}; {advice})") from error
     print_skipped_rows(result.skipped_causes)
     if as_json:
         print_json(asdict(result) | ({"first_offset": first_offset} if first_offset else {}))

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import importlib.util
+import itertools
 import math
 import os
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from types import ModuleType
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 from urllib.parse import quote
 
@@ -18,8 +19,9 @@ from coengage.client.failover import EndpointPool, get_body
 from coengage.client.json_events import send_json_events, send_json_rows
 from coengage.client.json_records import convert_item
 from coengage.client.routing import ShardRouter
+from coengage.client.threads import load_arrow_module, run_callback, run_in_thread
 from coengage.client.write_order import MAX_WRITE_SECONDS, WriteOrder
-from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableError
 from coengage.core.results import (
     MAX_BATCH_USERS,
     MAX_DIRECTIVE_IDS,
@@ -91,9 +93,15 @@ def create_post_request(path: str, parameters: dict[str, Any]) -> Request:
     return Request("POST", path, msgspec.json.encode(parameters))
 
 
-def load_arrow_module(name: str) -> ModuleType:
-    importlib.import_module("pyarrow").array([0])  # The first conversion imports pandas, if that is installed.
-    return importlib.import_module(name)
+async def send_within_limit(send_ids: Callable[[list[str]], Awaitable[Batch]], ids: list[str]) -> list[Batch]:
+    """Halve `ids` until each request fits the body limits of the servers, and of any proxy."""
+    try:
+        return [await send_ids(ids)]
+    except BatchTooLargeError:
+        if len(ids) == 1:
+            raise
+    middle = len(ids) // 2
+    return await send_within_limit(send_ids, ids[:middle]) + await send_within_limit(send_ids, ids[middle:])
 
 
 class AsyncClient:
@@ -174,7 +182,7 @@ class AsyncClient:
         **options: Unpack[RecommendationKeywords],
     ) -> "pa.Table":
         """Return the results of `recommend_batch` as an Arrow table with one row per candidate."""
-        tables = await asyncio.to_thread(load_arrow_module, "coengage.core.result_tables")
+        tables = await run_in_thread(load_arrow_module, "coengage.core.result_tables")
         batches = await self._request_batches(user_ids, count, options, tables.convert_results)
         return tables.concatenate_tables(batches)
 
@@ -250,7 +258,9 @@ class AsyncClient:
         from coengage.events.read_options import ReadOptions
 
         importer = Importer(send_batch, read_time, backfill, on_progress)
-        return await importer.send_events(events, ReadOptions(**read_options), self.get_event_types)
+        options = ReadOptions(**read_options)
+        get_event_types = functools.partial(self.get_event_types, refresh=options.skip_invalid_rows)
+        return await importer.send_events(events, options, get_event_types)
 
     async def upsert_items(
         self,
@@ -309,8 +319,7 @@ class AsyncClient:
             status = self._decode_versioned(
                 await self._send(request, timeout=max(self._timeout, BUILD_POLL_TIMEOUT_SECONDS))
             )
-            if on_progress:
-                on_progress(status)
+            await run_callback(on_progress, status)
             if status["version"] and status["build"]["completed_request_id"] >= request_id:
                 return {name: status[name] for name in ("version", "log_offset", "event_count")}
             failure = status["build"]["last_error"]
@@ -369,20 +378,28 @@ class AsyncClient:
     ) -> list[Batch]:
         options = format_options(count, options)  # Once, because a value may be an iterator.
 
-        async def request_batch(ids: list[str]) -> Batch:
+        async def request_batch(ids: list[str]) -> tuple[list[str], int, Batch]:
             parameters = {"user_ids": ids} | options | self._get_version_parameter()
             body = await self._send(create_post_request("/v1/recommendations/batch", parameters), BULK_HEDGE_SECONDS)
             results = msgspec.json.decode(body, type=RecommendationBatch).results
             self._observe_version(results[0].version)
-            return convert_results(ids, results)
+            return ids, results[0].version, convert_results(ids, results)
 
-        return await map_concurrently(request_batch, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
+        request_batches = functools.partial(send_within_limit, request_batch)
+        groups = await map_concurrently(request_batches, split_ids(user_ids, MAX_BATCH_USERS // 2), CONCURRENT_BATCHES)
+        batches, last_version = [], 0
+        for ids, version, batch in itertools.chain.from_iterable(groups):
+            if version < last_version:  # The requests overlapped a version switch.
+                _, version, batch = await request_batch(ids)
+            batches.append(batch)
+            last_version = version
+        return batches
 
-    async def get_event_types(self) -> list[str]:
-        """Return the cluster's event types, which are cached for EVENT_TYPE_CACHE_SECONDS."""
-        if not self._event_types or time.monotonic() > self._event_types_expiry:
-            self._event_types_expiry = time.monotonic() + EVENT_TYPE_CACHE_SECONDS
+    async def get_event_types(self, *, refresh: bool = False) -> list[str]:
+        """Return the cluster's event types. Without `refresh`, they may be EVENT_TYPE_CACHE_SECONDS old."""
+        if (now := time.monotonic()) > self._event_types_expiry or refresh:
             self._event_types = (await self.get_status())["event_types"]
+            self._event_types_expiry = now + EVENT_TYPE_CACHE_SECONDS
         return self._event_types
 
     def _get_version_parameter(self) -> dict[str, Any]:
@@ -422,7 +439,7 @@ class AsyncClient:
     async def _load_importer(self) -> None:
         """An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls."""
         if not self._is_importer_loaded:
-            await asyncio.to_thread(load_arrow_module, "coengage.client.importer")
+            await run_in_thread(load_arrow_module, "coengage.client.importer")
             self._is_importer_loaded = True
 
     async def _send_ordered(
@@ -446,8 +463,11 @@ class AsyncClient:
             return self._decode_versioned(get_body(response, endpoint))
 
     async def _send_directives(self, path: str, field: str, ids: Id | Iterable[Id]) -> Acknowledgement:
+        async def send_ids(batch: list[str]) -> bytes:
+            return await self._send_ordered(create_post_request(path, {field: batch}))
+
         total = Acknowledgement(0, 0)
         for batch in split_ids(format_directive_ids(ids), MAX_DIRECTIVE_IDS):
-            body = await self._send_ordered(create_post_request(path, {field: batch}))
-            total = total.combine(msgspec.json.decode(body, type=Acknowledgement))
+            for body in await send_within_limit(send_ids, batch):
+                total = total.combine(msgspec.json.decode(body, type=Acknowledgement))
         return total

@@ -3,37 +3,76 @@
 import asyncio
 import functools
 import os
+import queue
 import threading
 import weakref
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from coengage.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
+from coengage.client.threads import Job, caller_jobs
+from coengage.core.errors import CoengageError
+from coengage.events.id_text import list_elements
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
-_loops: dict[int, asyncio.AbstractEventLoop] = {}  # By process ID: a forked child doesn't inherit the thread.
+_THREAD_NAME = "coengage-client"
+_loops: dict[int, asyncio.AbstractEventLoop] = {}  # By process: a forked child doesn't inherit the thread.
+_fork_count = 0  # Unlike a process ID, it differs from that of every ancestor.
+
+
+def _count_fork() -> None:
+    global _fork_count
+    _fork_count += 1
+
+
+os.register_at_fork(after_in_child=_count_fork)
 
 
 def get_background_loop() -> asyncio.AbstractEventLoop:
-    process_id = os.getpid()
-    if process_id not in _loops:
+    key = _fork_count << 32 | os.getpid()  # A server written in C may fork without Python's hooks.
+    if key not in _loops:
         loop = asyncio.SelectorEventLoop()
-        if _loops.setdefault(process_id, loop) is loop:
-            threading.Thread(target=loop.run_forever, name="coengage-client", daemon=True).start()
+        if _loops.setdefault(key, loop) is loop:
+            threading.Thread(target=loop.run_forever, name=_THREAD_NAME, daemon=True).start()
         else:
             loop.close()
-    return _loops[process_id]
+    return _loops[key]
+
+
+def _evaluate_iterables(value: Any) -> Any:
+    """Run a generator or a lazy query in the caller's thread, where it may block or use a client."""
+    if isinstance(value, str | bytes | list | tuple) or not isinstance(value, Iterable):
+        return value
+    if isinstance(value, Mapping):
+        return {
+            key: child if isinstance(child, Mapping) else _evaluate_iterables(child) for key, child in value.items()
+        }
+    return list_elements(value)
 
 
 def make_blocking(
-    method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, Result]],
+    method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, Result]], *, streams_input: bool = False
 ) -> Callable[Concatenate["Client", Parameters], Result]:
     @functools.wraps(method)
-    def call_method(self: "Client", /, *arguments: Parameters.args, **keywords: Parameters.kwargs) -> Result:
-        future = asyncio.run_coroutine_threadsafe(method(self._client, *arguments, **keywords), get_background_loop())
+    def call_method(self: "Client", /, *arguments: Any, **keywords: Any) -> Result:
+        if threading.current_thread().name == _THREAD_NAME:
+            raise CoengageError("a Client can't be called on its own background thread, as by a finalizer")
+        if not streams_input:
+            arguments = tuple(map(_evaluate_iterables, arguments))
+            keywords = {name: _evaluate_iterables(value) for name, value in keywords.items()}
+        jobs: queue.SimpleQueue[Job | None] = queue.SimpleQueue()
+
+        async def run_method() -> Result:
+            caller_jobs.set(jobs)
+            return await method(self._client, *arguments, **keywords)
+
+        future = asyncio.run_coroutine_threadsafe(run_method(), get_background_loop())
         try:
+            future.add_done_callback(lambda _: jobs.put(None))
+            while job := jobs.get():
+                job()
             return future.result()
         finally:
             future.cancel()  # Stops the call after a KeyboardInterrupt.
@@ -74,8 +113,8 @@ class Client:
     get_similar_items = make_blocking(AsyncClient.get_similar_items)
     get_similar_users = make_blocking(AsyncClient.get_similar_users)
     explain = make_blocking(AsyncClient.explain)
-    send_events = make_blocking(AsyncClient.send_events)
-    upsert_items = make_blocking(AsyncClient.upsert_items)
+    send_events = make_blocking(AsyncClient.send_events, streams_input=True)
+    upsert_items = make_blocking(AsyncClient.upsert_items, streams_input=True)
     get_item = make_blocking(AsyncClient.get_item)
     list_hidden_items = make_blocking(AsyncClient.list_hidden_items)
     hide_items = make_blocking(AsyncClient.hide_items)

@@ -1,16 +1,20 @@
 """Keep-alive HTTP connections to one server. See journal/client.md for why this is not aiohttp."""
 
 import asyncio
+import contextlib
+import encodings.idna  # noqa: F401  `getaddrinfo` would import it in a thread, which a fork may interrupt.
 import socket
 import ssl
 import struct
 import time
-from collections import defaultdict, deque
+from collections import deque
 from typing import NamedTuple, cast
 from urllib.parse import urlsplit
 
 import httptools
 
+from coengage.client.loop_local import LoopLocal
+from coengage.client.threads import run_in_thread
 from coengage.core.errors import InvalidInputError
 from coengage.core.write_ids import WRITE_ID_HEADER
 
@@ -37,10 +41,31 @@ class Response(NamedTuple):
     body: bytes
 
 
+async def connect_socket(host: str, port: int) -> socket.socket:
+    """Try each address of `host`. asyncio's own resolver fails once the main thread has ended."""
+    try:
+        addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        addresses = await run_in_thread(socket.getaddrinfo, host, port, socket.AF_UNSPEC, socket.SOCK_STREAM)
+    errors = []
+    for family, socket_type, protocol, _, address in addresses:
+        try:
+            with contextlib.ExitStack() as stack:
+                new_socket = stack.enter_context(socket.socket(family, socket_type, protocol))
+                new_socket.setblocking(False)
+                await asyncio.get_running_loop().sock_connect(new_socket, address)
+                stack.pop_all()
+                return new_socket
+        except OSError as error:
+            errors.append(error)
+    raise errors[-1]
+
+
 class Connection(asyncio.Protocol):
     """Carries one request at a time."""
 
-    def __init__(self, endpoint: "Endpoint", pool: "ConnectionPool") -> None:
+    def __init__(self, endpoint: "Endpoint", pool: "ConnectionPool", connected_socket: socket.socket) -> None:
+        self.socket = connected_socket
         self._endpoint = endpoint
         self._pool = pool
         self._parser = httptools.HttpResponseParser(self)
@@ -126,6 +151,11 @@ class ConnectionPool:
         for connection in list(self.connections):
             connection.transport.abort()
 
+    def close_sockets(self) -> None:
+        """Release the connections of a closed event loop, whose transports can no longer do so."""
+        for connection in self.connections:
+            connection.socket.close()
+
     def _dispatch_requests(self) -> None:
         while self._waiting_requests:
             if self._waiting_requests[0][1].cancelled():
@@ -149,8 +179,12 @@ class ConnectionPool:
         endpoint = self._endpoint
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                new_socket = await connect_socket(*endpoint.address)
                 _, connection = await self._loop.create_connection(
-                    lambda: Connection(endpoint, self), *endpoint.address, ssl=endpoint.tls_context
+                    lambda: Connection(endpoint, self, new_socket),
+                    sock=new_socket,
+                    ssl=endpoint.tls_context,
+                    server_hostname=endpoint.address[0] if endpoint.tls_context else None,
                 )
         except OSError as error:
             self._fail_waiting_requests(error)
@@ -171,7 +205,7 @@ class Endpoint:
             parts = urlsplit(self.url)
             if parts.scheme not in DEFAULT_PORTS or not parts.hostname:
                 raise ValueError("missing scheme or host")
-            self.address = (parts.hostname, parts.port or DEFAULT_PORTS[parts.scheme])
+            self.address = (parts.hostname.encode("idna").decode(), parts.port or DEFAULT_PORTS[parts.scheme])
         except ValueError as error:
             raise InvalidInputError(f"expected a URL such as http://127.0.0.1:8400, got {url!r}") from error
         if api_key and not (api_key.isascii() and api_key.isprintable()):
@@ -179,8 +213,7 @@ class Endpoint:
         self.tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
         self._path_prefix = parts.path
         self._headers = f"Host: {parts.netloc}\r\n" + (f"Authorization: Bearer {api_key}\r\n" if api_key else "")
-        # By event loop, so that a forked process or a second `asyncio.run` opens its own connections.
-        self._pools: dict[asyncio.AbstractEventLoop, ConnectionPool] = defaultdict(lambda: ConnectionPool(self))
+        self._pools = LoopLocal(lambda: ConnectionPool(self), ConnectionPool.close_sockets)
         self.received_at = 0.0
         self.probe_answered_at = 0.0
         self.avoided_until = 0.0  # Nonzero from a failure until the next success.
@@ -194,7 +227,7 @@ class Endpoint:
             head += f"{WRITE_ID_HEADER}: {request.write_id}\r\n"
         if request.method != "GET":
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
-        return self._pools[asyncio.get_running_loop()].send(f"{head}\r\n".encode() + request.body)
+        return self._pools.get_value().send(f"{head}\r\n".encode() + request.body)
 
     def send_probe(self, timeout: float) -> None:
         """Set `probe_answered_at` if the server's main process, which handles writes, answers within `timeout`."""
@@ -227,4 +260,5 @@ class Endpoint:
         self.avoided_until, self._avoid_seconds = 0.0, MIN_AVOID_SECONDS
 
     def close(self) -> None:
-        self._pools[asyncio.get_running_loop()].close()
+        self._pools.release_closed_loops()
+        self._pools.get_value().close()

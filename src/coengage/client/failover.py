@@ -5,13 +5,13 @@ import math
 import random
 import ssl
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from coengage.client.connection import MAX_CONNECTIONS, Endpoint, Request, Response
+from coengage.client.loop_local import LoopLocal
 from coengage.client.retry_budget import RetryBudget
 from coengage.core.errors import (
     AuthenticationError,
@@ -102,9 +102,8 @@ class EndpointPool:
         self._next_index = random.randrange(len(endpoints))
         self._retry_budget = RetryBudget()
         # Excess calls wait here without timers, and without hedging against each other.
-        self._semaphores: dict[tuple[asyncio.AbstractEventLoop, bool], asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_CONNECTIONS // 2 * len(endpoints))
-        )
+        limit = MAX_CONNECTIONS // 2 * len(endpoints)
+        self._semaphores = LoopLocal(lambda: {is_read: asyncio.Semaphore(limit) for is_read in (False, True)})
 
     def close(self) -> None:
         for endpoint in self._endpoints:
@@ -115,7 +114,7 @@ class EndpointPool:
     ) -> Result:
         """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
         deadline, is_read = time.monotonic() + timeout, is_retrieval(request)
-        semaphore = self._semaphores[asyncio.get_running_loop(), is_read]  # Refused reads must not block writes.
+        semaphore = self._semaphores.get_value()[is_read]  # Refused reads must not block writes.
         if is_read and self._retry_budget.is_nearly_spent and semaphore.locked():
             raise OverloadError("the servers are overloaded, and this client is at its limit of outstanding reads")
         async with semaphore:
@@ -145,6 +144,8 @@ class EndpointPool:
                         return Result(get_body(future, attempt.endpoint), attempt)
                     except UnavailableError as error:
                         failures.append(error)
+                        if not attempts and all(other in tried and not other.received_at for other in self._endpoints):
+                            raise  # No server has ever answered, so the URLs are probably wrong.
                         backoff_seconds = self._handle_failure(attempt.endpoint, failures)
                         if self._acquire_retry(request, error):
                             next_attempt_at = time.monotonic() + backoff_seconds
@@ -198,8 +199,6 @@ class EndpointPool:
         round_count, remainder = divmod(len(failures), len(self._endpoints))
         if remainder:
             return 0.0
-        if not any(other.received_at for other in self._endpoints):
-            raise failures[-1]  # No server has ever answered, so the URLs are probably wrong.
         return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
 
 

@@ -1,6 +1,7 @@
 """Streaming upload of events and items."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 import msgspec
@@ -8,6 +9,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.client.connection import Request
+from coengage.client.json_events import read_clock_offset, read_monotonic_ms
+from coengage.client.threads import read_input, run_callback, run_in_thread
 from coengage.core.errors import BatchTooLargeError, InvalidEventError
 from coengage.core.results import Acknowledgement, ImportProgress, ImportResult
 from coengage.core.tasks import create_task_group, map_concurrently
@@ -23,6 +26,7 @@ BATCH_BYTES = 6 << 20  # An event takes at least 22 bytes, so a batch is within 
 ITEM_BATCH_BYTES = 2 << 20
 CONCURRENT_FILES = 4
 CONCURRENT_BATCHES = 8
+FAST_BATCH_SECONDS = 3.0  # Each faster upload allows one more at once. On a slow link, all would time out together.
 MAX_INLINE_RECORDS = 1000
 _PENDING_TIMESTAMP = MIN_TIMESTAMP - 1  # Stands for the cluster's time, which is requested only if an event needs it.
 
@@ -70,7 +74,8 @@ class _Uploader:
         self._total = self._total.combine(msgspec.json.decode(response, type=Acknowledgement))
         if self._on_progress:
             read_bytes, total_bytes = sum(file.position for file in self._files), sum(file.size for file in self._files)
-            self._on_progress(ImportProgress(self._total.accepted, read_bytes, total_bytes, [*self._report.columns]))
+            progress = ImportProgress(self._total.accepted, read_bytes, total_bytes, [*self._report.columns])
+            await run_callback(self._on_progress, progress)
 
 
 class Importer(_Uploader):
@@ -82,24 +87,29 @@ class Importer(_Uploader):
         super().__init__(send, "/v1/events" + "?backfill=true" * backfill, BATCH_BYTES, encode_events, on_progress)
         self._default_timestamp = UNKNOWN_TIMESTAMP if backfill else _PENDING_TIMESTAMP
         self._read_time, self._time_ms, self._time_lock = read_time, 0, asyncio.Lock()
-        self._semaphore = asyncio.Semaphore(CONCURRENT_BATCHES)
+        # An iterator's event is below _PENDING_TIMESTAMP by the monotonic time at which it was yielded.
+        self._stream_clock = None if backfill else lambda: _PENDING_TIMESTAMP - read_monotonic_ms()
+        self._semaphore, self._concurrency, self._has_failed = asyncio.Semaphore(), 1, False
 
     async def send_events(
         self, events: EventInput, options: ReadOptions, get_event_types: Callable[[], Awaitable[list[str]]]
     ) -> ImportResult:
         # A key of `event_type_map` matches in another letter case only what is no type of the cluster.
         if not is_short_record_list(events) or options.event_type_map or not await self._send_inline(events, options):
-            sources = await asyncio.to_thread(list_sources, events, options)
+            sources = await read_input(list_sources, events, options)
             await self._send_sources(sources, options, await get_event_types())
         return self._report.create_result(self._total.accepted, self._total.offset)
 
     async def _send_batch(self, batch: Batch) -> None:
         rows = batch[0]
-        if pc.any(is_pending := pc.equal(rows["timestamp"], _PENDING_TIMESTAMP)).as_py():
-            async with self._time_lock:
-                self._time_ms = self._time_ms or await self._read_time()
+        if pc.any(is_pending := pc.less_equal(rows["timestamp"], _PENDING_TIMESTAMP)).as_py():
+            if pc.min(rows["timestamp"]).as_py() < _PENDING_TIMESTAMP:
+                times = pc.subtract(_PENDING_TIMESTAMP + await read_clock_offset(self._read_time), rows["timestamp"])
+            else:
+                async with self._time_lock:
+                    times = self._time_ms = self._time_ms or await self._read_time()
             index = rows.schema.get_field_index("timestamp")
-            rows = rows.set_column(index, rows.field(index), pc.if_else(is_pending, self._time_ms, rows[index]))
+            rows = rows.set_column(index, rows.field(index), pc.if_else(is_pending, times, rows[index]))
             batch = rows, self._encode(rows)
         await super()._send_batch(batch)
 
@@ -117,17 +127,33 @@ class Importer(_Uploader):
     async def _send_sources(self, sources: list[Source], options: ReadOptions, event_types: list[str]) -> None:
         self._files = [source for source in sources if isinstance(source, InputFile)]
 
+        async def upload_batch(batch: Batch) -> None:
+            started_at = time.monotonic()
+            try:
+                await self._send_batch(batch)
+            except BaseException:
+                self._has_failed = True
+                raise
+            finally:
+                self._semaphore.release()
+            if self._concurrency < CONCURRENT_BATCHES and time.monotonic() - started_at < FAST_BATCH_SECONDS:
+                self._concurrency += 1
+                self._semaphore.release()
+
         async def send_source(source: Source) -> None:
             batches = self._read_batches(source, options, event_types)
-            while batch := await asyncio.to_thread(next, batches, None):
+            while batch := await (run_in_thread if self._files else read_input)(next, batches, None):
                 await self._semaphore.acquire()
-                uploads.create_task(self._send_batch(batch)).add_done_callback(lambda _: self._semaphore.release())
+                if self._has_failed:  # `uploads` is about to raise the error, and accepts no task.
+                    return
+                uploads.create_task(upload_batch(batch))
 
         async with create_task_group() as uploads:
             await map_concurrently(send_source, sources, CONCURRENT_FILES)
 
     def _read_batches(self, source: Source, options: ReadOptions, event_types: list[str] | None) -> Iterator[Batch]:
-        return self._encode_batches(read_source(source, options, event_types, self._default_timestamp, self._report))
+        tables = read_source(source, options, event_types, self._default_timestamp, self._report, self._stream_clock)
+        return self._encode_batches(tables)
 
 
 class ItemImporter(_Uploader):
@@ -137,9 +163,9 @@ class ItemImporter(_Uploader):
         super().__init__(send, "/v1/items", ITEM_BATCH_BYTES, write_stream, on_progress)
 
     async def send_items(self, items: EventInput, options: ItemReadOptions) -> ImportResult:
-        sources = await asyncio.to_thread(list_sources, items, options)
+        sources = await read_input(list_sources, items, options)
         self._files = [source for source in sources if isinstance(source, InputFile)]
         batches = self._encode_batches(read_items(sources, options, self._report))
-        while batch := await asyncio.to_thread(next, batches, None):
+        while batch := await read_input(next, batches, None):
             await self._send_batch(batch)
         return self._report.create_result(self._total.accepted, self._total.offset)

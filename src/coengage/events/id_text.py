@@ -4,6 +4,7 @@ import datetime
 import decimal
 import io
 import numbers
+import reprlib
 import uuid
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
@@ -13,6 +14,13 @@ from coengage.core.errors import InvalidInputError
 Id = str | int | uuid.UUID
 Value = Id | bool | float | decimal.Decimal | datetime.date
 _MAX_EXPONENT = 400  # Bounds the digits of a Decimal's text. That of a float is lower.
+_REPR = reprlib.Repr()
+_REPR.maxstring = _REPR.maxother = 100
+
+
+def describe_value(value: object) -> str:
+    """Return a short `repr`, even of a value that is nested to the recursion limit."""
+    return _REPR.repr(value)[:100]
 
 
 def format_name(name: object) -> str:
@@ -29,7 +37,7 @@ def format_id(value: object) -> str:
         return str(int(value))  # NumPy's timedelta64 is Integral, but has no __index__.
     elif isinstance(value, decimal.Decimal) and value.is_finite() and value == value.to_integral_value():
         return _format_number(value)
-    raise InvalidInputError(f"an ID must be a Unicode string or an integer, got {value!r:.100}")
+    raise InvalidInputError(f"an ID must be a Unicode string or an integer, got {describe_value(value)}")
 
 
 def list_elements(values: object) -> list[Any]:
@@ -48,7 +56,9 @@ def format_ids(values: Id | Iterable[Id]) -> list[str]:
 def format_directive_ids(values: Id | Iterable[Id]) -> list[str]:
     """Return the IDs of a hide, an unhide or a deletion."""
     if isinstance(values, Mapping):
-        raise InvalidInputError(f"expected a list of IDs, got a mapping, whose keys may be names: {values!r:.100}")
+        raise InvalidInputError(
+            f"expected a list of IDs, got a mapping, whose keys may be names: {describe_value(values)}"
+        )
     return format_ids(values)
 
 
@@ -93,4 +103,4 @@ def _format_number(value: Any) -> str:
         text = text.rstrip("0").removesuffix(".") if "." in text else text
         if "." in text or isinstance(value, decimal.Decimal) or (abs(value) + 1) - abs(value) == 1:
             return text
-    raise InvalidInputError(f"a number must be finite and exact in its type, got {value!r:.100}")
+    raise InvalidInputError(f"a number must be finite and exact in its type, got {describe_value(value)}")

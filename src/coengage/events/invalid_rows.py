@@ -5,6 +5,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidEventError
+from coengage.events.id_text import describe_value
 
 
 class InvalidRowsError(InvalidEventError):
@@ -23,7 +24,9 @@ def reject_rows(
     if is_invalid.any():
         row, cause = int(is_invalid.argmax()), summary
         if values is not None:
-            cause += f", got {values[row].as_py() if isinstance(values[row], pa.Scalar) else values[row]!r:.100}"
+            cause += (
+                f", got {describe_value(values[row].as_py() if isinstance(values[row], pa.Scalar) else values[row])}"
+            )
         error = InvalidRowsError(row, field, f"{cause}; {advice}" if advice else cause)
         error.is_invalid, error.summary = is_invalid, summary
         raise error

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from coengage.core.errors import InvalidEventError, InvalidInputError
 from coengage.events.invalid_rows import InvalidRowsError
@@ -58,6 +59,22 @@ def decode_messages(
 
     An event without a timestamp gets its message's: Unix milliseconds, or a negative number for none.
     """
+    events, indexes, causes = _decode_batch(values, message_timestamps, options, event_types)
+    tables, table_indexes = [events], [indexes]
+    for index in [index for index, cause in causes.items() if cause.startswith("field timestamp")]:
+        # A timestamp may have been refused because of another message's spelling or key.
+        events, indexes, own_causes = _decode_batch([values[index]], [message_timestamps[index]], options, event_types)
+        tables.append(events)
+        table_indexes.append(indexes + index)
+        causes[index] = own_causes.get(0, "")
+    events = concatenate_events(tables).take(np.concatenate(table_indexes).argsort(kind="stable"))
+    return convert_to_client_schema(events), {index: cause for index, cause in causes.items() if cause}
+
+
+def _decode_batch(
+    values: Sequence[bytes], message_timestamps: Sequence[int], options: ReadOptions, event_types: Collection[str]
+) -> tuple[pa.Table, NDArray[np.int64], dict[int, str]]:
+    """Return the valid messages' events, the index of each event's message, and the other messages' causes."""
     selector = _MessageSelector(options)
     chunk = expand_item_lists(_create_chunk(values, selector))
     causes = dict(chunk.malformed_rows)
@@ -84,8 +101,8 @@ def decode_messages(
     causes |= dict.fromkeys(untimed_indexes.tolist(), "neither the event nor its message has a valid timestamp")
     column_index = EVENT_SCHEMA.get_field_index("timestamp")
     events = events.set_column(column_index, "timestamp", pa.array(np.where(is_missing, defaults, timestamps)))
-    order = indexes.argsort(kind="stable")
-    return convert_to_client_schema(events.take(order[~np.isin(indexes[order], list(causes))])), causes
+    is_valid = ~np.isin(indexes, list(causes))
+    return events.filter(is_valid) if causes else events, indexes[is_valid], causes
 
 
 def _create_chunk(values: Sequence[bytes], selector: ColumnSelector) -> Chunk:

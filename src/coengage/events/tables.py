@@ -10,7 +10,7 @@ import warnings
 import zipfile
 import zlib
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -26,6 +26,7 @@ from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.paths import list_files
 from coengage.events.readers.records import read_records
 from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP, concatenate_events
+from coengage.events.streams import StreamConverter
 
 Source = InputFile | tuple[Reader, Any]  # A file, or a reader with its in-memory input.
 
@@ -114,9 +115,16 @@ def read_source(
     event_types: Collection[str] | None,
     default_timestamp: int,
     report: ReadReport,
+    stream_clock: Callable[[], int] | None = None,
 ) -> Iterator[pa.Table]:
-    """Yield tables in EVENT_SCHEMA, in input order. If `event_types` is None, every type is valid."""
+    """Yield tables in EVENT_SCHEMA, in input order. If `event_types` is None, every type is valid.
+
+    For an iterator of records, `stream_clock` replaces `default_timestamp`, and is read once per record.
+    """
     converter = EventConverter(options, event_types, default_timestamp)
+    if stream_clock and isinstance(source, tuple) and source[0] is read_records and isinstance(source[1], Iterator):
+        converter = stream_converter = StreamConverter(options, event_types, stream_clock)
+        source = read_records, stream_converter.track_records(source[1])
     return read_tables(source, "events", ColumnSelector, converter, report)
 
 
@@ -149,12 +157,13 @@ def read_event_table(
     event_types: Collection[str] | None = None,
     default_timestamp: int = UNKNOWN_TIMESTAMP,
     report: ReadReport | None = None,
+    stream_clock: Callable[[], int] | None = None,
 ) -> pa.Table:
     """Return all events in one table. Skipped rows are added to `report`, or else give a warning."""
     options, used_report = options or ReadOptions(), report or ReadReport()
     tables = [EVENT_SCHEMA.empty_table()]
     for source in list_sources(events, options):
-        tables += read_source(source, options, event_types, default_timestamp, used_report)
+        tables += read_source(source, options, event_types, default_timestamp, used_report, stream_clock)
     if not report and (counts := used_report.skipped_counts):
         warnings.warn(f"skipped {counts.total()} invalid rows: {dict(counts)}", stacklevel=2)
     return concatenate_events(tables).combine_chunks()

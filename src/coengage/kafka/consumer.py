@@ -73,7 +73,11 @@ class TopicConsumer:
     def _save_messages(self, messages: list[Message]) -> None:
         values = [message.value() or b"" for message in messages]
         timestamps = [message.timestamp()[1] for message in messages]
-        events, causes = decode_messages(values, timestamps, self._options, self._client.get_event_types())
+        cached_types = self._client.get_event_types()
+        events, causes = decode_messages(values, timestamps, self._options, cached_types)
+        has_unknown_type = any(cause.startswith("field event_type") for cause in causes.values())
+        if has_unknown_type and (event_types := self._client.get_event_types(refresh=True)) != cached_types:
+            events, causes = decode_messages(values, timestamps, self._options, event_types)
         if events:
             SAVED_EVENTS.inc(self._client.send_events(events, backfill=self._backfill).accepted)
         if letters := [DeadLetter(messages[index], cause) for index, cause in sorted(causes.items())]:

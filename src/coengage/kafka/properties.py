@@ -16,6 +16,8 @@ CONSUMER_DEFAULTS: Properties = {
 CONSUMER_REQUIREMENTS: Properties = {"enable.auto.commit": True, "enable.auto.offset.store": False}
 PRODUCER_REQUIREMENTS: Properties = {"enable.idempotence": True}  # Implies acks=all.
 _RESERVED_NAMES = {"bootstrap.servers", "group.id", *CONSUMER_REQUIREMENTS, *PRODUCER_REQUIREMENTS}
+_RESERVED_NAMES |= {"metadata.broker.list", "auto.commit.enable", "offset.store.method"}  # Their older forms.
+_LOSSLESS_RESETS = ("earliest", "smallest", "beginning", "error")
 
 
 def read_properties(path: Path) -> Properties:
@@ -27,7 +29,11 @@ def read_properties(path: Path) -> Properties:
             continue
         if not separator:
             raise InvalidInputError(f"{path}, line {line_number}: expected NAME=VALUE")
-        if name in _RESERVED_NAMES:
+        plain_name = name.removeprefix("topic.")  # librdkafka accepts both.
+        if plain_name == "auto.offset.reset" and value.lower() not in _LOSSLESS_RESETS:
+            cause = f"{name} must be earliest or error, or a restart before a partition's first commit skips messages"
+            raise InvalidInputError(f"{path}, line {line_number}: {cause}; to start later, set the group's offsets")
+        if plain_name in _RESERVED_NAMES:
             raise InvalidInputError(f"{path}, line {line_number}: remove {name}, which `coengage consume` sets")
         properties[name] = value
     return properties

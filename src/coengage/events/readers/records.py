@@ -14,6 +14,7 @@ from coengage.events.python_values import LIST_TYPES
 from coengage.events.readers.base import CHUNK_ROWS, Chunk, ColumnSelector
 
 _CONTAINER_TYPES = frozenset({dict, list, set})
+_MAX_LIST_DEPTH = 32
 _MAX_COPY_DEPTH = 6  # An unused field may hold a cycle.
 
 
@@ -37,7 +38,7 @@ def _copy_containers(value: Any, depth: int = 0) -> Any:
     return value
 
 
-def flatten_record(record: Mapping[str, Any], parents: set[str]) -> list[Mapping[str, Any]]:
+def flatten_record(record: Mapping[str, Any], parents: set[str], depth: int = 0) -> list[Mapping[str, Any]]:
     """Replace each of `parents` by its fields, named `parent.child`.
 
     A list gives one record per element, with the list's length under the key `parent[]`.
@@ -45,14 +46,18 @@ def flatten_record(record: Mapping[str, Any], parents: set[str]) -> list[Mapping
     for parent in sorted(parents.intersection(record)):
         value = record[parent]
         if isinstance(value, LIST_TYPES):
+            if depth > _MAX_LIST_DEPTH:
+                raise InvalidInputError(f"{parent} is nested in more than {_MAX_LIST_DEPTH} lists")
             for other in parents:
                 if len(value) > 1 < record.get(other + LIST_SUFFIX, 0) and not f"{parent}.".startswith(f"{other}."):
                     raise InvalidInputError(f"the named columns are in two lists, {other} and {parent}; use only one")
             record = {**record, parent + LIST_SUFFIX: len(value)}
-            return [flat for element in value for flat in flatten_record({**record, parent: element}, parents)]
+            return [
+                flat for element in value for flat in flatten_record({**record, parent: element}, parents, depth + 1)
+            ]
         if isinstance(value, Mapping):
             others = {key: other for key, other in record.items() if key != parent}
-            return flatten_record(others | {f"{parent}.{key}": child for key, child in value.items()}, parents)
+            return flatten_record(others | {f"{parent}.{key}": child for key, child in value.items()}, parents, depth)
     return [record]
 
 

@@ -1,0 +1,194 @@
+"""Every call of a client ends, from any thread, process or event loop. The server is a stub."""
+
+import asyncio
+import itertools
+import json
+import socket
+import subprocess
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
+
+import psutil
+import pyarrow as pa
+import pytest
+
+from coengage import AsyncClient, Client, CoengageError
+from coengage.cli.import_events import run_import
+from coengage.core.results import ImportProgress
+from coengage.events.decoding import decode_events
+
+pytestmark = pytest.mark.timeout(120)
+EVENT = {"user_id": "ana", "item_id": "tent"}
+AFTER_MAIN_THREAD = """
+import sys, threading
+from coengage import Client
+
+def send_event():
+    threading.main_thread().join()
+    client = Client(sys.argv[1].replace("127.0.0.1", "localhost"))
+    print(client.send_events(iter([{"user_id": 1, "item_id": 2}])).accepted)
+
+threading.Thread(target=send_event).start()
+"""
+FORK_DURING_IMPORT = """
+import os, signal, sys, threading, time
+from coengage import Client
+
+class SlowFinder:
+    def find_spec(self, name, *_):
+        if name == "pyarrow.lib":
+            import_started.set()
+            time.sleep(0.5)
+
+client, import_started, event = Client(sys.argv[1]), threading.Event(), {"user_id": 1, "item_id": 2}
+sys.meta_path.insert(0, SlowFinder())
+threading.Thread(target=client.send_events, args=[event]).start()
+import_started.wait()
+if not os.fork():
+    signal.alarm(60)
+    print(client.send_events(event).accepted, flush=True)
+    os._exit(0)
+os.wait()
+"""
+
+
+class StubHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body, (_, _, path, query, _) = self.rfile.read(int(self.headers["Content-Length"] or 0)), urlsplit(self.path)
+        server, result = self.server, {"version": 1, "accepted": 1, "offset": 1, "time_ms": time.time_ns() // 10**6}
+        result["event_types"] = server.event_types
+        if path == "/v1/events":
+            default_timestamp = int(parse_qs(query).get("default_timestamp", [0])[0])
+            server.events += decode_events(body, self.headers["Content-Type"], None, default_timestamp).to_pylist()
+        elif path == "/v1/items/hide":
+            result["accepted"] = len(json.loads(body)["item_ids"])
+        status = server.on_request(path, body, result) or 200
+        content = json.dumps(result).encode()
+        self.wfile.write(b"HTTP/1.1 %d \r\nContent-Length: %d\r\n\r\n%b" % (status, len(content), content))
+
+    def do_POST(self):
+        self.do_GET()
+
+
+@pytest.fixture
+def server():
+    with ThreadingHTTPServer(("127.0.0.1", 0), StubHandler) as server:
+        server.url, server.on_request = f"http://127.0.0.1:{server.server_port}", lambda *_: None
+        server.events, server.event_types = [], ["click"]
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def client(server):
+    return Client(server.url, timeout=60)
+
+
+def test_new_client_waits_for_the_only_healthy_endpoint(server):
+    server.on_request = lambda *_: time.sleep(0.1)
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        for _ in range(4):
+            with Client([server.url, f"http://127.0.0.1:{closed_socket.getsockname()[1]}"], timeout=60) as client:
+                assert client.hide_items("tent").accepted == 1
+
+
+def test_closed_event_loops_leave_no_sockets(server):
+    client = AsyncClient(server.url, timeout=60)
+    for _ in range(20):
+        asyncio.run(client.get_status())
+    asyncio.run(client.close())
+    assert not [entry for entry in psutil.Process().net_connections() if entry.raddr[1:] == (server.server_port,)]
+
+
+@pytest.mark.parametrize("program", [AFTER_MAIN_THREAD, FORK_DURING_IMPORT], ids=["after main thread", "fork"])
+def test_client_works_in_any_state_of_the_process(server, program):
+    assert subprocess.run([sys.executable, "-c", program, server.url], stdout=subprocess.PIPE).stdout == b"1\n"
+
+
+def test_versions_never_fall_within_a_call(server, client):
+    def answer_batch(_path, body, result):
+        request = json.loads(body)
+        version = max(request.get("min_version", 1), 2 if "0" in request["user_ids"] else 1)
+        response = {
+            "version": version,
+            "stale": False,
+            "pool_degraded": False,
+            "items": [],
+            "scores": [],
+            "sources": [],
+        }
+        result["results"] = [response] * len(request["user_ids"])
+
+    server.on_request = answer_batch
+    assert [result.version for result in client.recommend_batch(range(1200))] == [2] * 1200
+
+
+def test_id_lists_are_split_after_413(server, client):
+    server.on_request = lambda _path, body, _result: 413 if len(body) > 1000 else 200
+    assert client.hide_items(range(1000)).accepted == 1000
+
+
+def test_slow_link_carries_one_batch_at_a_time(server, client, monkeypatch):
+    def receive_slowly(path, *_):
+        if path == "/v1/events":
+            if not link_lock.acquire(blocking=False):
+                return 500
+            time.sleep(0.05)
+            link_lock.release()
+        return 200
+
+    monkeypatch.setattr("coengage.client.importer.BATCH_BYTES", 1000)
+    monkeypatch.setattr("coengage.client.importer.FAST_BATCH_SECONDS", 0.05, raising=False)
+    monkeypatch.setattr("coengage.client.async_client.WRITE_HEDGE_SECONDS", 60)
+    server.on_request, link_lock = receive_slowly, threading.Lock()
+    client.send_events(pa.Table.from_pylist([EVENT] * 200), backfill=True)
+    assert len(server.events) == 200
+
+
+def test_failed_import_claims_only_the_acknowledged_rows():
+    def send_rows(on_progress):
+        on_progress(ImportProgress(7, 1, 2, []))
+        raise CoengageError("line 9")
+
+    with pytest.raises(CoengageError, match="at least 7 events are saved, but rows before the error may be missing"):
+        run_import(send_rows, "events", print, as_json=False)
+
+
+def test_new_event_type_is_not_skipped(server, client):
+    client.get_event_types()
+    server.event_types = ["click", "view"]
+    assert client.send_events(iter([EVENT | {"event_type": "view"}]), skip_invalid_rows=True).skipped == 0
+
+
+@pytest.mark.parametrize("is_full_distribution", [True, False])
+def test_streamed_events_get_the_times_at_which_they_were_yielded(server, client, monkeypatch, is_full_distribution):
+    def generate_events():
+        for index in range(3):
+            earliest_times.append(time.time_ns() // 10**6 - 1)
+            yield EVENT | {"item_id": index}
+            time.sleep(0.3)
+
+    monkeypatch.setattr("coengage.client.async_client.IS_FULL_DISTRIBUTION", is_full_distribution)
+    earliest_times = []
+    client.send_events(generate_events())
+    times = [timestamp for _, timestamp in sorted({(event["item_id"], event["timestamp"]) for event in server.events})]
+    assert all(first < second for first, second in itertools.pairwise(times))
+    assert all(timestamp >= earliest for timestamp, earliest in zip(times, earliest_times, strict=True))
+
+
+def test_generators_and_callbacks_run_in_the_callers_thread(client):
+    def read_status(_):
+        threads.append(threading.current_thread())
+        return client.get_status()
+
+    threads = []
+    client.hide_items(filter(read_status, ["tent"]))
+    client.send_events(filter(read_status, [EVENT] * 2), on_progress=read_status)
+    assert threads == [threading.current_thread()] * 4
