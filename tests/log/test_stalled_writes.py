@@ -7,6 +7,7 @@ import pytest
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.events.schema import UNKNOWN_TIMESTAMP
 from coengage.events.timestamps import get_time_ms
 from coengage.log.catalog import read_catalog
 from coengage.log.epoch import Epoch, start_epoch
@@ -18,7 +19,7 @@ from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter, combine_batches
 from tests.support.clocks import shift_clock
-from tests.support.event_log import ALL_SLOTS
+from tests.support.event_log import ALL_SLOTS, FUTURE_MS
 
 
 @contextlib.asynccontextmanager
@@ -43,13 +44,33 @@ async def stall_transaction(log, send_write):
 
 
 @pytest.mark.parametrize("other_id_count", [0, 30_000])
-async def test_stalled_backfill_does_not_restore_a_deleted_user(log, other_id_count):
-    options = {"backfill": True, "timestamp": get_time_ms()}
+@pytest.mark.parametrize("timestamp", ["now", UNKNOWN_TIMESTAMP, FUTURE_MS])
+async def test_stalled_backfill_does_not_restore_a_deleted_user(log, other_id_count, timestamp):
+    options = {"backfill": True, "timestamp": get_time_ms() if timestamp == "now" else timestamp}
     async with stall_transaction(log, lambda writer: log.append_events(3000, writer=writer, **options)) as write:
         offset = await log.writer.append_deletions(["user-1", *map(str, range(other_id_count))])
     assert write.result() > offset
     expected_rows = [row for row in log.get_expected_rows() if row[0] != "user-1"]
     assert await log.read_all_rows() == expected_rows and len(expected_rows) < 3000
+
+
+@pytest.mark.parametrize("other_id_count", [0, 30_000])
+@pytest.mark.parametrize("backfill", [False, True])
+async def test_delayed_event_with_a_future_timestamp_does_not_restore_a_deleted_user(log, backfill, other_id_count):
+    options = {"backfill": backfill, "origin": WriteOrigin(read_clock() - 1)}
+    await log.writer.append_deletions(["user", *map(str, range(other_id_count))])
+    with pytest.raises(UnavailableError, match="was deleted while the request waited"):
+        await log.writer.append_events(log.generate_events(1, "user", timestamp=FUTURE_MS), **options)
+    await log.writer.append_events(log.generate_events(1, "other", timestamp=FUTURE_MS), **options)
+    assert [row[0] for row in await log.read_all_rows()] == ["other"]
+
+
+async def test_delayed_deletion_does_not_erase_a_later_event(log):
+    origin = WriteOrigin(read_clock() - 1)
+    await log.append_events(1, user_id="user", timestamp=get_time_ms())
+    await log.writer.append_deletions(["other"], origin=origin)
+    with pytest.raises(UnavailableError, match="a later event of the user"):
+        await log.writer.append_deletions(["user"], origin=origin)
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from coengage.core.ids import get_slots, hash_ids
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
@@ -32,6 +33,9 @@ _DELETION_FIELDS = [
     ("user_hash", pa.binary(USER_HASH_SIZE)),
     ("fingerprint", pa.uint32()),
     ("cutoff_ms", pa.int64()),  # Releases 0.3.0 and 0.4.0 could set it: the events acknowledged after it stay.
+    # Of the user's earlier events whose timestamps follow the deletion: their uint32 hashes, and the last timestamp.
+    ("future_hashes", pa.binary()),
+    ("max_timestamp", pa.int64()),
 ]
 _RETRACTION_FIELDS = [("event_range", pa.string()), ("is_undo", pa.bool_())]  # An EventRange as JSON.
 
@@ -70,4 +74,19 @@ def remove_superseded(record_type: RecordType, rows: pa.Table) -> pa.Table:
     ordered_rows = rows.sort_by("offset")  # Stable, so the order within a commit is kept.
     groups = _group_by_key(record_type, ordered_rows)
     maxima = groups.aggregate([("index", "max"), ("acknowledged_at", "max")]).sort_by("index_max")
-    return replace_column(ordered_rows.take(maxima["index_max"]), "acknowledged_at", maxima["acknowledged_at_max"])
+    last_rows = replace_column(ordered_rows.take(maxima["index_max"]), "acknowledged_at", maxima["acknowledged_at_max"])
+    return unite_future_events(last_rows, rows) if record_type == RecordType.DELETION else last_rows
+
+
+def unite_future_events(deletions: pa.Table, sources: pa.Table) -> pa.Table:
+    """Give each of `deletions` the `future_hashes` and `max_timestamp` of all `sources` with its `user_hash`."""
+    sources = sources.filter(pc.greater(sources["max_timestamp"], 0))
+    if not sources:
+        return deletions
+    groups = sources.group_by("user_hash", use_threads=False)
+    united = groups.aggregate([("future_hashes", "list"), ("max_timestamp", "max")])
+    joined_hashes = map(b"".join, united["future_hashes_list"].to_pylist())
+    hashes = pa.array([np.unique(np.frombuffer(value, np.uint32)).tobytes() for value in joined_hashes], pa.binary())
+    indexes = pc.index_in(deletions["user_hash"], united["user_hash"].combine_chunks())
+    deletions = replace_column(deletions, "future_hashes", pc.take(hashes, indexes).fill_null(b""))
+    return replace_column(deletions, "max_timestamp", united["max_timestamp_max"].take(indexes).fill_null(0))

@@ -8,6 +8,8 @@ import contextlib
 from collections import deque
 from collections.abc import Sequence
 
+import pyarrow as pa
+
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError
@@ -15,12 +17,17 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import EPOCHS_PREFIX, Catalog
 from coengage.log.epoch import CommitRejectedError
+from coengage.log.reader import SegmentReader
+from coengage.log.records import RecordType
 from coengage.log.relay_channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
 from coengage.log.segment import WRITTEN_DIRECTORY, decode_blocks
 from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.write.commit_pacing import CommitPacer
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
+from coengage.log.write.conflict_check import MARKER_PREFIXES, MarkerStore
+from coengage.log.write.origin import SettledWritesError
 from coengage.log.write.quorum import QuorumUploader
+from coengage.log.write.stalled_events import StalledEventCheck
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.store import FileStore
 
@@ -38,6 +45,8 @@ class AppendRelay:
     ) -> None:
         self._etcd, self._interval = etcd, config.log.commit_interval
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock, poller.create_attached_read)
+        reader = SegmentReader(uploader.files, config.cluster.storage_nodes, range(SLOT_COUNT))
+        self._deletion_markers = MarkerStore(etcd, reader, clock, MARKER_PREFIXES[RecordType.DELETION])
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
         self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
@@ -96,16 +105,26 @@ class AppendRelay:
         is_small = sum(request.segment.size for request in requests) <= _MAX_INLINE_BYTES
         write = _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
         senders = [request.epoch for request in requests]
-        offset = await self._committer.attempt_save(write, senders)
-        return {sender.get_next_name(WRITTEN_DIRECTORY): offset for sender in senders}
+        names = [sender.get_next_name(WRITTEN_DIRECTORY) for sender in senders]
+        start_times = [request.conflict_start_ms for request in requests]
+        check = StalledEventCheck(self._deletion_markers, start_times, lambda index: _decode_rows([requests[index]]))
+        try:
+            return dict.fromkeys(names, await self._committer.attempt_save(write._replace(checks=[check]), senders))
+        except SettledWritesError as error:
+            refused_indexes = error.outcomes.keys()
+        other_requests = [request for index, request in enumerate(requests) if index not in refused_indexes]
+        return {names[index]: 0 for index in refused_indexes} | await self._save_current_requests(other_requests, True)
 
 
 def _combine_segments(requests: Sequence[AppendRequest]) -> SegmentWrite:
+    return encode_segment(_decode_rows(requests), is_live=True)
+
+
+def _decode_rows(requests: Sequence[AppendRequest]) -> pa.Table:
     blocks = [block for request in requests for block in request.segment.find_blocks(range(SLOT_COUNT))]
     for block, request in zip(blocks, requests, strict=True):
         block.verify(request.block)
-    rows = decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
-    return encode_segment(rows, is_live=True)
+    return decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
 
 
 class TailRelay:

@@ -48,10 +48,11 @@ class AppendRequest(msgspec.Struct, array_like=True):
     block: memoryview
     waited_seconds: float = 0.0  # For a multiple of the commit interval.
     last_batch_age: float = 0.0
+    conflict_start_ms: int = 0  # See write/stalled_events.py.
 
 
 class AppendResponse(msgspec.Struct, array_like=True):
-    offset: int | None  # None if the request's epoch has ended.
+    offset: int | None  # None if the request's epoch has ended, and 0 if a deletion conflicts with it.
     next_commit_delay: float  # Seconds from the request's arrival to the next multiple of the commit interval.
     paced_seconds: float  # See CommitPacer.
 

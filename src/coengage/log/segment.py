@@ -62,6 +62,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     last_offset: int = 0
     first_user_id_offset: int = 0  # The lowest offset of a merged deletion whose `user_id` is not erased, or 0.
     committed_rows: CommittedRows | None = None  # Set by a merge of events. Until then, the segment has all its rows.
+    # Of its events, or of those that its deletions list. None before release 0.5.1.
+    max_timestamp: int | None = None
 
     @property
     def record_type(self) -> RecordType:
@@ -132,12 +134,19 @@ _COLUMN_DEFAULTS: dict[str, Callable[[Segment], object]] = {
     "acknowledged_at": lambda segment: segment.acknowledged_at,
     "backfill": lambda segment: not segment.holds_live_events,
     "is_legacy": lambda segment: segment.format_version < 3,
+    "future_hashes": lambda _: b"",
+    "max_timestamp": lambda _: 0,
 }
 
 
 def choose_block_width(row_count: int) -> int:
     """Return the slots per block. Narrow blocks make range reads exact, but each block has a fixed cost."""
     return SLOT_COUNT if row_count < 512 else 16 if row_count < 262_144 else 1
+
+
+def find_max_timestamp(rows: pa.Table, record_type: RecordType) -> int:
+    name = {RecordType.EVENT: "timestamp", RecordType.DELETION: "max_timestamp"}.get(record_type)
+    return int(rows[name].to_numpy().max(initial=0)) if name else 0
 
 
 def unite_event_types(name_lists: Iterable[Iterable[str]]) -> tuple[str, ...]:
@@ -180,7 +189,7 @@ class MergedSegmentEncoder:
     def __init__(self, record_type: RecordType, event_types: tuple[str, ...], block_width: int) -> None:
         self._record_type, self._event_types, self._block_width = record_type, event_types, block_width
         self._blocks: list[Buffer] = []
-        self.row_count = self._acknowledged_at = 0
+        self.row_count = self._acknowledged_at = self._max_timestamp = 0
         self._holds_live_events = False
         self._user_id_offsets: list[int | None] = []
 
@@ -188,6 +197,7 @@ class MergedSegmentEncoder:
         self._blocks += encode_blocks(rows, self._event_types, slots, self._block_width)
         self.row_count += len(rows)
         self._acknowledged_at = max(self._acknowledged_at, pc.max(rows["acknowledged_at"]).as_py() or 0)
+        self._max_timestamp = max(self._max_timestamp, find_max_timestamp(rows, self._record_type))
         if self._record_type == RecordType.EVENT:
             self._holds_live_events |= not pc.all(rows["backfill"], min_count=0).as_py()
         elif self._record_type == RecordType.DELETION:
@@ -207,6 +217,7 @@ class MergedSegmentEncoder:
             first_offset=first_offset,
             last_offset=last_offset,
             first_user_id_offset=min(filter(None, self._user_id_offsets), default=0),
+            max_timestamp=self._max_timestamp,
         )
         return segment, self._blocks
 

@@ -15,10 +15,19 @@ from numpy.typing import NDArray
 
 from coengage.core.ids import hash_ids
 from coengage.core.rows import compute_offsets
-from coengage.log.records import NO_CUTOFF, USER_HASH_SIZE, replace_column
+from coengage.events.checksum import hash_events
+from coengage.log.records import NO_CUTOFF, USER_HASH_SIZE, replace_column, unite_future_events
 
 _HASH_KEY_SIZE = 32
-_TOMBSTONE_COLUMNS = ["user_hash", "fingerprint", "cutoff_ms", "offset", "acknowledged_at"]
+_TOMBSTONE_COLUMNS = [
+    "user_hash",
+    "fingerprint",
+    "cutoff_ms",
+    "future_hashes",
+    "max_timestamp",
+    "offset",
+    "acknowledged_at",
+]
 _RUN_SIZE_RATIO = 16
 
 
@@ -30,7 +39,20 @@ def create_deletions(user_ids: Sequence[str] | pa.ChunkedArray, hash_key: bytes)
     """Return deletion records without the columns that a commit adds."""
     ids = user_ids.combine_chunks() if isinstance(user_ids, pa.ChunkedArray) else pa.array(user_ids, pa.string())
     hashes = {"user_hash": _compute_hashes(ids, hash_key), "fingerprint": _compute_fingerprints(ids, hash_key)}
-    return pa.table({"user_id": ids, **hashes, "cutoff_ms": np.full(len(ids), NO_CUTOFF)})
+    future_events = {"future_hashes": pa.repeat(b"", len(ids)), "max_timestamp": pa.repeat(0, len(ids))}
+    return pa.table({"user_id": ids, **hashes, "cutoff_ms": np.full(len(ids), NO_CUTOFF), **future_events})
+
+
+def add_future_events(deletions: pa.Table, events: pa.Table, hash_key: bytes) -> pa.Table:
+    """Make `deletions` remove all later copies of their users' `events`, whose timestamps would let them count."""
+    if not events:
+        return deletions
+    sources = {
+        "user_hash": _compute_hashes(events["user_id"].combine_chunks(), hash_key),
+        "future_hashes": pa.array(_hash_future_events(events)).view(pa.binary(4)),
+        "max_timestamp": events["timestamp"],
+    }
+    return unite_future_events(deletions, pa.table(sources))
 
 
 def erase_user_ids(deletions: pa.Table, up_to_offset: int) -> pa.Table:
@@ -57,7 +79,7 @@ class Tombstones:
         self._runs = [*runs, new_run.take(np.argsort(new_run["fingerprint"].to_numpy())).combine_chunks()]
 
     def remove_deleted(self, events: pa.Table) -> pa.Table:
-        """Keep a deleted user's event only if it follows the deletion both in the log and by its timestamp."""
+        """Keep a deleted user's event only if it follows the deletion in the log and in time, and is no copy."""
         runs = self._runs
         if not runs or events.num_rows == 0:
             return events
@@ -66,22 +88,43 @@ class Tombstones:
         for run in runs:
             event_indexes, run_indexes = _join_sorted(fingerprints, run["fingerprint"].to_numpy())
             if len(event_indexes):
-                is_kept[event_indexes[self._match_pairs(events.take(event_indexes), run.take(run_indexes))]] = False
+                is_kept[event_indexes[self._match_pairs(events.take(event_indexes), run, run_indexes)]] = False
         return events if is_kept.all() else events.filter(is_kept)
 
-    def _match_pairs(self, events: pa.Table, deletions: pa.Table) -> NDArray[np.intp]:
-        """Return the indexes at which the deletion removes the event."""
+    def _match_pairs(self, events: pa.Table, run: pa.Table, run_indexes: NDArray[np.intp]) -> NDArray[np.intp]:
+        """Return the indexes at which the deletion in `run_indexes` removes the event."""
+        deletions = run.drop_columns("future_hashes").take(run_indexes)
         cutoffs = deletions["cutoff_ms"].to_numpy()
         has_cutoff = cutoffs != NO_CUTOFF
         is_saved_later = events["offset"].to_numpy() > deletions["offset"].to_numpy()
         is_saved_later |= has_cutoff & (events["acknowledged_at"].to_numpy() > cutoffs)
         deletion_times = np.where(has_cutoff, cutoffs, deletions["acknowledged_at"].to_numpy())
-        is_new = events["timestamp"].to_numpy() > deletion_times  # UNKNOWN_TIMESTAMP is 0, so it is never later.
+        timestamps = events["timestamp"].to_numpy()  # UNKNOWN_TIMESTAMP is 0, so it is never later.
+        is_new = np.minimum(timestamps, events["acknowledged_at"].to_numpy()) > deletion_times
+        if "item_id" in events.column_names:  # Otherwise each row stands for all of a user's events.
+            candidates = np.flatnonzero(is_saved_later & is_new & (timestamps <= deletions["max_timestamp"].to_numpy()))
+            if len(candidates):
+                is_new[candidates] = ~_find_copies(
+                    events.take(candidates), run["future_hashes"], run_indexes[candidates]
+                )
         if "is_legacy" in events.column_names:
             is_new |= events["is_legacy"].to_numpy()
         indexes = np.flatnonzero(~(is_saved_later & is_new))
         hashes = _compute_hashes(events["user_id"].take(indexes).combine_chunks(), self.hash_key)
         return indexes[pc.equal(deletions["user_hash"].take(indexes), hashes).to_numpy()]
+
+
+def _hash_future_events(events: pa.Table) -> NDArray[np.uint32]:
+    return hash_events(events).astype(np.uint32)  # Enough among one user's events, and too short to identify one.
+
+
+def _find_copies(events: pa.Table, future_hashes: pa.ChunkedArray, indexes: NDArray[np.intp]) -> NDArray[np.bool_]:
+    """Return whether each event is listed in the element of `future_hashes` at its element of `indexes`."""
+    listed = {
+        index: set(np.frombuffer(future_hashes[index].as_py(), np.uint32).tolist()) for index in set(indexes.tolist())
+    }
+    pairs = zip(_hash_future_events(events).tolist(), indexes.tolist(), strict=True)
+    return np.array([event_hash in listed[index] for event_hash, index in pairs])
 
 
 def _compute_hashes(user_ids: pa.Array, hash_key: bytes) -> pa.Array:

@@ -20,7 +20,7 @@ _MAX_BACKLOG_BYTES = 256 << 20
 
 class QuorumUploader:
     def __init__(self, files: FileClient) -> None:
-        self._files = files
+        self.files = files
         self._uploads: set[asyncio.Task[str | None]] = set()
         self._backlog_counts: Counter[str] = Counter()
         self._backlog_bytes: Counter[str] = Counter()
@@ -56,7 +56,7 @@ class QuorumUploader:
         self._backlog_counts[address] += 1
         self._backlog_bytes[address] += file.size
         try:
-            await self._files.put(address, file, chunks, sync=True)
+            await self.files.put(address, file, chunks, sync=True)
         except UnavailableError as error:
             return str(error)
         finally:

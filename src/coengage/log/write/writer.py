@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
@@ -27,6 +28,8 @@ from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PRE
 from coengage.log.write.direct_queues import AttributeQueue, DeletionQueue, DirectQueue, HideQueue, RetractionQueue
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
+from coengage.log.write.stalled_events import REFUSAL_MESSAGE, StalledEventCheck, find_conflict_start
+from coengage.log.write.user_scan import UserScan
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
@@ -52,12 +55,14 @@ class LogWriter:
         reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
         markers = {kind: MarkerStore(etcd, reader, self.clock, prefix) for kind, prefix in MARKER_PREFIXES.items()}
         self._command_markers = MarkerStore(etcd, reader, self.clock, COMMAND_MARKERS_PREFIX)
-        self._live_queue = _LiveQueue(config, etcd, self._relay)
+        self._live_queue = _LiveQueue(config, etcd, self._relay, self.clock)
         self._backfill_queue = _BackfillQueue(config, create_committer(), markers[RecordType.DELETION])
         self._attribute_queue = AttributeQueue(create_committer(), markers[RecordType.ATTRIBUTE], MAX_BATCH_AGE)
         self._attribute_names: set[str] = set()  # Those that this writer has registered.
         self._hide_queue = HideQueue(create_committer(), markers[RecordType.HIDE], MAX_BATCH_AGE)
-        self._deletion_queue = DeletionQueue(create_committer(), markers[RecordType.DELETION], MAX_BATCH_AGE)
+        self._deletion_queue = DeletionQueue(
+            create_committer(), markers[RecordType.DELETION], MAX_BATCH_AGE, UserScan(config, etcd, files)
+        )
         self._retraction_queue = RetractionQueue(create_committer(), markers[RecordType.RETRACTION], MAX_RETRACTION_AGE)
 
     async def __aenter__(self) -> Self:
@@ -132,15 +137,19 @@ class _BackfillQueue(DirectQueue):
         self._config = config
 
     async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
-        return await _encode_events(self._config, batches)
+        start_times = [find_conflict_start([batch], self._markers.clock) for batch in batches]
+        check = StalledEventCheck(self._markers, start_times, lambda index: batches[index].rows)
+        return (await _encode_events(self._config, batches))._replace(checks=[check])
 
 
 class _LiveQueue(CommitQueue):
     """Sends groups to a relay, on the relay's schedule. The epoch makes a retry at another relay idempotent."""
 
-    def __init__(self, config: Config, etcd: EtcdClient, relay: RelayChannel[AppendResponse]) -> None:
+    def __init__(
+        self, config: Config, etcd: EtcdClient, relay: RelayChannel[AppendResponse], clock: ClusterClock
+    ) -> None:
         super().__init__(MAX_BATCH_AGE)
-        self._config, self._etcd, self._relay = config, etcd, relay
+        self._config, self._etcd, self._relay, self._clock = config, etcd, relay, clock
         self._epoch: Epoch | None = None
         self._epoch_usable_until = self._paced_until = self._next_commit_time = 0.0
         self._waited_seconds = 0.0  # For the commit interval, or 0 if the group filled.
@@ -156,20 +165,24 @@ class _LiveQueue(CommitQueue):
     async def _save_group(self, group: Group) -> None:
         if not (batches := self._remove_finished(group.batches)):
             return
-        write, deadline = await _encode_events(self._config, batches, SLOT_COUNT), self._get_deadline(batches)
+        write = await _encode_events(self._config, batches, SLOT_COUNT)
         try:
-            group.set_outcome(await self._send_to_relay(group, write, deadline))
+            group.set_outcome(await self._send_to_relay(group, write, batches))
         except CommitRejectedError:  # Garbage collection may have ended the epoch.
-            group.set_outcome(await self._send_to_relay(group, write, deadline))
+            group.set_outcome(await self._send_to_relay(group, write, batches))
 
-    async def _send_to_relay(self, group: Group, write: SegmentWrite, deadline: float) -> int:
+    async def _send_to_relay(self, group: Group, write: SegmentWrite, batches: Sequence[Batch]) -> int:
         if self._epoch is None or read_clock() > self._epoch_usable_until:
             self._epoch = await start_epoch(self._etcd, self._epoch)
         self._epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
+        await self._clock.read_time()
         timing = self._waited_seconds, read_clock() - group.last_arrival_time
-        request = AppendRequest(self._epoch, write.segment, memoryview(write.content), *timing)
-        response, send_time = await self._relay.send_request(request, deadline)
-        if not response.offset:
+        start_ms = find_conflict_start(batches, self._clock)
+        request = AppendRequest(self._epoch, write.segment, memoryview(write.content), *timing, start_ms)
+        response, send_time = await self._relay.send_request(request, self._get_deadline(batches))
+        if response.offset == 0:
+            raise UnavailableError(REFUSAL_MESSAGE)
+        if response.offset is None:
             raise CommitRejectedError(f"epoch {self._epoch.epoch_id} ended before its commit")
         now = read_clock()
         self._epoch, self._epoch_usable_until = Epoch(self._epoch.epoch_id, response.offset), now + _MAX_EPOCH_AGE

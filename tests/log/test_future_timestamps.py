@@ -1,0 +1,79 @@
+"""An event that was saved before its user's deletion never counts again, whatever its timestamp."""
+
+import json
+from types import SimpleNamespace
+
+import pyarrow as pa
+import pytest
+
+from coengage.core.clock import read_clock
+from coengage.events.schema import MAX_TIMESTAMP, add_log_columns
+from coengage.events.timestamps import get_time_ms
+from coengage.events.validation import normalize_events
+from coengage.log.records import RecordType, remove_superseded
+from coengage.log.tombstones import Tombstones, add_future_events, create_deletions
+from coengage.roles.server.app.event_routes import EventsQuery, send_events
+from coengage.roles.server.http.parser import HttpRequest
+from tests.support.clocks import emulate_suspend, shift_clock
+from tests.support.event_log import FUTURE_MS
+
+
+@pytest.mark.parametrize("backfill", [False, True])
+@pytest.mark.parametrize("is_merged", [False, True])
+async def test_copy_is_dropped_but_a_new_event_with_its_timestamp_counts(log, backfill, is_merged):
+    batches = [log.generate_events(3, "user", timestamp=timestamp) for timestamp in (FUTURE_MS, MAX_TIMESTAMP)]
+    for events in batches:  # The second deletion supersedes the first.
+        await log.writer.append_events(events, backfill=backfill)
+        if is_merged:
+            await log.compact_log()
+        await log.delete_user("user")
+    if is_merged:
+        await log.compact_log()
+    for events in batches:
+        await log.writer.append_events(events, backfill=backfill)
+    await log.append_events(1, user_id="user", timestamp=FUTURE_MS, event_types=["purchase"])
+    assert await log.read_all_rows() == log.get_expected_rows() != []
+
+
+async def test_first_merge_erases_a_copy(log):
+    events = log.generate_events(3, "user", timestamp=FUTURE_MS)
+    await log.writer.append_events(events)
+    await log.compact_log()
+    await log.delete_user("user")
+    offset = await log.writer.append_events(events)
+    await log.compact_log()
+    segment = (await log.collect_garbage()).event_segments[-1]
+    assert (segment.last_offset, segment.row_count) == (offset, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="known-2: a deletion reads at most MAX_SCAN_BYTES of segments")
+async def test_copy_of_an_event_beyond_the_scan_limit_is_dropped(log, monkeypatch):
+    monkeypatch.setattr("coengage.log.write.user_scan.MAX_SCAN_BYTES", 1)
+    events = log.generate_events(1, "user", timestamp=FUTURE_MS)
+    await log.writer.append_events(events)
+    await log.append_events(1, user_id="other", timestamp=FUTURE_MS)
+    await log.delete_user("user")
+    await log.writer.append_events(events)
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_server_with_a_wrong_clock_keeps_a_returning_users_event_after_a_pause(log, monkeypatch):
+    await log.delete_user("user")
+    with monkeypatch.context() as patch:
+        emulate_suspend(patch, 20)
+        shift_clock(patch, -3600)
+        body = bytearray(json.dumps([{"user_id": "user", "item_id": "item"}]).encode())
+        request = HttpRequest("POST", "/v1/events", b"", {}, [], True, body, read_clock())
+        await send_events(SimpleNamespace(config=log.config, log_writer=log.writer), request, EventsQuery())
+    assert [row[3] for row in await log.read_all_rows()] == [pytest.approx(get_time_ms(), abs=600_000)]
+
+
+def test_repeated_deletion_keeps_the_future_events_of_the_first():
+    records = [{"user_id": "user", "item_id": item_id, "timestamp": FUTURE_MS} for item_id in "abc"]
+    events, hash_key = add_log_columns(normalize_events(pa.Table.from_pylist(records), None, 0), 9, 9), b"key"
+    rows = pa.concat_tables(
+        add_future_events(create_deletions(["user"], hash_key), events[row : row + 1], hash_key) for row in range(2)
+    )
+    rows = rows.append_column("offset", [[1, 2]]).append_column("acknowledged_at", [[1, 2]])
+    tombstones = Tombstones(hash_key, remove_superseded(RecordType.DELETION, rows))
+    assert tombstones.remove_deleted(events)["item_id"].to_pylist() == ["c"]
