@@ -13,7 +13,7 @@ async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(
     monkeypatch.setattr(version_loader, "LiveFeed", Mock(side_effect=feeds))
     monkeypatch.setattr(version_loader, "open_version", AsyncMock())
     monkeypatch.setattr(version_loader, "LoadedVersion", lambda *_: Mock(get_log_lag=lambda: 0))
-    tailer = Mock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=Mock()))
+    tailer = AsyncMock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=Mock()))
     host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio), Mock())
     for version, feed in enumerate(feeds, 1):
         feed.has_late_stream.return_value, feed.account = False, Mock(refusal=None)

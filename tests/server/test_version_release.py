@@ -97,7 +97,8 @@ async def test_version_that_does_not_fit_is_refused_unless_it_is_the_only_one(tm
     pacer, clock, memory = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: NOW_MS), available_memory.AvailableMemory()
     resources = FeedResources(manifests[1].event_weights, clock, pacer, None, ActivityService(), None, asyncio, memory)
     allocator = SharedFileAllocator(pacer, 3600)
-    host = VersionLoader(ServingConfig(), AsyncMock(), Mock(subscribe=RepeatedLog), resources, allocator)
+    tailer = Mock(subscribe=RepeatedLog, synchronize_clock=AsyncMock(return_value=resources.clock))
+    host = VersionLoader(ServingConfig(), AsyncMock(), tailer, resources, allocator)
 
     @contextlib.asynccontextmanager
     async def load_version(version):

@@ -1,6 +1,9 @@
-"""The time range of a replay, and the conversion of acknowledgement times to the node's steady clock."""
+"""The time range of a replay, and the conversion of acknowledgement times to a live state's steady clock."""
 
+import copy
+import time
 from collections import deque
+from typing import Self
 
 import numpy as np
 import pyarrow as pa
@@ -14,9 +17,17 @@ class PollHistory:
     """The revisions that polls returned in the last `max_age` seconds. A higher offset was acknowledged later."""
 
     def __init__(self, max_age: float, clock: ClusterClock, local_clock: SteadyClock) -> None:
-        self._max_age, self._clock, self._local_clock = max_age, clock, local_clock
+        self._max_age, self._clock, self.local_clock = max_age, clock, local_clock
         self._clock_error_ms = 0  # How far `local_clock` is ahead of the cluster's.
         self._polls: deque[tuple[int, float]] = deque()
+
+    async def copy_with_cluster_time(self) -> Self:
+        """Return a history that shares the polls, and whose `local_clock` starts at the cluster's time."""
+        now, history = await self._clock.read_time(), copy.copy(self)
+        # The bounds are far apart only after a tie of the storage clocks. A version must load even then.
+        unix_time = min(max(time.time(), now.earliest_ms / 1000), now.latest_ms / 1000)
+        history.local_clock = SteadyClock(unix_time - read_clock())
+        return history
 
     def record_poll(self, revision: int, started_at: float) -> None:
         self._polls.append((revision, started_at))
@@ -25,14 +36,14 @@ class PollHistory:
     async def create_window(self, offset: int) -> Window:
         """Return the window of the commits above `offset`, or within `max_age` by their times or by the polls."""
         now_ms = (await self._clock.read_time()).expiry_ms
-        self._clock_error_ms = self._local_clock.get_time_ms() - now_ms
+        self._clock_error_ms = self.local_clock.get_time_ms() - now_ms
         self._remove_expired_polls()
         return Window(min(offset, self._polls[0][0]) if self._polls else offset, now_ms - 1000 * self._max_age)
 
     def correct_times(self, events: pa.Table) -> pa.Table:
         """Convert `acknowledged_at` to `local_clock`, and raise it to the last poll that missed the event."""
         poll_counts = np.searchsorted([revision for revision, _ in self._polls], events["offset"].to_numpy())
-        bounds = np.array([0, *(self._local_clock.convert_time(started_at) for _, started_at in self._polls)])
+        bounds = np.array([0, *(self.local_clock.convert_time(started_at) for _, started_at in self._polls)])
         times = np.maximum(events["acknowledged_at"].to_numpy() + self._clock_error_ms, bounds[poll_counts])
         return events.set_column(events.schema.get_field_index("acknowledged_at"), "acknowledged_at", [times])
 

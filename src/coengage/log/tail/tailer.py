@@ -72,6 +72,11 @@ class LogTailer:
         await self._polls.close()
         await self._relay.close()
 
+    async def synchronize_clock(self) -> SteadyClock:
+        """Return the new clock of later subscriptions. It has the cluster's time, like timestamps and log cuts."""
+        self._history = await self._history.copy_with_cluster_time()
+        return self._history.local_clock
+
     def subscribe(self, slots: range, log_offset: int) -> "Subscription":
         """Subscribe to the events above `log_offset` or within the pool window."""
         storage_nodes = self._config.cluster.storage_nodes

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from coengage.config.serving import ServingConfig
-from coengage.core.clock import read_clock
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.core.slots import get_shard_slots
@@ -37,6 +37,7 @@ class _LiveFiles(NamedTuple):
     state: SharedFile
     freshness: SharedFile
     subscription: Subscription
+    clock: SteadyClock
 
 
 async def _wait_for_replay(feed: LiveFeed, is_done: Callable[[], bool]) -> str | None:
@@ -68,18 +69,21 @@ class VersionLoader:
         self._feed_tasks: dict[Path, asyncio.Task[None]] = {}
 
     async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
+        clock = await self._tailer.synchronize_clock()
         if image_path not in self._live_files:
             self._live_files[image_path] = _LiveFiles(
                 self._allocator.create_file(f"live-{manifest.build_id}"),
                 SharedFile(f"freshness-{manifest.build_id}", FRESHNESS_BYTES),
                 self._tailer.subscribe(get_shard_slots(shard, manifest.shard_count), manifest.log_offset),
+                clock,
             )
         live = self._live_files[image_path]
         files = VersionLocation(version, manifest, shard, image_path, live.state.path, live.freshness.path)
         if image_path not in self._feeds:
             # This process goes first, so that the request processes find the kernels in the disk cache.
             writable = await open_version(files, self._config)
-            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, self._resources)
+            resources = self._resources._replace(clock=live.clock)
+            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources)
         self._image_paths[version] = image_path
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._request_processes.load_version(files)

@@ -1,0 +1,24 @@
+# A retry with future timestamps restored a deleted user
+
+**Found by.** An independent model-run test of the manual's caveats (known-2).
+
+**Symptom.** A batch with timestamps 30 s ahead was saved, its user was deleted, and the batch was sent again. All 3 events
+counted.
+
+**Cause.** A deletion removed later copies only by comparing their timestamps with its time.
+
+**Fix.** A descriptor has its segment's highest timestamp. A deletion reads its users' slots of the segments whose highest
+timestamp is still in the future, and stores a 32-bit hash of each such event. Readers drop the events with these hashes, and a
+repeated deletion inherits them. `Recommender` does the same for `send_events`.
+
+**Cost.** Each deletion reads the catalog, and at most 128 MiB of segments for 4 s, newest first. Segments of earlier releases
+lack the field, so they are read too. Beyond these limits, or if a segment is unreadable, the deletion is saved without those
+events' hashes: that part remains open. A tombstone takes 12 more bytes of memory. The new field and columns have defaults, so the
+segment format stays at version 3.
+
+**Test.** tests/log/test_future_timestamps.py, where the open part is an expected failure.
+
+**Other attempts.** Rejected on paper: moving the deletion's time to the user's highest timestamp erases a returning user until
+then. Dropping every event that is ahead of its acknowledgement erases a user with a fast clock, and misses a later retry. An
+index of all future-dated events would have no limit, but is a new record type and a second commit for each batch from a fast
+clock.

@@ -1,0 +1,17 @@
+# A stalled write with a future timestamp restored a deleted user
+
+**Found by.** A model's review of loosened tests (weakened-5).
+
+**Symptom.** The tests of stalled writes had lost their cases with future timestamps, and their live case.
+
+**Cause.** Since events store no conflict marker, only their timestamps ordered them against a deletion.
+
+**Fix.** Readers also require an acknowledgement time after the deletion, which covers a stalled transaction. A commit of future
+timestamps that starts over 0.3 s after their arrival requires that no deletion of those users arrived meanwhile.
+
+**Cost.** A pass over each group's timestamps. In that rare conflict, the server's whole group of live events gets 503. The
+relay's request has one more field.
+
+**Test.** `test_stalled_backfill_does_not_restore_a_deleted_user` and
+`test_delayed_event_with_a_future_timestamp_does_not_restore_a_deleted_user` in tests/log/test_stalled_writes.py.
+`test_delayed_deletion_does_not_erase_a_later_event` has the opposite order, for clients without write IDs.
