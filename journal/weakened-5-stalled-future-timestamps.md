@@ -6,12 +6,14 @@
 
 **Cause.** Since events store no conflict marker, only their timestamps ordered them against a deletion.
 
-**Fix.** Readers also require an acknowledgement time after the deletion, which covers a stalled transaction. A commit of future
-timestamps that starts over 0.3 s after their arrival requires that no deletion of those users arrived meanwhile.
+**Fix.** A commit with future timestamps requires that no deletion of those events' users arrived over 0.3 s after them.
 
 **Cost.** A pass over each group's timestamps. In that rare conflict, the server's whole group of live events gets 503. The
 relay's request has one more field.
 
-**Test.** `test_stalled_backfill_does_not_restore_a_deleted_user` and
-`test_delayed_event_with_a_future_timestamp_does_not_restore_a_deleted_user` in tests/log/test_stalled_writes.py.
-`test_delayed_deletion_does_not_erase_a_later_event` has the opposite order, for clients without write IDs.
+**Test.** The tests of stalled backfill and `test_delayed_event_with_a_future_timestamp_does_not_restore_a_deleted_user` in
+tests/log/test_stalled_writes.py. `test_delayed_deletion_does_not_erase_a_later_event` has the opposite order, for clients without
+write IDs.
+
+**Other attempts.** At first, readers also required an acknowledgement time after the deletion. The randomized test of incremental
+builds failed for 18 of 80 seeds: after the storage clocks are set back, that rule drops a returning user's events.

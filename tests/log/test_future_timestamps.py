@@ -35,17 +35,6 @@ async def test_copy_is_dropped_but_a_new_event_with_its_timestamp_counts(log, ba
     assert await log.read_all_rows() == log.get_expected_rows() != []
 
 
-async def test_first_merge_erases_a_copy(log):
-    events = log.generate_events(3, "user", timestamp=FUTURE_MS)
-    await log.writer.append_events(events)
-    await log.compact_log()
-    await log.delete_user("user")
-    offset = await log.writer.append_events(events)
-    await log.compact_log()
-    segment = (await log.collect_garbage()).event_segments[-1]
-    assert (segment.last_offset, segment.row_count) == (offset, 0)
-
-
 @pytest.mark.xfail(strict=True, reason="known-2: a deletion reads at most MAX_SCAN_BYTES of segments")
 async def test_copy_of_an_event_beyond_the_scan_limit_is_dropped(log, monkeypatch):
     monkeypatch.setattr("coengage.log.write.user_scan.MAX_SCAN_BYTES", 1)

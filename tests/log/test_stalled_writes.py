@@ -44,7 +44,7 @@ async def stall_transaction(log, send_write):
 
 
 @pytest.mark.parametrize("other_id_count", [0, 30_000])
-@pytest.mark.parametrize("timestamp", ["now", UNKNOWN_TIMESTAMP, FUTURE_MS])
+@pytest.mark.parametrize("timestamp", ["now", UNKNOWN_TIMESTAMP])
 async def test_stalled_backfill_does_not_restore_a_deleted_user(log, other_id_count, timestamp):
     options = {"backfill": True, "timestamp": get_time_ms() if timestamp == "now" else timestamp}
     async with stall_transaction(log, lambda writer: log.append_events(3000, writer=writer, **options)) as write:
@@ -52,6 +52,14 @@ async def test_stalled_backfill_does_not_restore_a_deleted_user(log, other_id_co
     assert write.result() > offset
     expected_rows = [row for row in log.get_expected_rows() if row[0] != "user-1"]
     assert await log.read_all_rows() == expected_rows and len(expected_rows) < 3000
+
+
+async def test_stalled_backfill_with_future_timestamps_is_refused_after_a_deletion(log):
+    options = {"backfill": True, "timestamp": FUTURE_MS}
+    async with stall_transaction(log, lambda writer: log.append_events(3000, writer=writer, **options)) as write:
+        await log.delete_user("user-1")
+    assert isinstance(write.exception(), UnavailableError)
+    assert await log.read_all_rows() == []
 
 
 @pytest.mark.parametrize("other_id_count", [0, 30_000])

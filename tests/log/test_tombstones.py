@@ -20,8 +20,7 @@ DELETIONS = st.fixed_dictionaries(COMMON_FIELDS | {"cutoff_ms": st.just(0) | NUM
 
 def is_removed(event, deletion):
     is_saved_later = event["offset"] > deletion["offset"] or 0 < deletion["cutoff_ms"] < event["acknowledged_at"]
-    time_ms = min(event["timestamp"], event["acknowledged_at"])
-    is_new = event["is_legacy"] or time_ms > (deletion["cutoff_ms"] or deletion["acknowledged_at"])
+    is_new = event["is_legacy"] or event["timestamp"] > (deletion["cutoff_ms"] or deletion["acknowledged_at"])
     return event["user_id"] == deletion["user_id"] and not (is_saved_later and is_new)
 
 

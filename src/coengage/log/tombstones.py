@@ -79,7 +79,7 @@ class Tombstones:
         self._runs = [*runs, new_run.take(np.argsort(new_run["fingerprint"].to_numpy())).combine_chunks()]
 
     def remove_deleted(self, events: pa.Table) -> pa.Table:
-        """Keep a deleted user's event only if it follows the deletion in the log and in time, and is no copy."""
+        """Keep a deleted user's event only if it follows the deletion by offset and timestamp, and is no copy."""
         runs = self._runs
         if not runs or events.num_rows == 0:
             return events
@@ -100,7 +100,7 @@ class Tombstones:
         is_saved_later |= has_cutoff & (events["acknowledged_at"].to_numpy() > cutoffs)
         deletion_times = np.where(has_cutoff, cutoffs, deletions["acknowledged_at"].to_numpy())
         timestamps = events["timestamp"].to_numpy()  # UNKNOWN_TIMESTAMP is 0, so it is never later.
-        is_new = np.minimum(timestamps, events["acknowledged_at"].to_numpy()) > deletion_times
+        is_new = timestamps > deletion_times
         if "item_id" in events.column_names:  # Otherwise each row stands for all of a user's events.
             candidates = np.flatnonzero(is_saved_later & is_new & (timestamps <= deletions["max_timestamp"].to_numpy()))
             if len(candidates):

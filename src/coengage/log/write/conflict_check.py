@@ -13,9 +13,10 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.ids import hash_ids
-from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, get_prefix_end
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, get_prefix_end
 from coengage.log.reader import SegmentReader
 from coengage.log.records import KEY_COLUMNS, RecordType
 from coengage.log.segment import Segment
@@ -71,6 +72,11 @@ class MarkerStore(NamedTuple):
     def get_key(self, time_ms: int) -> str:
         return f"{self.prefix}{max(time_ms, 0):015d}/"
 
+    def remove_future_markers(self, items: list[KeyValue]) -> list[KeyValue]:
+        """Those predate a step back of the clocks."""
+        end_key = self.get_key(self.clock.convert_time(read_clock()).latest_ms + _MAX_CLOCK_ERROR_MS)
+        return [item for item in items if item.key < end_key]
+
     async def read_key_hashes(self, encoded_marker: bytes) -> NDArray[np.uint64]:
         marker = msgspec.msgpack.decode(encoded_marker, type=_Marker)
         if marker.key_hashes is not None:
@@ -115,15 +121,13 @@ class ConflictCheck:
         now_ms = (await markers.clock.read_agreed_time()).latest_ms
         if now_ms - self._arrival_ms > _RETENTION_MS:
             raise UnavailableError(f"the request arrived {now_ms - self._arrival_ms} ms ago")
-        end_key = markers.get_key(now_ms + _MAX_CLOCK_ERROR_MS)  # A later marker predates a step back of the clocks.
         refusal = UnavailableError("a later change of the same ID was saved while the request waited: send it again")
         refusals: dict[int, int | Exception] = {}
-        for item in result.items:
-            if item.key < end_key:
-                later_hashes = await markers.read_key_hashes(item.value)
-                for index, write in enumerate(self._writes):
-                    if item.key >= self._first_keys[index] and has_common_key(write.key_hashes, later_hashes):
-                        refusals[index] = refusal
+        for item in markers.remove_future_markers(result.items):
+            later_hashes = await markers.read_key_hashes(item.value)
+            for index, write in enumerate(self._writes):
+                if item.key >= self._first_keys[index] and has_common_key(write.key_hashes, later_hashes):
+                    refusals[index] = refusal
         if refusals:
             raise SettledWritesError(refusals)
         self._checked_revision = result.revision

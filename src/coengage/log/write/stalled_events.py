@@ -1,7 +1,6 @@
 """Keeps a stalled event with a future timestamp from following a later deletion of its user.
 
-Readers drop an event whose timestamp or acknowledgement time precedes the deletion. So this check concerns only
-the deletions that arrived between the event's arrival and its acknowledgement time, and only later timestamps.
+Readers drop the events with earlier timestamps, so those need no check.
 """
 
 import asyncio
@@ -10,10 +9,11 @@ from collections.abc import Callable, Sequence
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import compute_offsets
-from coengage.etcd.client import Compare, Operation
+from coengage.etcd.client import Compare, Operation, get_prefix_end
 from coengage.log.hash_key import get_hash_key
 from coengage.log.records import RecordType
 from coengage.log.segment import Segment
@@ -40,36 +40,41 @@ class StalledEventCheck:
         """`markers` are those of deletions. Each write has a result of `find_conflict_start`, and events by index."""
         self._markers, self._get_events = markers, get_events
         self._start_times = {index: start_ms for index, start_ms in enumerate(start_times) if start_ms}
-        self._first_key = self._end_key = markers.get_key(min(self._start_times.values(), default=0))
-        self._checked_revision = 0
+        self._first_key = markers.get_key(min(self._start_times.values(), default=0))
+        self._end_key, self._checked_revision = get_prefix_end(markers.prefix), 0
+        self._user_hashes: dict[int, NDArray[np.uint64]] = {}  # Computed only if a deletion has overtaken a write.
 
     def get_conditions(self) -> list[Compare]:
         condition = Compare(self._first_key, "mod_revision", "<", self._checked_revision + 1, self._end_key)
-        return [condition] if self._first_key < self._end_key else []
+        return [condition] if self._start_times else []
 
     def create_operations(self, segment: Segment | None) -> list[Operation]:
-        if segment and self._start_times:
-            self._end_key, self._checked_revision = self._markers.get_key(segment.acknowledged_at), 0
         return []
 
     async def refresh_conditions(self) -> bool:
-        if not self.get_conditions():
+        if not self._start_times:
             return False
         markers, min_revision = self._markers, self._checked_revision + 1
         result = await markers.etcd.range(self._first_key, end=self._end_key, min_mod_revision=min_revision)
-        deletions = {item.key: await markers.read_key_hashes(item.value) for item in result.items}
+        if items := markers.remove_future_markers(result.items):
+            self._user_hashes = self._user_hashes or await asyncio.to_thread(
+                self._hash_users, await get_hash_key(markers.etcd)
+            )
         refusals: dict[int, int | Exception] = {}
-        for index in self._start_times if deletions else ():
-            if await asyncio.to_thread(self._has_conflict, index, deletions, await get_hash_key(markers.etcd)):
-                refusals[index] = UnavailableError(REFUSAL_MESSAGE)
+        for item in items:
+            deleted_hashes = await markers.read_key_hashes(item.value)
+            for index, start_ms in self._start_times.items():
+                if item.key >= markers.get_key(start_ms) and has_common_key(self._user_hashes[index], deleted_hashes):
+                    refusals[index] = UnavailableError(REFUSAL_MESSAGE)
         if refusals:
             raise SettledWritesError(refusals)
         self._checked_revision = result.revision
-        return bool(deletions)
+        return bool(result.items)
 
-    def _has_conflict(self, index: int, deletions: dict[str, np.ndarray], hash_key: bytes) -> bool:
-        events, start_ms = self._get_events(index), self._start_times[index]
-        user_ids = events["user_id"].filter(pc.greater(events["timestamp"], start_ms))
-        hashes = hash_keys(RecordType.DELETION, create_deletions(user_ids, hash_key))
-        first_key = self._markers.get_key(start_ms)
-        return any(key >= first_key and has_common_key(hashes, deleted) for key, deleted in deletions.items())
+    def _hash_users(self, hash_key: bytes) -> dict[int, NDArray[np.uint64]]:
+        user_hashes = {}
+        for index, start_ms in self._start_times.items():
+            events = self._get_events(index)
+            user_ids = events["user_id"].filter(pc.greater(events["timestamp"], start_ms))
+            user_hashes[index] = hash_keys(RecordType.DELETION, create_deletions(user_ids, hash_key))
+        return user_hashes
