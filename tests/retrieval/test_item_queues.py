@@ -1,13 +1,5 @@
-import numpy as np
-
-from coengage.core.slots import SLOTS_PER_STRIPE
-from coengage.jit.types import Array, get_dtype
-from coengage.retrieval.live.activities import REMOVAL, UNKNOWN_USER, Activity, remove_unknown_users
-from coengage.retrieval.live.pool import OWNER_MASK
 from coengage.retrieval.requests import U2I2I
-from tests.retrieval.conftest import RANKING
 from tests.support.live_events import NOW_MS
-from tests.support.retrieval_reference import hash_id
 from tests.support.serving_files import Graph, create_catalog_graph
 
 
@@ -57,28 +49,6 @@ def test_deletion_removes_only_its_users_pairs(deploy):
     deployment.delete_users(["reader"], offset=2)
     assert get_similar_items(deployment, "seed")[500:] == ["public"]
     assert get_similar_items(deployment, "private") == get_similar_items(deployment, "popular-9") == []
-
-
-def test_deletion_after_a_failover_finds_the_pairs_that_the_sender_never_had(deploy):
-    deployment = deploy()
-    deployment.send_events([("reader", "private"), ("user-1", "seed"), ("user-1", "public")])
-    removal = np.zeros(1, get_dtype(Activity))
-    removal["flags"], removal["owner"] = REMOVAL, hash_id("reader") & OWNER_MASK
-    remove_unknown_users(deployment.engine.engines[0].shard.live, Array(Activity, removal))
-    assert get_similar_items(deployment, "seed")[500:] == ["public"]
-
-
-def test_deletion_after_a_failover_ends_the_trend_of_an_item_that_the_sender_never_had(deploy):
-    deployment = deploy(ranking=RANKING.model_copy(update={"trending_min_users": 1}))
-    deployment.send_events([("visitor", "private"), ("visitor", "public"), ("other-visitor", "public")])
-    assert {"private", "public"} <= set(deployment.get_items("unknown", count=1000))
-    removal, user_hash = np.zeros(1, get_dtype(Activity)), hash_id("visitor")
-    removal["flags"], removal["owner"] = REMOVAL | UNKNOWN_USER, user_hash & OWNER_MASK
-    removal["stripe"] = (user_hash >> 56) // SLOTS_PER_STRIPE
-    for engine in deployment.engine.engines:
-        remove_unknown_users(engine.shard.live, Array(Activity, removal))
-        engine.expire_trending()
-    assert {"private", "public"} & set(deployment.get_items("unknown", count=1000)) == {"public"}
 
 
 def test_new_accounts_do_not_start_a_trend_but_established_users_do(deploy):

@@ -18,7 +18,6 @@ from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live import activity_log
-from coengage.retrieval.live.item_queues import QUEUE_LENGTH, ROLE_COUNT
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
 from coengage.roles.server.pacing import Pacer
@@ -27,7 +26,6 @@ from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, Act
 from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
-from tests.support.retrieval_reference import hash_id
 from tests.support.serving_files import create_catalog_graph, write_graph
 from tests.support.waiting import wait_until_async
 
@@ -53,7 +51,7 @@ class Server:
         self.pacer, clock = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: self.now_ms)
         self.pacer.choose_thread_count = lambda: 2
         resources = live_feed.FeedResources(
-            cluster.manifest.event_weights,
+            cluster.event_weights,
             clock,
             self.pacer,
             self,
@@ -103,7 +101,7 @@ class Cluster:
     def __init__(self, directory, session, stack):
         self.directory, self.session, self.stack, self.servers = directory, session, stack, []
         self.manifest = write_graph(GRAPH, directory, 2, replicate_ids=False)
-        self.engine = LocalEngine(self.manifest, directory)
+        self.engine, self.event_weights = LocalEngine(self.manifest, directory), self.manifest.event_weights
 
     async def start_server(self, shard):
         server = Server(self, shard, self.directory / f"server-{len(self.servers)}")
@@ -128,23 +126,13 @@ def create_chunk(items, offset, users=USERS, **fields):
     return LogChunk(events=create_events(itertools.product(users, items), offset=offset, **fields))
 
 
-def list_users_with_own_queue_cells():
-    """These evict no other user's entry from an item queue. A server may skip the events before their deletion."""
-    cells = {
-        user_id: {((hash_id(user_id) >> 8) + role) % QUEUE_LENGTH for role in range(ROLE_COUNT)} for user_id in USERS
-    }
-    user_ids = [user_id for user_id in USERS if sum(bool(cells[user_id] & other) for other in cells.values()) == 1]
-    assert len(user_ids) >= 5
-    return user_ids
-
-
 async def test_overlapping_chunks_are_applied_in_order(cluster):
     servers = [await cluster.start_server(shard) for shard in range(2)]
     chunks = [
         create_chunk(GRAPH.items[index % 2 :][: 6 - index % 6], 2 * index + 1, timestamp=NOW_MS - index)
         for index in range(11)
     ]
-    chunks.insert(8, LogChunk(deletions=create_deletions(list_users_with_own_queue_cells()[:5], 16)))
+    chunks.insert(8, LogChunk(deletions=create_deletions(USERS[:5], 16)))
     for chunk in chunks:
         cluster.engine.apply_deletions(chunk.deletions, NOW_MS)
         cluster.engine.apply_events(chunk.events, NOW_MS)
@@ -249,7 +237,7 @@ async def test_every_activity_is_sent_once_although_stripes_repeat_a_range_of_of
     await sender.apply_log([], 4)
     await receiver.wait_for_streams(4)
     for server in (sender, receiver):
-        assert server.loaded.local_shard.live.counters.items.values["live_user_count"].sum() == 40 * len(offsets)
+        assert server.loaded.local_shard.live.counters.items.values["user_count"].sum() == 40 * len(offsets)
 
 
 async def test_sampling_may_leave_no_activity_of_an_offset(cluster, monkeypatch):
@@ -271,7 +259,7 @@ async def test_backlog_of_small_blocks_is_split_into_frames(cluster):
         await sender.apply_log([create_chunk(["trend"], offset, SECOND_SHARD_USERS[offset:][:1])], offset)
     assert sender.feed._writer.activity_log.read_frame(1).end_offset == 4
     await (receiver := await cluster.start_server(0)).wait_for_streams(8)
-    assert receiver.loaded.local_shard.live.counters.items.values["live_user_count"].sum() == 8
+    assert receiver.loaded.local_shard.live.counters.items.values["user_count"].sum() == 8
 
 
 async def test_events_without_an_effect_are_not_broadcast(cluster):

@@ -186,6 +186,9 @@ class ReferenceEngine:
             weights[event["event_type"]] / get_weight_unit(weights),
             max(user.activity_period, acknowledged_at // 900_000),
         )
+        if event.get("value") is not None:
+            retained = self.manifest.retained_events.get(event["event_type"])
+            weight *= np.clip(math.log2(1 + event["value"] / ((retained and retained.median_value) or 1)), 1 / 64, 16)
         user.activity, user.activity_period = user.activity >> (period - user.activity_period), period
         is_read, time_ms = event["offset"] <= self.manifest.log_offset, min(event["timestamp"], acknowledged_at)
         self.live_items.add(item_id)
@@ -240,9 +243,6 @@ class ReferenceEngine:
         stored = next((entry for entry in history if entry.item_id == item_id), Engagement("", 0, 0))
         user.events.add(identity)
         earlier = user.engagements.pop(item_id, stored)
-        if event.get("value") is not None:
-            retained = self.manifest.retained_events.get(event["event_type"])
-            weight *= np.clip(math.log2(1 + event["value"] / ((retained and retained.median_value) or 1)), 1 / 64, 16)
         strength = math.log1p(math.expm1(earlier.strength) + weight)
         user.engagements[item_id] = Engagement(item_id, quantize(strength), max(time_ms, earlier.time_ms))
         count = quantize(

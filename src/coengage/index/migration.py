@@ -1,5 +1,6 @@
 """Converts the arrays of a serving file of format version 2, in memory, when it is loaded."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
 from coengage.index.histories import create_history_entries, encode_histories
 from coengage.index.lists import LIST_HEADER_SIZE, WIDE_INDEX_BITS, decode_list
 
+VERSION_2_HISTORY_LIMIT = 1000
 _ENTRY = np.dtype([("item", "<u4"), ("level", "u1")])
 _TIE_FLAG = 0x80  # The next, older entry has the same timestamp.
 _LEVELS_PER_STRENGTH = 24
@@ -26,7 +28,8 @@ def _convert_histories(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> A
     times_ms = 999 + np.repeat(time_steps[starts[:-1]], lengths) - time_steps[:-1]
     strengths = entries["level"] % _TIE_FLAG / np.float32(_LEVELS_PER_STRENGTH)
     engaged = create_history_entries(starts, entries["item"], strengths, times_ms, np.full(len(entries), 0xFF))
-    return encode_histories(engaged)
+    full_count = np.count_nonzero(lengths >= VERSION_2_HISTORY_LIMIT)
+    return {**encode_histories(engaged), "items": entries["item"], "full_count": np.array([full_count])}
 
 
 def convert_version_2(arrays: dict[str, NDArray[Any]]) -> None:
@@ -37,7 +40,18 @@ def convert_version_2(arrays: dict[str, NDArray[Any]]) -> None:
     if "popular" in arrays:
         items, weights = decode_list(arrays.pop("popular").data, 0, WIDE_INDEX_BITS)
         arrays |= {"popular_items": items, "popular_weights": weights[:FUSED_POPULAR_LENGTH].astype(np.float32)}
+        arrays["history_limit"] = np.array([VERSION_2_HISTORY_LIMIT])
         arrays["index_bits"] = np.array([WIDE_INDEX_BITS, WIDE_INDEX_BITS])
         hot_items, hot_rows = arrays.pop("hot_items"), Rows(arrays.pop("hot_offsets"), arrays.pop("hot_data"))
         order = np.argsort(hot_items)
         arrays |= encode_hot_lists(range(arrays["item_boundaries"][-1]), hot_items[order], hot_rows.take(order))
+
+
+def count_history_items(files: Sequence[Arrays], item_count: int) -> NDArray[np.uint32]:
+    """Return how many histories of the converted `files` have each item, and then how many may be truncated."""
+    counts = np.zeros(item_count + 1, np.uint32)
+    for arrays in files:
+        if "histories.items" in arrays:
+            np.add.at(counts, arrays["histories.items"], np.uint32(1))
+            counts[-1] += arrays["histories.full_count"][0]
+    return counts

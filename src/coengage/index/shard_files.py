@@ -19,7 +19,8 @@ from coengage.index.formats import (
     USER_LISTS,
     ItemCounts,
 )
-from coengage.index.migration import convert_version_2
+from coengage.index.histories import HISTORY_LIMIT
+from coengage.index.migration import convert_version_2, count_history_items
 from coengage.jit.memory import CACHE_LINE_SIZE, map_aligned_file
 
 
@@ -40,6 +41,11 @@ class ShardFiles:
         self.common = common_files[0]
         self.cluster_count, self.branch_count = map(int, self.common["cluster_shape"])
         self.item_count = int(self.common["item_boundaries"][-1])
+        self.history_limit = int(self.common.get("history_limit", [HISTORY_LIMIT])[0])
+        # Format version 2 has no degrees, so each shard counts its own users.
+        self.history_counts = (
+            count_history_items(self.files, self.item_count) if "history_limit" in self.common else None
+        )
         self._parts = {name: self._collect_parts(name) for name in (*TABLE_NAMES, ITEM_COUNTS_NAME)}
 
     def _collect_parts(self, table_name: str) -> list[FilePart]:

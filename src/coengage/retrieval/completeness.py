@@ -16,7 +16,9 @@ from coengage.retrieval.requests import Request
 
 @compile_inline
 def lacks_records(live: LiveState, conditions: Conditions) -> bool:
-    return live.status.has_dropped_events or names_incomplete_attribute(conditions)
+    status = live.status
+    lacks_events = status.has_dropped_events or status.has_unknown_types or status.is_rebuilding
+    return lacks_events or status.has_inexact_removal or names_incomplete_attribute(conditions)
 
 
 @compile_entry

@@ -1,7 +1,15 @@
 """Answers the messages (messages.py) that read a shard's tables."""
 
 from coengage.index.encoded_ids import MAX_ENCODED_SIZE, copy_id, measure_ids
-from coengage.index.formats import ITEM_DEGREE_COLUMN, ITEM_IDS, ITEM_LISTS, ROW_PADDING, USER_IDS, USER_LISTS
+from coengage.index.formats import (
+    HISTORIES,
+    ITEM_DEGREE_COLUMN,
+    ITEM_IDS,
+    ITEM_LISTS,
+    ROW_PADDING,
+    USER_IDS,
+    USER_LISTS,
+)
 from coengage.index.lists import MAX_LIST_SIZE, get_entry_offset, view_list_header
 from coengage.index.tables import (
     LOCAL,
@@ -49,6 +57,7 @@ class GraphReader(Struct):
     lookups: Array[Lookup]
     spans: Array[Span]  # READ_BLOCK_LENGTH of them.
     output: Bytes
+    history_counts: Array[UInt32]  # Those of ShardFiles, or empty.
 
 
 @compile_helper
@@ -83,6 +92,15 @@ def _write_degrees(table: Table, indexes: Array[UInt32], target: Bytes) -> int:
         part = find_part(table, indexes[row])
         codes = part.codes[part.code_count * (indexes[row] - part.first_index) :][: part.code_count]
         as_uint32(target)[row] = get_code(codes, ITEM_DEGREE_COLUMN)
+    return 4 * len(indexes)
+
+
+@compile_helper
+def _write_history_counts(reader: GraphReader, indexes: Array[UInt32]) -> int:
+    for row in range(len(indexes)):
+        if indexes[row] >= len(reader.history_counts):
+            raise ValueError("an index is out of range")
+        as_uint32(reader.output)[row] = reader.history_counts[indexes[row]]
     return 4 * len(indexes)
 
 
@@ -131,13 +149,17 @@ def answer_read(reader: GraphReader, message: Bytes) -> int:
         table = graph.item_lists if header.table == ITEM_LISTS else graph.user_lists
     elif header.kind < READ_LISTS and header.table in (ITEM_IDS, USER_IDS):
         table = graph.item_ids if header.table == ITEM_IDS else graph.user_ids
+    elif header.kind == READ_DEGREES and header.table == HISTORIES:
+        table = graph.histories
     else:
         raise ValueError("the kind or the table is invalid")
     if header.kind == FIND_NODES:
         size = _write_nodes(reader, table, queries, header.count)
-    elif 4 * header.count + ROW_PADDING == len(queries):
-        size = _answer_indexes(reader, table, header.kind, header.table == USER_IDS, as_uint32(queries)[: header.count])
-    else:
+    elif 4 * header.count + ROW_PADDING != len(queries):
         raise ValueError("the size does not match the count")
+    elif header.table == HISTORIES:
+        size = _write_history_counts(reader, as_uint32(queries)[: header.count])
+    else:
+        size = _answer_indexes(reader, table, header.kind, header.table == USER_IDS, as_uint32(queries)[: header.count])
     fill_array(reader.output[size : size + ROW_PADDING], 0)
     return size + ROW_PADDING

@@ -3,7 +3,7 @@
     kind           query                    answer
     FIND_NODES     encoded ID               Node
     READ_IDS       uint32 index             encoded ID, which is empty for a deleted user
-    READ_DEGREES   uint32 item index        uint32 number of users
+    READ_DEGREES   uint32 item index        uint32 number of users, or for HISTORIES, `ShardFiles.history_counts`
     READ_LISTS     uint32 index             list
     RANK_REQUESTS  request (routing.py)     results (result_messages.py)
     READ_SEEDS     one request              MessagePack of its cluster, seed indexes and seed weights

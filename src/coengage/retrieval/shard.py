@@ -14,7 +14,7 @@ from coengage.core.rows import Buffer, Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, decode_ids, encode_ids
-from coengage.index.formats import ITEM_IDS, TABLE_NAMES
+from coengage.index.formats import HISTORIES, ITEM_IDS, TABLE_NAMES
 from coengage.index.lists import decode_list, get_list_size
 from coengage.index.shard_files import ShardFiles
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
@@ -66,6 +66,8 @@ class Shard:
             spans=allocate_array(Span, READ_BLOCK_LENGTH),
             output=Array(UInt8, self.output),
         )
+        if self.files.history_counts is not None:
+            self.reader.history_counts = Array(UInt32, self.files.history_counts)
         self._is_replicated = [self.files.is_replicated(table) for table in range(len(TABLE_NAMES))]
 
     def touch_pages(self) -> None:
@@ -117,6 +119,20 @@ class Shard:
         for rows, reply in (yield from self._send_indexes(READ_DEGREES, ITEM_IDS, items)):
             degrees[rows] = np.frombuffer(reply, np.uint32, len(rows))
         return degrees
+
+    def count_item_users(self, items: NDArray[np.uint32]) -> Exchange[tuple[NDArray[np.uint32], bool]]:
+        """Return the degrees, and whether they are exact. In format version 2, they omit truncated history entries."""
+        if self.files.history_counts is None:
+            return (yield from self.read_degrees(items)), True
+        shard_count = self.manifest.shard_count
+        indexes = np.tile(np.append(items, np.uint32(self.files.item_count)), shard_count)
+        shards, counts = np.arange(shard_count).repeat(len(items) + 1), np.empty(len(indexes), np.uint32)
+        for rows, reply in (
+            yield from self._send_queries(READ_DEGREES, HISTORIES, shards, lambda rows: indexes[rows].tobytes())
+        ):
+            counts[rows] = np.frombuffer(reply, np.uint32, len(rows))
+        totals = counts.reshape(shard_count, -1).sum(axis=0, dtype=np.uint32)
+        return totals[:-1], bool(totals[-1] == 0)
 
     def read_lists(self, table: int, indexes: NDArray[np.uint32]) -> Exchange[Sequence[WeightedIndexes]]:
         lists, index_bits = {}, self.files.get_index_bits(table)

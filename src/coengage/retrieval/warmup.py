@@ -19,10 +19,13 @@ from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
 from coengage.retrieval.graph_reads import answer_read
-from coengage.retrieval.live.activities import apply_activities, remove_unknown_users
+from coengage.retrieval.live.activities import apply_activities
+from coengage.retrieval.live.activity_summary import summarize_activities
 from coengage.retrieval.live.counters import load_item_counts
 from coengage.retrieval.live.items import write_new_ids
-from coengage.retrieval.live.user_updates import apply_user_events, delete_users
+from coengage.retrieval.live.pool import clear_pool
+from coengage.retrieval.live.user_deletions import delete_users
+from coengage.retrieval.live.user_updates import apply_user_events
 from coengage.retrieval.live.writer import set_items_hidden
 from coengage.retrieval.planning import open_batch, plan_list_reads
 from coengage.retrieval.response_json import plan_id_reads, write_responses
@@ -35,7 +38,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (open_batch, plan_list_reads, answer_read),
     (route_requests, plan_id_reads, write_responses, read_results, write_results),
     (apply_user_events, delete_users, set_items_hidden, write_new_ids),
-    (apply_activities, remove_unknown_users, load_item_counts),
+    (apply_activities, summarize_activities, clear_pool, load_item_counts),
     (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),
 )
 

@@ -4,8 +4,15 @@ from coengage.index.encoded_ids import get_encoded_size, measure_ids
 from coengage.index.formats import NO_INDEX
 from coengage.index.strengths import LEVELS_PER_OCTAVE
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
-from coengage.retrieval.live.counters import count_engagement, get_counter, prefetch_counter, remove_engagement
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32
+from coengage.retrieval.live.counters import (
+    count_engagement,
+    prefetch_counter,
+    refill_leaders,
+    remove_engagement,
+    remove_live_part,
+    update_leader,
+)
 from coengage.retrieval.live.item_queues import (
     AFTER_NEXT,
     MAX_QUEUE_LEVEL,
@@ -14,7 +21,9 @@ from coengage.retrieval.live.item_queues import (
     PREVIOUS,
     ROLE_COUNT,
     get_queue_id,
+    remove_evicted_entries,
     remove_from_queue,
+    restore_evicted_entries,
     stage_queue_entry,
     write_staged_entries,
 )
@@ -26,11 +35,8 @@ from coengage.retrieval.live.items import (
     set_blocking_bit,
 )
 from coengage.retrieval.live.pool import (
-    OWNER_MASK,
     STRIPE_COUNT,
     add_to_pool,
-    get_end_position,
-    get_word_index,
     prefetch_overflow,
     prefetch_queue,
     remove_from_pool,
@@ -42,7 +48,9 @@ FIRST_OF_PAIR = 1  # The user's first engagement with the item.
 REMOVAL = 2  # Reverts an engagement of a deleted user.
 IN_VERSION = 4  # The removed engagement precedes the log cut.
 SAMPLED = 8  # Stands for SAMPLING_STEP engagements.
-UNKNOWN_USER = 16  # The sender has applied no event of the deleted user, but another replica may have.
+ONLY_OF_SHARD = 16  # The shard has no other counted live engagement with the item.
+TRUNCATED = 32  # A removal from truncated histories: the user's own without a key, or else those behind the degree.
+INFERRED_CLUSTER = 64  # The engagement has set the user's cluster, or the removal is from such a cluster.
 KEYS_PER_ACTIVITY = 3  # The item's key, then those of the user's two previous items or NO_INDEX.
 # In the pool, an item that the version knows weighs a sixteenth, because the other sources already cover it.
 KNOWN_LEVEL_DIVISOR = 4
@@ -65,20 +73,42 @@ class Activity(Struct):
     count_level: UInt8  # 0 if it doesn't affect the counters.
 
 
+class ItemReferences(Struct):
+    """Whether each item still has a user. Unlike the counters, these are neither sampled nor shared between items."""
+
+    deleted_counts: Array[UInt32]  # By index: the item's deleted users in the version, or _ALL_USERS.
+    shard_counts: Array[UInt16]  # By key: the shards that have a counted live engagement with the item.
+
+
+@compile_inline
+def _get_dither(activity: Activity, key: int) -> int:
+    return ((activity.owner >> 16) + key) & 0xFFFF
+
+
 @compile_helper
-def _apply_removal(live: LiveState, activity: Activity, key: int, time: int, deleted_counts: Array[UInt32]) -> None:
+def _apply_removal(live: LiveState, references: ItemReferences, activity: Activity, key: int, time: int) -> None:
+    is_live, is_truncated = activity.flags & IN_VERSION == 0, activity.flags & TRUNCATED != 0
     if activity.pool_level != 0:
         remove_from_pool(live.pool, activity.cluster, activity.stripe, activity.owner)
+        remove_evicted_entries(live.item_queues, activity.owner)
+        live.status.has_inexact_removal |= is_truncated
     if key == NO_INDEX:
         return
     remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner)
-    is_live, counter = activity.flags & IN_VERSION == 0, get_counter(live.counters, key)
-    remove_engagement(live.counters, key, time, activity.count_level, activity.flags & FIRST_OF_PAIR, is_live)
-    if key < len(deleted_counts):
-        if not is_live:
-            deleted_counts[key] = _ALL_USERS if deleted_counts[key] + 1 >= activity.cluster else deleted_counts[key] + 1
-        if deleted_counts[key] == _ALL_USERS and (counter.key != key or counter.live_user_count == 0):
+    user_count, dither = activity.flags & FIRST_OF_PAIR, _get_dither(activity, key)
+    time = time if is_live else activity.event_time
+    remove_engagement(live.counters, key, time, activity.count_level, user_count, is_live, dither)
+    deleted_counts, shard_counts = references.deleted_counts, references.shard_counts
+    if activity.flags & ONLY_OF_SHARD and shard_counts[key] != 0:
+        shard_counts[key] -= 1
+    if not is_live:
+        deleted_counts[key] = _ALL_USERS if deleted_counts[key] + 1 >= activity.cluster else deleted_counts[key] + 1
+        live.status.has_inexact_removal |= is_truncated and deleted_counts[key] == _ALL_USERS
+    if shard_counts[key] == 0:
+        remove_live_part(live.counters, key)
+        if key < len(deleted_counts) and deleted_counts[key] == _ALL_USERS:
             set_blocking_bit(live.items, live.items.orphaned, key, True)
+    update_leader(live.counters, key)
 
 
 @compile_inline
@@ -104,7 +134,9 @@ def _prepare_activity(live: LiveState, activity: Activity, keys: Array[UInt32]) 
 
 
 @compile_inline
-def _apply_engagement(live: LiveState, activity: Activity, key: int, time: int, acknowledged_at: int) -> None:
+def _apply_engagement(
+    live: LiveState, references: ItemReferences, activity: Activity, key: int, time: int, acknowledged_at: int
+) -> None:
     if activity.pool_level != 0:
         add_to_pool(
             live.pool, activity.cluster, activity.stripe, activity.owner, key, activity.pool_level, acknowledged_at
@@ -115,7 +147,9 @@ def _apply_engagement(live: LiveState, activity: Activity, key: int, time: int, 
             activity.count_level + LEVELS_PER_OCTAVE * octaves,
             (activity.flags & FIRST_OF_PAIR) << octaves,
         )
-        count_engagement(live.counters, key, time, level, user_count, ((activity.owner >> 16) + key) & 0xFFFF)
+        count_engagement(live.counters, key, time, level, user_count, _get_dither(activity, key))
+    if activity.flags & ONLY_OF_SHARD:
+        references.shard_counts[key] += 1
         if live.status.has_deleted_users and is_bit_set(live.items.orphaned, key):
             set_blocking_bit(live.items, live.items.orphaned, key, False)
 
@@ -148,19 +182,22 @@ def apply_activities(
     keys: Array[UInt32],
     new_ids: Bytes,
     clock_difference: int,
-    deleted_counts: Array[UInt32],
+    references: ItemReferences,
 ) -> None:
-    """`clock_difference` is this server's time minus the sender's. `deleted_counts` has deleted users by item index."""
+    """`clock_difference` is this server's time minus the sender's. Removals need `removed_owners`."""
     _translate_keys(live, keys, new_ids)
     now, count = live.clock.now_ms // 1000, min(len(activities), len(keys) // KEYS_PER_ACTIVITY)
-    end = 0
+    end, has_removals = 0, False
     while end < count:
-        # Queue entries are written first, so a removal ends its group: the user may return in a later activity.
+        # Queue entries are written first, so removals end their group: the user may return in a later activity.
         start, is_last = end, False
         while not is_last:
             _prepare_activity(live, activities[end], keys[KEYS_PER_ACTIVITY * end :])
             end += 1
-            is_last = end == min(start + _GROUP_LENGTH, count) or activities[end - 1].flags & REMOVAL != 0
+            is_last = (
+                end == min(start + _GROUP_LENGTH, count)
+                or activities[end - 1].flags & ~activities[end].flags & REMOVAL != 0
+            )
         for row in range(start, end):
             if activities[row].pool_level != 0:
                 prefetch_overflow(live.pool, activities[row].cluster, activities[row].stripe)
@@ -169,36 +206,11 @@ def apply_activities(
             activity, key = activities[row], keys[KEYS_PER_ACTIVITY * row]
             time = min(max(activity.event_time + clock_difference, 0), now)
             if activity.flags & REMOVAL:
-                live.status.has_deleted_users = True
-                _apply_removal(live, activity, key, time, deleted_counts)
+                live.status.has_deleted_users = has_removals = True
+                _apply_removal(live, references, activity, key, time)
             elif key != NO_INDEX:
-                _apply_engagement(live, activity, key, time, min(activity.acknowledged_at + clock_difference, now))
-
-
-@compile_helper
-def _remove_queued_items(live: LiveState, cluster: int, stripe: int, owner: int) -> None:
-    """Remove the pool entries of `owner`, and clear the counters of those items that have no other user."""
-    pool = live.pool
-    for position in range(1, get_end_position(pool, cluster, stripe)):
-        index = get_word_index(pool, cluster, stripe, position)
-        key = pool.words[index] & 0xFFFFFFFF
-        if pool.owners[index] & OWNER_MASK == owner and get_counter(live.counters, key).user_count == 1:
-            remove_engagement(live.counters, key, 0, 0, 1, True)
-    remove_from_pool(pool, cluster, stripe, owner)
-
-
-@compile_entry
-def remove_unknown_users(live: LiveState, activities: Array[Activity]) -> None:
-    """Search all clusters and item queues for deleted users' entries that only another replica has sent."""
-    previous_owner, cluster_count = -1, live.pool.queue_count // STRIPE_COUNT
-    for row in range(len(activities)):
-        activity = activities[row]
-        if activity.flags & UNKNOWN_USER:
-            for cluster in range(cluster_count):
-                _remove_queued_items(live, cluster, activity.stripe % STRIPE_COUNT, activity.owner)
-        elif activity.flags & REMOVAL and activity.pool_level != 0:
-            _remove_queued_items(live, activity.cluster % cluster_count, activity.stripe % STRIPE_COUNT, activity.owner)
-        if activity.flags & REMOVAL and activity.owner != previous_owner:
-            previous_owner = activity.owner
-            for queue_id in range(live.item_queues.queue_count):
-                remove_from_queue(live.item_queues, queue_id, activity.owner)
+                acknowledged_at = min(activity.acknowledged_at + clock_difference, now)
+                _apply_engagement(live, references, activity, key, time, acknowledged_at)
+    if has_removals:
+        restore_evicted_entries(live.item_queues)
+        refill_leaders(live.counters, live.items.known_count + live.items.totals.new_count)

@@ -1,5 +1,6 @@
 """The activities of one shard by log offset, from which servers read frames. See journal/live-broadcast.md."""
 
+import array
 import bisect
 import threading
 from collections import Counter
@@ -11,8 +12,17 @@ from numpy.typing import NDArray
 
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE
 from coengage.index.formats import NO_INDEX
+from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, UInt8, UInt32, get_dtype, get_size
-from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY, REMOVAL, SAMPLED, SAMPLING_STEP, Activity
+from coengage.retrieval.live.activities import (
+    KEYS_PER_ACTIVITY,
+    ONLY_OF_SHARD,
+    REMOVAL,
+    SAMPLED,
+    SAMPLING_STEP,
+    Activity,
+)
+from coengage.retrieval.live.activity_summary import summarize_activities
 from coengage.retrieval.live.items import write_new_ids
 from coengage.retrieval.live.pool import PROTECTED_SECONDS
 from coengage.retrieval.live.state import LiveState
@@ -46,18 +56,24 @@ class ActivityFrame(msgspec.Struct, array_like=True):
     is_last: bool  # The sender has no later complete offset.
     sent_at_ms: int
     has_dropped_events: bool
+    has_unknown_types: bool
+    # Of the activities up to the reader's offset, and up to `end_offset`. Replicas with equal ones are interchangeable.
+    start_checksum: int
+    end_checksum: int
     activities: bytes
     keys: bytearray
     new_ids: bytes  # The encoded ID for each key of a new item.
 
 
 def _sample_block(block: ActivityBlock) -> ActivityBlock:
-    is_removal = block.activities.view(get_dtype(Activity))["flags"] & REMOVAL != 0
-    rows = np.flatnonzero(is_removal | ((np.arange(len(is_removal)) + block.offsets) % SAMPLING_STEP == 0))
-    sample, is_sampled = block.select_rows(rows), ~is_removal[rows]
-    fields = sample.activities.view(get_dtype(Activity))
+    """Keep all removals, and the activities that tell which items have live users."""
+    flags = block.activities.view(get_dtype(Activity))["flags"]
+    is_counted = (flags & REMOVAL != 0) | ((np.arange(len(flags)) + block.offsets) % SAMPLING_STEP == 0)
+    sample = block.select_rows(rows := np.flatnonzero(is_counted | (flags & ONLY_OF_SHARD != 0)))
+    fields, is_sampled = sample.activities.view(get_dtype(Activity)), flags[rows] & REMOVAL == 0
     fields["flags"][is_sampled] |= SAMPLED
     fields["pool_level"][is_sampled] = 0
+    fields["count_level"][~is_counted[rows]] = 0
     return sample
 
 
@@ -67,7 +83,9 @@ class ActivityLog:
     def __init__(self, live: LiveState, shard_count: int) -> None:
         self.complete_offset = 0  # All activities up to this offset have been appended.
         self.lacks_events = False  # Some events were not passed to the writer.
+        self.has_unknown_types = False  # The writer has skipped such events after the log cut.
         self._live = live
+        self._event_counts = allocate_array(UInt32, live.items.known_count + len(live.items.new_positions))
         self._max_complete_count = COMPLETE_ACTIVITY_COUNT // shard_count
         self._lock = threading.Lock()
         self.clear_blocks()
@@ -76,6 +94,7 @@ class ActivityLog:
         self._blocks: list[ActivityBlock] = []
         self._newest_times: list[int] = []  # Each block's latest acknowledgement, in Unix seconds.
         self._sampled_block_count = self._complete_count = 0
+        self._checksum_offsets, self._checksums = array.array("q"), array.array("q", [0])  # 0 precedes all offsets.
         self._sizes = Counter[int]()  # In bytes, by the minute of the blocks' newest time.
 
     def limit_complete_size(self, size: int) -> None:
@@ -92,14 +111,22 @@ class ActivityLog:
             return sum(size for minute, size in self._sizes.items() if minute < first_minute)
 
     def append_block(self, block: ActivityBlock) -> None:
-        """Append activities that are ordered by offset. Those without an effect, such as impressions, are dropped."""
+        """Append activities that are ordered by offset. Those without an effect are dropped."""
         fields = block.activities.view(get_dtype(Activity))
         rows = np.flatnonzero(fields["flags"] | fields["pool_level"] | fields["count_level"])
         if len(rows) == 0:
             return
         # Always a copy, because a view would retain the writer's whole buffer.
         block = block.select_rows(rows) if len(rows) < len(fields) else ActivityBlock(*map(np.array, block))
+        terms, activities = np.zeros(len(rows), np.int64), Array[Activity](Activity, block.activities.data)
+        terms[0] = self._checksums[-1]
+        summarize_activities(
+            self._live.items, self._event_counts, activities, Array(UInt32, block.keys), Array(int, terms)
+        )
+        last_rows = np.append(np.flatnonzero(np.diff(block.offsets)), -1)
         with self._lock:
+            self._checksum_offsets.extend(block.offsets[last_rows].tolist())
+            self._checksums.extend(terms.cumsum()[last_rows].tolist())
             self._blocks.append(block)
             self._newest_times.append(int(block.activities.view(get_dtype(Activity))["acknowledged_at"].max()))
             self._complete_count += len(block.keys)
@@ -140,6 +167,9 @@ class ActivityLog:
                     end_offset = min(end_offset, int(offsets[start + max(MAX_FRAME_LENGTH - length, 0)]))
                 parts.append(self._blocks[index].select_rows(slice(start, offsets.searchsorted(end_offset, "right"))))
                 length += len(parts[-1].keys)
+            start_checksum, end_checksum = (
+                self._checksums[bisect.bisect(self._checksum_offsets, offset)] for offset in (after_offset, end_offset)
+            )
         live, keys = self._live, bytearray().join(part.keys.ravel().data for part in parts)
         key_values = np.frombuffer(keys, np.uint32)
         new_count = np.count_nonzero((key_values >= live.items.known_count) & (key_values != NO_INDEX))
@@ -151,6 +181,9 @@ class ActivityLog:
             is_last=end_offset == self.complete_offset,
             sent_at_ms=live.clock.now_ms,
             has_dropped_events=self.lacks_events or (live.status.has_dropped_events and is_full),
+            has_unknown_types=self.has_unknown_types,
+            start_checksum=start_checksum,
+            end_checksum=end_checksum,
             activities=b"".join(part.activities.tobytes() for part in parts),
             keys=keys,
             new_ids=new_ids[:size].tobytes() + bytes(COPY_SIZE),

@@ -23,7 +23,7 @@ from coengage.jit.float_lanes import (
 )
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.quarter_vectors import load_quarter, store_quarter
-from coengage.jit.types import Array, Float32, Int32, Struct, UInt32, get_field_offset
+from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt32, get_field_offset
 from coengage.jit.vectors import (
     LANE_COUNT,
     fill_lanes,
@@ -34,6 +34,7 @@ from coengage.jit.vectors import (
     order_vectors,
     replace_lanes,
 )
+from coengage.retrieval.live.items import is_bit_set
 
 SCALE_COUNT = len(COUNT_HALF_LIVES)
 LOG_UNIT = 1 << 14
@@ -42,6 +43,7 @@ LEADER_COUNT = LANE_COUNT * LEADER_BUCKET_COUNT  # Per half-life.
 _LOG_OF_ONE = 1 << 30  # Zero, the value of an unused counter, is then negligible.
 _RATES = LOG_UNIT / np.array(COUNT_HALF_LIVES)
 _MAX_DISTANCE = 32 * LOG_UNIT
+_MIN_REMAINDER = 1e-4  # Of a count after a subtraction. Less than that is rounding error.
 # Polynomials for 2**x and log2(1 + x) / x on [0, 1], highest power first. Their relative errors are below 1e-4.
 _POWER_TERMS, _LOGARITHM_TERMS = (
     tuple(np.polynomial.Chebyshev.interpolate(function, 4, [0, 1]).convert(kind=np.polynomial.Polynomial).coef[::-1])
@@ -52,7 +54,7 @@ _POWER_TERMS, _LOGARITHM_TERMS = (
 class ItemCounter(Struct):
     key: UInt32
     user_count: UInt32
-    live_user_count: UInt32  # Those whose first engagement follows the log cut.
+    version_row: UInt32  # In `Counters.version_parts`.
     first_time: UInt32
     first_log_count: Int32
     second_log_count: Int32
@@ -70,6 +72,11 @@ class Counters(Struct):
     items: Array[ItemCounter]  # A power of two, indexed by the low bits of the key.
     leaders: Array[int]  # By half-life and bucket, the 16 highest values of `log count << 32 | key`.
     floors: Array[Int32]  # By bucket and half-life, a lower bound on the leaders' log counts.
+    hidden: Bytes  # A bitmap by key. These items are no leaders.
+    # For the writer: what the version contributes to each counter. Row 0 is all zeros.
+    version_parts: Array[ItemCounter]
+    version_part_count: int
+    needs_refill: Bytes  # By bucket: whether another item may have a higher count than a leader.
 
 
 _FIRST_LOG_COUNT = get_field_offset(ItemCounter, "first_log_count") // 4
@@ -135,8 +142,15 @@ def _get_floors(counters: Counters, key: int) -> Array[Int32]:
 
 
 @compile_inline
+def _get_bucket(counters: Counters, scale: int, key: int) -> Array[int]:
+    return counters.leaders[LEADER_COUNT * scale + LANE_COUNT * (key % LEADER_BUCKET_COUNT) :]
+
+
+@compile_inline
 def _set_leader(counters: Counters, scale: int, key: int, log_count: int) -> None:
-    bucket = counters.leaders[LEADER_COUNT * scale + LANE_COUNT * (key % LEADER_BUCKET_COUNT) :]
+    if is_bit_set(counters.hidden, key):
+        return
+    bucket = _get_bucket(counters, scale, key)
     keys, log_counts = load_halves(bucket, 0)
     lanes = keys == key
     if lanes == 0:
@@ -159,7 +173,7 @@ def _add_counts(counters: Counters, key: int, time: int, counts: tuple[int, ...]
         addends = replace_lanes(addends, 1 << scale, count)
     sums = _sum_counts(load_quarter(log_counts, 0) & mask, addends, dither)
     counter.key, counter.first_time = key, min((counter.first_time | ~mask) & 0xFFFFFFFF, time)
-    counter.user_count, counter.live_user_count = counter.user_count & mask, counter.live_user_count & mask
+    counter.user_count, counter.version_row = counter.user_count & mask, counter.version_row & mask
     store_quarter(log_counts, 0, sums)
     scales = (sums - 1 >= load_quarter(_get_floors(counters, key), 0)) & ((1 << SCALE_COUNT) - 1)
     while scales != 0:
@@ -173,24 +187,83 @@ def count_engagement(counters: Counters, key: int, time: int, level: int, new_us
     """Add the strength of `level` at Unix second `time`."""
     octaves = (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
     if _add_counts(counters, key, time, _encode_counts(counters, time, (octaves, octaves, octaves, octaves)), dither):
-        counter = get_counter(counters, key)
-        counter.user_count += new_user_count
-        counter.live_user_count += new_user_count
+        get_counter(counters, key).user_count += new_user_count
 
 
 @compile_helper
-def remove_engagement(counters: Counters, key: int, time: int, level: int, user_count: int, is_live: bool) -> None:
-    counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
-    if counter.key != key:
-        return
-    counter.user_count = max(counter.user_count - user_count, 0)
-    counter.live_user_count = max(counter.live_user_count - (user_count if is_live else 0), 0)
+def update_leader(counters: Counters, key: int) -> None:
+    """Call this after the item's counts have fallen, or it was hidden or unhidden. `refill_leaders` must follow."""
+    is_eligible = get_counter(counters, key).key == key and not is_bit_set(counters.hidden, key)
     for scale in range(SCALE_COUNT):
-        distance = log_counts[scale] - encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
-        log_counts[scale] += round(LOG_UNIT * math.log2(max(1 - 2 ** (-distance / LOG_UNIT), 1e-3)))
-        log_counts[scale] = max(log_counts[scale], 0) if counter.user_count else 0
-        _set_leader(counters, scale, key, log_counts[scale])
-        _get_floors(counters, key)[scale] = 0
+        bucket, log_count = (
+            _get_bucket(counters, scale, key),
+            get_log_counts(counters, key)[scale] if is_eligible else 0,
+        )
+        keys, log_counts = load_halves(bucket, 0)
+        lanes = keys == key
+        if lanes == 0:
+            _set_leader(counters, scale, key, log_count)
+        else:
+            bucket[find_first_lane(lanes)], _get_floors(counters, key)[scale] = log_count << 32 | key, 0
+            if log_count < -find_maximum(0 - log_counts):
+                counters.needs_refill[key % LEADER_BUCKET_COUNT] = 1
+
+
+@compile_helper
+def refill_leaders(counters: Counters, key_count: int) -> None:
+    for bucket in range(LEADER_BUCKET_COUNT):
+        end = min(key_count, len(counters.items)) if counters.needs_refill[bucket] else 0
+        counters.needs_refill[bucket] = 0
+        for index in range(bucket, end, LEADER_BUCKET_COUNT):
+            for scale in range(SCALE_COUNT):
+                log_count = get_log_counts(counters, index)[scale]
+                if log_count > _get_floors(counters, index)[scale]:
+                    _set_leader(counters, scale, counters.items[index].key, log_count)
+
+
+@compile_inline
+def _subtract_count(log_count: int, subtrahend: int, dither: int) -> int:
+    remainder = max(1 - 2.0 ** (min(subtrahend - log_count, 0) / LOG_UNIT), _MIN_REMAINDER)
+    return max(log_count + math.floor(LOG_UNIT * math.log2(remainder) + dither / 65536), 1)
+
+
+@compile_inline
+def _get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[Int32]:
+    return as_int32(counters.version_parts[counter.version_row :])[_FIRST_LOG_COUNT:]
+
+
+@compile_helper
+def remove_engagement(
+    counters: Counters, key: int, time: int, level: int, user_count: int, is_live: bool, dither: int
+) -> None:
+    """Subtract the strength of `level` from the live part of a counter, or from the version's, but never from both."""
+    counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
+    version_part, version_counts = (
+        counters.version_parts[counter.version_row],
+        _get_version_log_counts(counters, counter),
+    )
+    if counter.key != key or not (is_live or version_part.user_count):
+        return
+    version_part.user_count -= not is_live
+    counter.user_count = max(counter.user_count - user_count, version_part.user_count, 1)
+    for scale in range(SCALE_COUNT):
+        subtrahend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
+        if not is_live and version_part.user_count == 0:
+            subtrahend, version_counts[scale] = version_counts[scale], 0
+        elif not is_live:
+            subtrahend = min(subtrahend, version_counts[scale])
+            version_counts[scale] = _subtract_count(version_counts[scale], subtrahend, dither)
+        log_counts[scale] = max(_subtract_count(log_counts[scale], subtrahend, dither), version_counts[scale])
+
+
+@compile_helper
+def remove_live_part(counters: Counters, key: int) -> None:
+    """Reset the counter to the version's part, without the rounding and sampling errors of subtractions."""
+    counter = get_counter(counters, key)
+    if counter.key == key:
+        version_part = counters.version_parts[counter.version_row]
+        counter.user_count, counter.first_time = version_part.user_count, version_part.first_time
+        store_quarter(get_log_counts(counters, key), 0, load_quarter(_get_version_log_counts(counters, counter), 0))
 
 
 @compile_entry
@@ -206,4 +279,7 @@ def load_item_counts(
     for row in range(len(keys)):
         counts = _encode_counts(counters, cut_time, log_counts[SCALE_COUNT * row :])
         if _add_counts(counters, keys[row], first_times[row], counts, 32768):
-            get_counter(counters, keys[row]).user_count = user_counts[row]
+            counter = get_counter(counters, keys[row])
+            counters.version_part_count += 1
+            counter.user_count, counter.version_row = user_counts[row], counters.version_part_count
+            counters.version_parts[counter.version_row] = counter

@@ -2,13 +2,14 @@
 
 A user's hash selects the cell of an entry, and a cell keeps the entry with the highest time and owner. So a queue
 doesn't depend on the order in which the shards' activities arrive, and one user holds at most ROLE_COUNT of its cells.
-Items share the queues, and an entry's tag tells them apart.
+Items share the queues, and an entry's tag tells them apart. The writer keeps the newest entries that lost their cell to
+another user, and restores them if that user is deleted.
 """
 
 from coengage.index.encoded_ids import hash_id
-from coengage.jit.arrays import prefetch_element
+from coengage.jit.arrays import fill_array, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
-from coengage.jit.types import Array, Struct
+from coengage.jit.types import Array, Bytes, Struct
 from coengage.retrieval.live.items import LiveItems, get_new_id
 
 QUEUE_LENGTH = 128
@@ -20,6 +21,8 @@ MAX_STAGED_COUNT = 64 * ROLE_COUNT
 MAX_QUEUE_LEVEL = 255  # An entry weighs the square of its level.
 _ROLE_FACTORS = 256, 208, 128  # Of the level, in 256ths.
 NEW_ITEM_FLAG = 1 << 39
+MAX_EVICTED_COUNT = 1 << 18
+_OWNER_BITS = 0x7FFFFFFF  # Of a stamp.
 
 
 class QueueEntry(Struct):
@@ -28,12 +31,22 @@ class QueueEntry(Struct):
     stamp: int
 
 
+class RemovedOwner(Struct):
+    owner: int
+    evicted_count: int  # At the removal. 0 in an unused element.
+
+
 class ItemQueues(Struct):
     queue_count: int  # A power of two.
     words: Array[int]  # `tag << 40 | level << 32 | key`. An empty cell has level 0.
     stamps: Array[int]  # Per word, for the writer: `Unix seconds << 31 | owner >> 1`.
     staged: Array[QueueEntry]  # The writer's entries whose cells are being prefetched.
     staged_count: int
+    evicted: Array[QueueEntry]  # A ring of MAX_EVICTED_COUNT elements.
+    evicted_count: int
+    # Since the last `restore_evicted_entries`: a hash table that is at most half full, and a flag per queue.
+    removed_owners: Array[RemovedOwner]
+    has_emptied_cell: Bytes
 
 
 @compile_inline
@@ -76,12 +89,22 @@ def stage_queue_entry(
 
 
 @compile_inline
+def _write_entry(queues: ItemQueues, cell: int, word: int, stamp: int) -> None:
+    previous_word, previous_stamp = queues.words[cell], queues.stamps[cell]
+    has_other_owner = previous_word != 0 and (stamp ^ previous_stamp) & _OWNER_BITS != 0
+    if stamp >= previous_stamp:
+        queues.words[cell], queues.stamps[cell], word, stamp = word, stamp, previous_word, previous_stamp
+    if has_other_owner:
+        evicted = queues.evicted[queues.evicted_count % MAX_EVICTED_COUNT]
+        evicted.cell, evicted.word, evicted.stamp = cell, word, stamp
+        queues.evicted_count += 1
+
+
+@compile_inline
 def write_staged_entries(queues: ItemQueues) -> None:
-    words, stamps, staged = queues.words, queues.stamps, queues.staged
     for row in range(queues.staged_count):
-        entry = staged[row]
-        if entry.stamp >= stamps[entry.cell]:
-            words[entry.cell], stamps[entry.cell] = entry.word, entry.stamp
+        entry = queues.staged[row]
+        _write_entry(queues, entry.cell, entry.word, entry.stamp)
     queues.staged_count = 0
 
 
@@ -89,5 +112,34 @@ def write_staged_entries(queues: ItemQueues) -> None:
 def remove_from_queue(queues: ItemQueues, queue_id: int, owner: int) -> None:
     for role in range(ROLE_COUNT):
         cell = _get_cell(queues, queue_id, owner, role)
-        if queues.stamps[cell] & 0x7FFFFFFF == owner >> 1:
-            queues.words[cell], queues.stamps[cell] = 0, 0
+        if queues.stamps[cell] & _OWNER_BITS == owner >> 1:
+            queues.words[cell], queues.stamps[cell], queues.has_emptied_cell[cell // QUEUE_LENGTH] = 0, 0, 1
+
+
+@compile_inline
+def _find_removed_owner(queues: ItemQueues, owner: int) -> RemovedOwner:
+    """Return the element of `owner`, or an unused one."""
+    table = queues.removed_owners
+    index = (owner >> 2) & (len(table) - 1)
+    while table[index].evicted_count != 0 and table[index].owner != owner:
+        index = (index + 1) & (len(table) - 1)
+    return table[index]
+
+
+@compile_inline
+def remove_evicted_entries(queues: ItemQueues, owner: int) -> None:
+    """This takes effect in `restore_evicted_entries`, for the entries that are evicted by now."""
+    removed = _find_removed_owner(queues, owner)
+    removed.owner, removed.evicted_count = owner, queues.evicted_count
+
+
+@compile_helper
+def restore_evicted_entries(queues: ItemQueues) -> None:
+    """Give each emptied cell the entry that it would hold without the removed owners."""
+    for number in range(queues.evicted_count - 1, max(queues.evicted_count - MAX_EVICTED_COUNT, 0) - 1, -1):
+        entry = queues.evicted[number % MAX_EVICTED_COUNT]
+        if number < _find_removed_owner(queues, (entry.stamp & _OWNER_BITS) << 1).evicted_count:
+            entry.word, entry.stamp = 0, 0
+        elif queues.has_emptied_cell[entry.cell // QUEUE_LENGTH] and entry.stamp > queues.stamps[entry.cell]:
+            _write_entry(queues, entry.cell, entry.word, entry.stamp)
+    fill_array(queues.has_emptied_cell, 0)

@@ -10,7 +10,7 @@ from typing import Any
 
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.jit.arrays import prefetch_element
-from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Struct, UInt32
 from coengage.jit.vectors import (
     LANE_COUNT,
@@ -44,6 +44,7 @@ class Pool(Struct):
     words: Array[int]
     owners: Array[UInt32]  # Per word, for the writer: the owner, plus the number of that user's later entries.
     first_level_words: Array[int]
+    first_level_owners: Array[UInt32]
     queue_count: int
     block_count: int  # Per queue, at most.
     branch_count: int
@@ -75,8 +76,9 @@ def get_first_level_block(pool: Pool, cluster: int, stripe: int) -> Array[int]:
 
 
 @compile_inline
-def _get_first_level_position(owner: int, choice: int) -> int:
-    return 1 + (owner + choice % ENTRIES_PER_USER) % (BLOCK_LENGTH - 1)
+def _get_first_level_index(pool: Pool, cluster: int, stripe: int, owner: int, choice: int) -> int:
+    position = 1 + (owner + choice % ENTRIES_PER_USER) % (BLOCK_LENGTH - 1)
+    return get_word_index(pool, cluster // pool.branch_count, stripe, 0) + position
 
 
 @compile_inline
@@ -112,7 +114,9 @@ def prefetch_block(block: Array[int]) -> None:
 def prefetch_queue(pool: Pool, cluster: int, stripe: int, owner: int, now: int) -> None:
     prefetch_block(pool.words[get_word_index(pool, cluster, stripe, 0) :])
     prefetch_element(pool.owners, get_word_index(pool, cluster, stripe, 0))
-    prefetch_element(get_first_level_block(pool, cluster, stripe), _get_first_level_position(owner, now))
+    index = _get_first_level_index(pool, cluster, stripe, owner, now)
+    prefetch_element(pool.first_level_words, index)
+    prefetch_element(pool.first_level_owners, index)
 
 
 @compile_inline
@@ -167,7 +171,8 @@ def add_to_pool(pool: Pool, cluster: int, stripe: int, owner: int, key: int, lev
     index, word = get_word_index(pool, cluster, stripe, position), key | level << 32 | now << _TIME_SHIFT
     words[header_index] = header | (max(length, position + 1) - BLOCK_LENGTH)
     words[index], pool.owners[index] = word, owner
-    get_first_level_block(pool, cluster, stripe)[_get_first_level_position(owner, now)] = word
+    index = _get_first_level_index(pool, cluster, stripe, owner, now)
+    pool.first_level_words[index], pool.first_level_owners[index] = word, owner
 
 
 @compile_inline
@@ -182,4 +187,18 @@ def remove_from_pool(pool: Pool, cluster: int, stripe: int, owner: int) -> None:
         if pool.owners[index] & OWNER_MASK == owner:
             pool.words[index], pool.owners[index] = 0, 0
     for choice in range(ENTRIES_PER_USER):
-        get_first_level_block(pool, cluster, stripe)[_get_first_level_position(owner, choice)] = 0
+        index = _get_first_level_index(pool, cluster, stripe, owner, choice)
+        if pool.first_level_owners[index] == owner:
+            pool.first_level_words[index] = 0
+
+
+@compile_entry
+def clear_pool(pool: Pool) -> None:
+    for queue in range(pool.queue_count):
+        cluster, stripe = divmod(queue, STRIPE_COUNT)
+        end = get_end_position(pool, cluster, stripe)
+        for position in range(end + -end % BLOCK_LENGTH):
+            index = get_word_index(pool, cluster, stripe, position)
+            pool.words[index], pool.owners[index] = 0, 0
+    for index in range(len(pool.first_level_words)):
+        pool.first_level_words[index] = 0

@@ -28,7 +28,14 @@ from coengage.retrieval.live.counters import (
     LiveClock,
 )
 from coengage.retrieval.live.id_map import MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap
-from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, MAX_STAGED_COUNT, QUEUE_LENGTH, ItemQueues, QueueEntry
+from coengage.retrieval.live.item_queues import (
+    MAX_EVICTED_COUNT,
+    MAX_QUEUE_COUNT,
+    MAX_STAGED_COUNT,
+    QUEUE_LENGTH,
+    ItemQueues,
+    QueueEntry,
+)
 from coengage.retrieval.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
 from coengage.retrieval.live.pool import BLOCK_LENGTH, MAX_WINDOW, STRIPE_COUNT, Pool
 
@@ -47,6 +54,9 @@ class LiveStatus(Struct):
     has_dropped_events: bool
     refuses_new_items: bool  # Activities may not add item keys, because memory is short.
     has_deleted_users: bool
+    has_inexact_removal: bool  # A deletion needs history entries that a graph of an earlier release lacks.
+    has_unknown_types: bool  # This server, or one whose activities it applies, has skipped events of an unknown type.
+    is_rebuilding: bool  # The activities of all shards are being applied again.
 
 
 class UserActivity(Struct):
@@ -104,8 +114,11 @@ def map_live_state(
         "words": (int, word_count * pool.block_count, word_count),
         "owners": (UInt32, word_count * pool.block_count, word_count),
         "first_level_words": (int, first_level_word_count, first_level_word_count),
+        "first_level_owners": (UInt32, first_level_word_count, first_level_word_count),
         "counters": (ItemCounter, counter_count, min(item_count, counter_count)),
         **dict.fromkeys(("queue_words", "queue_stamps"), queue_layout),
+        "version_parts": (ItemCounter, 1 + sum(len(counts.items) for counts in files.get_item_counts()), 0),
+        "evicted": (QueueEntry, MAX_EVICTED_COUNT, 0),
         "leaders": (int, SCALE_COUNT * LEADER_COUNT, 0),
         "floors": (Int32, SCALE_COUNT * LEADER_BUCKET_COUNT, 0),
         "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
@@ -124,18 +137,26 @@ def map_live_state(
     )
     arrays: dict[str, Array[Any]] = {name: Array(layout[name][0], region) for name, region in regions.items()}
     pool.words, pool.owners, pool.first_level_words = arrays["words"], arrays["owners"], arrays["first_level_words"]
+    pool.first_level_owners = arrays["first_level_owners"]
     arena, clock = Arena(data=arrays["arena"], usage=ArenaUsage(regions["ArenaUsage"])), LiveClock(regions["LiveClock"])
     item_arena = Arena(data=arrays["item_arena"], usage=ArenaUsage(regions["item_usage"]))
     state = LiveState(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
         pool=pool,
-        counters=Counters(clock=clock, items=arrays["counters"], leaders=arrays["leaders"], floors=arrays["floors"]),
+        counters=Counters(
+            clock=clock,
+            items=arrays["counters"],
+            needs_refill=allocate_array(UInt8, LEADER_BUCKET_COUNT),
+            **{name: arrays[name] for name in ("leaders", "floors", "hidden", "version_parts")},
+        ),
         item_queues=ItemQueues(
             queue_count=queue_count,
             words=arrays["queue_words"],
             stamps=arrays["queue_stamps"],
             staged=allocate_array(QueueEntry, MAX_STAGED_COUNT),
+            evicted=arrays["evicted"],
+            has_emptied_cell=allocate_array(UInt8, queue_count),
         ),
         items=LiveItems(
             known_count=item_count,

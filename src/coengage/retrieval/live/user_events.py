@@ -22,7 +22,7 @@ from coengage.retrieval.live.id_map import (
 
 _MIN_BLOCK_CAPACITY = 4
 _MAX_BLOCK_CAPACITY = 128
-# Older blocks are not read. The remaining ones hold over 10,000 events, like a history.
+# Only a deletion reads older blocks. The remaining ones hold over 10,000 events, like a history.
 MAX_BLOCK_COUNT = 84
 MAX_LIVE_EVENTS = MAX_BLOCK_COUNT * _MAX_BLOCK_CAPACITY
 
@@ -45,7 +45,9 @@ class LiveEvent(Struct):
     seconds: UInt32
     milliseconds: UInt16
     level: UInt8  # Of all the user's engagements with the item. 0 if a later one supersedes it.
-    count_level: UInt8  # What the event added to the item's counters.
+    # What the event added to the item's counters, and at which Unix time.
+    count_level: UInt8
+    count_time: UInt32
 
 
 _HEADER_SIZE = get_size(EventBlock)

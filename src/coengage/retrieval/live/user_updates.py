@@ -1,4 +1,4 @@
-"""Kernels that apply the events and deletions of a shard's own users, and derive their activities."""
+"""Kernels that apply the events of a shard's own users, and derive their activities."""
 
 import math
 
@@ -27,20 +27,17 @@ from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt32
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.live.activities import (
     FIRST_OF_PAIR,
-    IN_VERSION,
+    INFERRED_CLUSTER,
     KEYS_PER_ACTIVITY,
     KNOWN_LEVEL_DIVISOR,
-    REMOVAL,
-    UNKNOWN_USER,
     Activity,
 )
-from coengage.retrieval.live.id_map import NO_POSITION, Arena, find_position, get_node
-from coengage.retrieval.live.items import intern_new_item, set_bit
-from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK, get_uncoded_cluster
+from coengage.retrieval.live.id_map import NO_POSITION, Arena
+from coengage.retrieval.live.items import intern_new_item
+from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
     MAX_BLOCK_COUNT,
-    MAX_LIVE_EVENTS,
     LiveEvent,
     append_row,
     find_key,
@@ -59,7 +56,6 @@ from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
 # the counters falls with its square.
 ACTIVITY_PERIOD = 900
 BUSY_ACTIVITY = 64
-MAX_REMOVALS_PER_USER = HISTORY_LIMIT + MAX_LIVE_EVENTS + 2
 _MIN_EARNED_FACTOR = 1 / 8  # A new account weighs at least the square of this.
 _MAX_SEARCHED_ITEMS = 32  # Of the live events, and of the history, for an event's previous items.
 _WEIGHTS = np.expm1(STRENGTHS)  # By level.
@@ -67,7 +63,7 @@ _WEIGHTS = np.expm1(STRENGTHS)  # By level.
 
 class EventType(Struct):
     weight: Float32  # In units of `get_weight_unit`. Events count only if it is above 0.
-    mask: UInt8  # The type's bit in a history.
+    mask: UInt8  # The type's bit in a history, or 0 if the version has read no event of this type.
 
 
 class EventColumns(Struct):
@@ -96,6 +92,7 @@ class UserWriter(Struct):
     graph: Graph
     live: LiveState
     established_degree: int
+    history_limit: int  # A history of this length may be truncated, unless it has an appendix.
     lookups: Array[Lookup]
     profiles: Array[Profile]
     event: Event  # The one that is being applied.
@@ -106,7 +103,7 @@ class UserWriter(Struct):
 
 
 @compile_inline
-def _add_activity(writer: UserWriter, profile: Profile, key: int, flags: int) -> Activity:
+def add_activity(writer: UserWriter, profile: Profile, key: int, flags: int) -> Activity:
     activity = writer.activities[writer.activity_count]
     writer.keys[KEYS_PER_ACTIVITY * writer.activity_count], activity.flags = key, flags
     activity.owner, activity.stripe = profile.id_hash & OWNER_MASK, get_slot(profile.id_hash) // SLOTS_PER_STRIPE
@@ -130,8 +127,9 @@ def _has_live_copy(arena: Arena, position: int, event: Event) -> bool:
 
 
 @compile_inline
-def _get_history_appendix(graph: Graph, user: Lookup, profile: Profile) -> Array[UInt32]:
-    """The version must have `user`."""
+def get_history_appendix(graph: Graph, user: Lookup, profile: Profile) -> Array[UInt32]:
+    if user.index == NO_INDEX:
+        return get_history_items(profile.history)[:0]
     part = find_part(graph.histories, user.index)
     offsets = part.offsets[user.index - part.first_index :]
     return get_appendix(profile.history, offsets[1] - offsets[0])
@@ -144,7 +142,7 @@ def _has_stored_copy(writer: UserWriter, user: Lookup, profile: Profile, row: in
     length = view_history_header(history, 0).length
     if row == length < HISTORY_LIMIT:
         return False
-    fingerprints = get_fingerprints(_get_history_appendix(writer.graph, user, profile))
+    fingerprints = get_fingerprints(get_history_appendix(writer.graph, user, profile))
     if len(fingerprints) or row == length:
         return find_key(fingerprints, 0, len(fingerprints), event.fingerprint) < len(fingerprints)
     detail = get_detail(history, row)  # Before format version 5, only the newest event of a pair can be recognized.
@@ -187,6 +185,7 @@ def _append_event(writer: UserWriter, user: Lookup, profile: Profile, activity: 
     level = quantize_strength(STRENGTHS[level] + gain)
     record = _append_live_event(arena, profile.block_position, event, max(time_ms, event.time_ms), level)
     influence = _get_level_factor(writer, profile, writer.established_degree) ** 2
+    record.count_time = activity.event_time
     record.count_level = activity.count_level = quantize_strength(gain * influence)
     if earlier.level != 0:
         order_memory()
@@ -200,6 +199,12 @@ def _get_level_factor(writer: UserWriter, profile: Profile, established_degree: 
     earned_factor = max(view_history_header(profile.history, 0).length, 1) / established_degree
     activity = writer.event.user_activity
     return min(max(earned_factor, _MIN_EARNED_FACTOR), 1.0) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
+
+
+@compile_inline
+def _has_history_item(history: Bytes, key: int) -> bool:
+    length = view_history_header(history, 0).length
+    return find_key(get_history_items(history), 0, length, key) < length
 
 
 @compile_inline
@@ -250,10 +255,17 @@ def _count_activity(live: LiveState, user: Lookup, profile: Profile, event_perio
 
 
 @compile_inline
+def has_inferred_cluster(live: LiveState, profile: Profile) -> bool:
+    if get_code(profile.codes, 0) != NO_INDEX or profile.block_position == NO_POSITION:
+        return False
+    return get_block(live.users.arena, profile.block_position).inferred_code != NO_INDEX
+
+
+@compile_inline
 def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: EventColumns, row: int, key: int) -> None:
     live, event_type, timestamp = writer.live, events.types[events.type_indexes[row]], events.timestamps[row]
-    activity, time_ms = _add_activity(writer, profile, key, 0), max(min(timestamp, events.acknowledged_at[row]), 0)
-    is_read = row < events.first_unread_row
+    activity, time_ms = add_activity(writer, profile, key, 0), max(min(timestamp, events.acknowledged_at[row]), 0)
+    is_read = row < events.first_unread_row and event_type.mask != 0
     if not event_type.weight > 0:
         return
     # An earlier event among the same lookups may have added a block.
@@ -273,15 +285,17 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     event.user_activity = _count_activity(live, user, profile, activity.acknowledged_at // ACTIVITY_PERIOD)
     if not is_read and not _append_event(writer, user, profile, activity):
         block.activity -= 1
-    if is_read or activity.flags & FIRST_OF_PAIR:
+    # A deletion finds a user's entries in the item queues by the history and the live events.
+    if activity.flags & FIRST_OF_PAIR or (is_read and _has_history_item(profile.history, key)):
         keys = writer.keys[KEYS_PER_ACTIVITY * (writer.activity_count - 1) :]
         _find_previous_items(live.users.arena, profile, keys, time_ms)
     if needs_block and block.inferred_code == NO_INDEX:
         block.inferred_code = events.items[row].code
+        activity.flags |= INFERRED_CLUSTER if has_inferred_cluster(live, profile) else 0
     # A new item depends on its first users, so any history in the version gives them full influence in the queues.
     is_new_item, has_history = key >= live.items.known_count, view_history_header(profile.history, 0).length != 0
     level_factor = _get_level_factor(writer, profile, 1 if is_new_item and has_history else writer.established_degree)
-    level = MAX_POOL_LEVEL * level_factor * math.sqrt(min(event_type.weight, 1))
+    level = MAX_POOL_LEVEL * level_factor * math.sqrt(min(event.weight, 1))
     activity.pool_level = math.ceil(level if is_new_item else level / KNOWN_LEVEL_DIVISOR)
     activity.cluster = get_home_cluster(live, profile)
 
@@ -300,48 +314,3 @@ def apply_user_events(writer: UserWriter, events: EventColumns, end_row: int) ->
             _apply_event(writer, lookups[number], writer.profiles[number], events, start + number, key)
             item_ids = item_ids[get_encoded_size(item_ids) :]
     events.user_ids, events.item_ids = user_ids, item_ids
-
-
-@compile_helper
-def _add_removals(writer: UserWriter, profile: Profile) -> None:
-    live, position, history = writer.live, profile.block_position, profile.history
-    arena = live.users.arena
-    home_cluster = get_home_cluster(live, profile)
-    for cluster in (home_cluster, get_uncoded_cluster(live.pool, profile.id_hash)):
-        if cluster != NO_INDEX:
-            activity = _add_activity(
-                writer, profile, NO_INDEX, REMOVAL | UNKNOWN_USER if home_cluster == NO_INDEX else REMOVAL
-            )
-            activity.cluster, activity.pool_level = cluster, MAX_POOL_LEVEL
-    length = view_history_header(history, 0).length
-    for row in range(length):
-        activity = _add_activity(writer, profile, get_history_items(history)[row], REMOVAL | IN_VERSION | FIRST_OF_PAIR)
-        detail = get_detail(history, row)
-        activity.event_time, activity.count_level = get_entry_time(history, detail), detail & LEVEL_MASK
-    for _ in range(MAX_BLOCK_COUNT):
-        if position == NO_POSITION:
-            break
-        for row in range(get_block(arena, position).length):
-            key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]
-            is_pair = event.level != 0 and find_key(get_history_items(history), 0, length, key) == length
-            activity = _add_activity(writer, profile, key, REMOVAL | FIRST_OF_PAIR if is_pair else REMOVAL)
-            activity.event_time, activity.count_level = event.seconds, event.count_level
-        position = get_block(arena, position).previous_position
-
-
-@compile_entry
-def delete_users(writer: UserWriter, user_ids: Bytes, activity_ends: Array[int]) -> tuple[int, int]:
-    """Delete a user per element of `activity_ends` until the output is full. Return their count and their IDs' size."""
-    live, user, profile, size = writer.live, writer.lookups[0], writer.profiles[0], 0
-    live.status.has_deleted_users = True
-    for row in range(len(activity_ends)):
-        if writer.activity_count + 2 * MAX_REMOVALS_PER_USER > len(writer.activities):
-            return row, size
-        size += find_profiles(writer.graph, live, user_ids[size:], writer.lookups[:1], writer.profiles)
-        _add_removals(writer, profile)
-        if user.index != NO_INDEX:
-            set_bit(live.deleted_users, user.index, True)
-        if profile.block_position != NO_POSITION:
-            get_node(live.users, find_position(live.users, user.encoded_id, user.id_hash)).value = NO_POSITION
-        activity_ends[row] = writer.activity_count
-    return len(activity_ends), size

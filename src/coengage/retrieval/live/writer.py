@@ -17,26 +17,30 @@ from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.memory import allocate_array
-from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt32, get_dtype
+from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt16, UInt32, get_dtype
 from coengage.retrieval.attributes.updates import prepare_attribute_rows
 from coengage.retrieval.live.activities import (
     IN_VERSION,
     KEYS_PER_ACTIVITY,
+    REMOVAL,
+    TRUNCATED,
     Activity,
+    ItemReferences,
     apply_activities,
-    remove_unknown_users,
 )
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
-from coengage.retrieval.live.counters import load_item_counts
-from coengage.retrieval.live.items import LiveItems, find_new_key, intern_new_item, set_blocking_bit, write_new_ids
+from coengage.retrieval.live.counters import load_item_counts, refill_leaders, update_leader
+from coengage.retrieval.live.item_queues import RemovedOwner
+from coengage.retrieval.live.items import find_new_key, intern_new_item, set_blocking_bit, write_new_ids
+from coengage.retrieval.live.pool import clear_pool
+from coengage.retrieval.live.state import LiveState
+from coengage.retrieval.live.user_deletions import delete_users
 from coengage.retrieval.live.user_updates import (
-    MAX_REMOVALS_PER_USER,
     Event,
     EventColumns,
     EventType,
     UserWriter,
     apply_user_events,
-    delete_users,
 )
 from coengage.retrieval.messages import Exchange, Node
 from coengage.retrieval.profiles import Profile
@@ -44,31 +48,36 @@ from coengage.retrieval.shard import Shard
 
 _NO_VALUE_FACTORS = Array[float](float, np.empty(0))
 _MAX_REPLAY_STEP = 1024
+_MIN_REMOVAL_CAPACITY = 1 << 16
 
 
 @compile_entry
-def set_items_hidden(items: LiveItems, nodes: Array[Node], item_ids: Bytes, is_hidden: Array[bool]) -> None:
+def set_items_hidden(live: LiveState, nodes: Array[Node], item_ids: Bytes, is_hidden: Array[bool]) -> None:
     """A full live state may refuse a new item's key. That item is never served, so it needs no bit."""
+    items = live.items
     for row in range(len(nodes)):
         key = nodes[row].index
         if key == NO_INDEX:
             key = intern_new_item(items, item_ids) if is_hidden[row] else find_new_key(items, item_ids)
         if key != NO_INDEX:
             set_blocking_bit(items, items.hidden, key, is_hidden[row])
+            update_leader(live.counters, key)
         item_ids = item_ids[get_encoded_size(item_ids) :]
+    refill_leaders(live.counters, items.known_count + items.totals.new_count)
 
 
 class LiveWriter:
     """The only writer of a live state. Its writes must not overlap. A call that fails in a round can be repeated."""
 
     def __init__(self, shard: Shard, event_weights: Mapping[str, float]) -> None:
-        """Events count only if `event_weights` has their type, and with the version's weight if that has one."""
+        """Events have the version's weights. `event_weights` adds the types that the version lacks."""
         self._shard, self._live = shard, shard.live
         self.activity_log = ActivityLog(shard.live, shard.manifest.shard_count)
         self._users = UserWriter(
             graph=shard.graph,
             live=shard.live,
             established_degree=shard.manifest.established_degree,
+            history_limit=shard.files.history_limit,
             lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
             profiles=allocate_array(Profile, LOOKUP_BLOCK_LENGTH),
             event=Event(),
@@ -76,12 +85,12 @@ class LiveWriter:
         version_weights = shard.manifest.event_weights
         self._event_types = {
             name: (
-                version_weights.get(name, weight) / get_weight_unit(version_weights),
+                weight / get_weight_unit(version_weights),
                 get_type_mask(name, version_weights),
             )
-            for name, weight in event_weights.items()
+            for name, weight in {**event_weights, **version_weights}.items()
         }
-        self._deleted_counts = allocate_array(UInt32, shard.manifest.item_count)
+        self._references = self._create_references()
         # The activities above the complete offset. They arrive out of order: deletions precede earlier events of other
         # users, and each stripe of a large segment repeats that segment's offsets.
         self._pending_blocks: list[ActivityBlock] = []
@@ -91,12 +100,7 @@ class LiveWriter:
         self._live.clock.now_ms = now_ms
         if self._live.clock.epoch == 0:
             self._live.clock.epoch = max(now_ms // 1000, 1)
-            for *columns, log_counts in self._shard.files.get_item_counts():
-                items, user_counts, first_times = (Array[int](UInt32, column) for column in columns)
-                cut_time = self._shard.manifest.cut_time_ms // 1000
-                load_item_counts(
-                    self._live.counters, items, user_counts, first_times, Array(Float32, log_counts), cut_time
-                )
+            self._load_item_counts()
 
     def prepare_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> Exchange[Callable[[], None]]:
         """Return the write of `events`: live events of this shard's users in LOGGED_EVENT_SCHEMA, ordered by offset.
@@ -125,7 +129,7 @@ class LiveWriter:
                 apply_user_events(self._users, columns, rows.stop)
                 step_keys, step = Array[int](UInt32, keys[rows].data), Array[Activity](Activity, activities[rows].data)
                 write_new_ids(self._live.items, step_keys, new_ids)
-                apply_activities(self._live, step, step_keys, new_ids, 0, self._deleted_counts)
+                apply_activities(self._live, step, step_keys, new_ids, 0, self._references)
 
         return apply_events
 
@@ -133,7 +137,7 @@ class LiveWriter:
         """Return the write of `hides`, which are in HIDE_SCHEMA."""
         item_ids, is_hidden = Rows.from_arrow(hides["item_id"]), Array[bool](bool, hides["is_hidden"].to_numpy())
         nodes = Array[Node](Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids)))
-        return lambda: set_items_hidden(self._live.items, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
+        return lambda: set_items_hidden(self._live, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
 
     def prepare_attributes(self, attributes: pa.Table) -> Exchange[Callable[[], None]]:
         """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA."""
@@ -145,21 +149,24 @@ class LiveWriter:
         rows = np.flatnonzero(
             (self._shard.find_shards(ids) == self._shard.number) & (offsets > self._shard.manifest.log_offset)
         )
-        user_ids, offsets = encode_ids(ids, rows), offsets[rows]
+        user_ids, offsets, capacity = encode_ids(ids, rows), offsets[rows], _MIN_REMOVAL_CAPACITY
         while len(offsets):
-            self._reserve_activities(8 * MAX_REMOVALS_PER_USER)
+            self._reserve_activities(capacity)
             ends = np.empty(len(offsets), np.int64)
             user_count, size = delete_users(self._users, Array(UInt8, user_ids), Array(int, ends))
             activity_counts = np.diff(ends[:user_count], prepend=0)
             self._pending_blocks.append(self._create_block(np.repeat(offsets[:user_count], activity_counts)))
             user_ids, offsets = user_ids[size:], offsets[user_count:]
+            capacity = _MIN_REMOVAL_CAPACITY if user_count else 2 * capacity
 
     def resolve_removals(self) -> Exchange[None]:
         """Give the removals of the version's engagements their items' numbers of users."""
         for block in self._pending_blocks:
             activities = block.activities.view(get_dtype(Activity))
             rows = np.flatnonzero((activities["flags"] & IN_VERSION != 0) & (activities["cluster"] == 0))
-            activities["cluster"][rows] = yield from self._shard.read_degrees(block.keys[rows, 0])
+            if len(rows):
+                activities["cluster"][rows], is_exact = yield from self._shard.count_item_users(block.keys[rows, 0])
+                activities["flags"][rows] |= 0 if is_exact else TRUNCATED
 
     def complete_offset(self, offset: int) -> None:
         """Record that all events and deletions up to `offset` are applied, and append their activities to the log."""
@@ -174,13 +181,14 @@ class LiveWriter:
             self._pending_blocks = [later_block] if len(later_block.keys) else []
         self.activity_log.complete_offset = offset
 
-    def apply_frame(self, frame: ActivityFrame, now_ms: int, follows_failover: bool = False) -> None:
-        """With `follows_failover`, earlier frames of the same shard came from another replica."""
+    def apply_frame(self, frame: ActivityFrame, now_ms: int) -> None:
         live, activities = self._live, Array[Activity](Activity, frame.activities)
         if frame.has_dropped_events:
             live.status.has_dropped_events = True
-        if follows_failover:
-            remove_unknown_users(live, activities)
+        if removal_count := np.count_nonzero(
+            activities.values["pool_level"][activities.values["flags"] & REMOVAL != 0]
+        ):
+            live.item_queues.removed_owners = allocate_array(RemovedOwner, 8 << int(removal_count).bit_length())
         self.set_clock(max(now_ms, live.clock.now_ms))
         clock_difference = round((now_ms - frame.sent_at_ms) / 1000)
         apply_activities(
@@ -189,8 +197,32 @@ class LiveWriter:
             Array(UInt32, frame.keys),
             Array(UInt8, frame.new_ids),
             clock_difference,
-            self._deleted_counts,
+            self._references,
         )
+
+    def clear_activities(self) -> None:
+        """Undo all frames, so that they can be applied again. Orphaned items stay blocked meanwhile."""
+        live = self._live
+        counters, queues = live.counters, live.item_queues
+        clear_pool(live.pool)
+        counters.items.values[: live.items.known_count + live.items.totals.new_count].view(np.int64).fill(0)
+        for array in (counters.leaders, counters.floors, queues.words, queues.stamps):
+            array.values.fill(0)
+        counters.version_part_count, queues.evicted_count, self._references = 0, 0, self._create_references()
+        self._load_item_counts()
+
+    def _create_references(self) -> ItemReferences:
+        items = self._live.items
+        return ItemReferences(
+            deleted_counts=allocate_array(UInt32, items.known_count),
+            shard_counts=allocate_array(UInt16, items.known_count + len(items.new_positions)),
+        )
+
+    def _load_item_counts(self) -> None:
+        for *columns, log_counts in self._shard.files.get_item_counts():
+            items, user_counts, first_times = (Array[int](UInt32, column) for column in columns)
+            cut_time = self._shard.manifest.cut_time_ms // 1000
+            load_item_counts(self._live.counters, items, user_counts, first_times, Array(Float32, log_counts), cut_time)
 
     def _compute_value_factors(self, events: pa.Table, types: pa.DictionaryArray) -> Array[float]:
         """A type without values in the version has the median 1."""
@@ -204,6 +236,9 @@ class LiveWriter:
         offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()
         item_ids, timestamps = Rows.from_arrow(events["item_id"]), events["timestamp"].to_numpy()
         type_names, type_indexes = types.dictionary.to_pylist(), types.indices.to_numpy()
+        first_unread_row = offsets.searchsorted(self._shard.manifest.log_offset, "right")
+        if unknown_types := [index for index, name in enumerate(type_names) if name not in self._event_types]:
+            self.activity_log.has_unknown_types |= bool(np.isin(type_indexes[first_unread_row:], unknown_types).any())
         return EventColumns(
             user_ids=Array(UInt8, encode_ids(Rows.from_arrow(events["user_id"]))),
             item_ids=Array(UInt8, encode_ids(item_ids)),
@@ -216,7 +251,7 @@ class LiveWriter:
             type_indexes=Array.convert(UInt32, type_indexes),
             types=Array.convert(EventType, [self._event_types.get(name, (np.nan, 0)) for name in type_names]),
             value_factors=self._compute_value_factors(events, types),
-            first_unread_row=offsets.searchsorted(self._shard.manifest.log_offset, "right"),
+            first_unread_row=first_unread_row,
         )
 
     def _reserve_activities(self, count: int) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
-from typing import NoReturn
 
 import aiohttp
 import msgspec
@@ -45,7 +44,8 @@ class ActivitySender:
     async def send_frames(self, socket: web.WebSocketResponse, offset: int) -> None:
         heartbeat_time = 0.0
         while not self._is_closed:
-            if not self._is_replayed or (offset >= self._log.complete_offset and read_clock() < heartbeat_time):
+            is_behind = not self._is_replayed or offset > self._log.complete_offset  # It has no checksum for `offset`.
+            if is_behind or (offset == self._log.complete_offset and read_clock() < heartbeat_time):
                 await self._progress.wait()
                 continue
             if self._cached_offsets != (offset, self._log.complete_offset):
@@ -85,10 +85,15 @@ class ActivityStream:
         session: aiohttp.ClientSession,
         shard: int,
         get_replicas: Callable[[], Sequence[str]],
-        apply_frame: Callable[[ActivityFrame, bool], Awaitable[None]],
+        apply_frame: Callable[[ActivityFrame], Awaitable[None]],
     ) -> None:
-        """`apply_frame` must take effect even if it is cancelled. Its second argument is true after a failover."""
+        """`apply_frame` must take effect even if it is cancelled."""
         self.shard, self.applied_offset = shard, 0
+        self.has_diverged = (
+            False  # A replica's earlier activities differ from the applied ones, so the stream has ended.
+        )
+        self.has_unknown_types = False
+        self._checksum = 0
         self.is_unreachable = False
         self.is_incomplete = False  # The last applied frame came from a replica that has dropped events.
         self._refused_frame_count = 0
@@ -104,10 +109,10 @@ class ActivityStream:
         if self._interruption and not self._interruption.expired() and read_clock() - self._progress_time > timeout:
             self._interruption.reschedule(0)
 
-    async def run(self, version: int, on_progress: Callable[[], None]) -> NoReturn:
+    async def run(self, version: int, on_progress: Callable[[], None]) -> None:
         self._query["version"] = str(version)
         attempt_count = 0
-        while True:
+        while not self.has_diverged:
             replicas, self._progress_time = self._get_replicas(), read_clock()
             is_connected = bool(replicas) and await self._receive_from(
                 replicas[attempt_count % len(replicas)], on_progress
@@ -129,11 +134,11 @@ class ActivityStream:
 
     async def _receive_from(self, address: str, on_progress: Callable[[], None]) -> bool:
         """Apply frames until the connection fails or is left. Return whether it was established."""
-        socket, first_offset = None, self._received_offset
+        socket = None
         try:
             async with asyncio.timeout(None) as interruption:
-                self._interruption, follows_failover = interruption, first_offset > 0
-                query = self._query | {"offset": str(first_offset)}
+                self._interruption = interruption
+                query = self._query | {"offset": str(self._received_offset)}
                 socket = await self._session.ws_connect(
                     f"http://{address}{ACTIVITIES_PATH}",
                     params=query,
@@ -147,10 +152,14 @@ class ActivityStream:
                     frame = _DECODER.decode(message.data)
                     if not self._accept_frame(frame):
                         break
+                    if frame.start_checksum != self._checksum:
+                        self.has_diverged = True
+                        on_progress()
+                        break
+                    self._checksum, self.has_unknown_types = frame.end_checksum, frame.has_unknown_types
                     self._interruption, self._received_offset, self._failure_count = None, frame.end_offset, 0
-                    await self._apply_frame(frame, follows_failover)
+                    await self._apply_frame(frame)
                     self._interruption, self.applied_offset = interruption, frame.end_offset
-                    follows_failover &= not (frame.is_last and frame.end_offset > first_offset)
                     self._progress_time = self._progress_time if frame.is_last else read_clock()
                     on_progress()
         except (aiohttp.ClientError, OSError):

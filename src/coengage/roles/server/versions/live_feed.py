@@ -14,7 +14,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
-from coengage.retrieval.live.activity_log import ActivityFrame
+from coengage.retrieval.live.activity_log import ActivityFrame, ActivityLog
 from coengage.retrieval.live.pool import PROTECTED_SECONDS
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Finished, advance_exchange
@@ -64,16 +64,7 @@ class LiveFeed:
         self._pending: deque[asyncio.Task[None]] = deque()
         self._prepare_lock, self._write_lock = asyncio.Lock(), asyncio.Lock()  # They are fair, which keeps the order.
         self._is_active = asyncio.Event()
-        self._streams = [
-            ActivityStream(
-                resources.session,
-                shard,
-                functools.partial(self._get_replicas, shard),
-                self._apply_remote_frame,
-            )
-            for shard in range(loaded.manifest.shard_count)
-            if shard != loaded.shard
-        ]
+        self._streams = self._create_streams()
         self._stream_tasks: list[asyncio.Task[None]] = []
         self._own_offset = 0  # This shard's activities are applied up to it.
         # The offset and the start time of each log read that some stream has not reached.
@@ -94,9 +85,7 @@ class LiveFeed:
         self._version, self._sender_key = version, (version, self._loaded.shard)
         self._is_active.set()
         self._resources.activities.senders[self._sender_key] = self._sender = ActivitySender(self._writer.activity_log)
-        self._stream_tasks = [
-            self._resources.tasks.create_task(stream.run(version, self._update_pool_time)) for stream in self._streams
-        ]
+        self._start_streams()
 
     def has_late_stream(self, max_lag: float) -> bool:
         """Return whether a shard with a reachable replica trails this server's log reads by over `max_lag` seconds."""
@@ -109,6 +98,9 @@ class LiveFeed:
     def has_dropped_rows(self) -> bool:
         return self._loaded.local_shard.live.status.has_dropped_events
 
+    def has_inexact_removal(self) -> bool:
+        return self._loaded.local_shard.live.status.has_inexact_removal
+
     def list_degradations(self) -> Iterator[str]:
         """Yield each cause for which some responses now have `pool_degraded`."""
         loaded, live = self._loaded, self._loaded.local_shard.live
@@ -118,6 +110,10 @@ class LiveFeed:
             offset = self._heads[0][0] if self._heads else 0
             shards = [stream.shard for stream in self._streams if stream.applied_offset < offset]
             yield f"the activities of {shards=} are over serving.pool_max_lag={loaded.max_lag:g} s late"
+        if live.status.has_unknown_types:
+            yield "the log has events of a type that some server's events.weights lacks"
+        if self.has_inexact_removal():
+            yield "a deletion needs a new graph, because an earlier release has truncated this one's histories"
         if self.has_dropped_rows():
             cause = self.account.get_drop_cause() or "another shard's activities did not fit in a server's memory"
             yield f"events or upserts were dropped, because {cause}"
@@ -154,14 +150,40 @@ class LiveFeed:
         await cancel_tasks(*self._pending, *self._stream_tasks)
         self._pending.clear()
 
+    def _create_streams(self) -> list[ActivityStream]:
+        session = self._resources.session
+        return [
+            ActivityStream(session, shard, functools.partial(self._get_replicas, shard), self._apply_remote_frame)
+            for shard in range(self._loaded.manifest.shard_count)
+            if shard != self._loaded.shard
+        ]
+
+    def _start_streams(self) -> None:
+        runs = (stream.run(self._version, self._update_pool_time) for stream in self._streams)
+        self._stream_tasks = list(map(self._resources.tasks.create_task, runs))
+
+    async def _restart_activities(self) -> None:
+        """Apply all shards' activities again, because a replica's removals revert only its own engagements."""
+        shards = [stream.shard for stream in self._streams if stream.has_diverged]
+        _logger.info("rebuilding the live state, because replicas differ", version=self._version, shards=shards)
+        for task in self._stream_tasks:
+            task.cancel()
+        self._streams, self._own_offset = [], 0  # So that `resume` starts no stream during the write.
+        await self._write(self._writer.clear_activities)
+        self._streams = self._create_streams()
+        if self._is_active.is_set():
+            self._start_streams()
+
     async def _finish_read(self, offset: int, read_at: float) -> None:
         self._writer.complete_offset(offset)
         self._writer.set_clock(self._clock.get_time_ms())
         self._sender.notify_subscribers()
+        if any(stream.has_diverged for stream in self._streams):
+            await self._restart_activities()
         while self._own_offset < offset:
             frame = self._writer.activity_log.read_frame(self._own_offset)
+            await self._apply_frame(frame)
             self._own_offset = frame.end_offset
-            await self._apply_frame(frame, follows_failover=False)
         if self._writer.activity_log.needs_sampling():
             await self._write(self._writer.activity_log.sample_old_blocks)
         self._heads.append((offset, read_at))
@@ -179,22 +201,32 @@ class LiveFeed:
         return next((offset for offset, read_at in reversed(self._heads) if read_at <= max_time), 0)
 
     def _update_pool_time(self) -> None:
+        live = self._loaded.local_shard.live
+        if any(stream.has_diverged for stream in self._streams):
+            live.status.is_rebuilding = True
+            self._loaded.set_pool_time(0)
+            return
+        senders: list[ActivityLog | ActivityStream] = [self._writer.activity_log, *self._streams]
+        live.status.has_unknown_types = any(sender.has_unknown_types for sender in senders)
         min_offset = min([self._own_offset, *(stream.applied_offset for stream in self._streams)])
         while self._heads and self._heads[0][0] <= min_offset:
+            if live.status.is_rebuilding:
+                live.items.totals.change_count += 1  # Expires the lists that readers have cached meanwhile.
+                live.status.is_rebuilding = False
             self._loaded.set_pool_time(self._heads.popleft()[1])
 
     def _get_replicas(self, shard: int) -> list[str]:
         return self._resources.shards.get_addresses(self._version, shard)
 
-    async def _apply_remote_frame(self, frame: ActivityFrame, follows_failover: bool) -> None:
-        await self._apply_frame(frame, follows_failover)
+    async def _apply_remote_frame(self, frame: ActivityFrame) -> None:
+        await self._apply_frame(frame)
         if not frame.is_last:
             await self._pacer.wait_for_bytes(len(frame.activities) + len(frame.keys))
 
-    async def _apply_frame(self, frame: ActivityFrame, follows_failover: bool) -> None:
+    async def _apply_frame(self, frame: ActivityFrame) -> None:
         if frame.keys or frame.has_dropped_events:
-            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), follows_failover)
-            is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS and not follows_failover
+            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms())
+            is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS
             await self._write(lambda: self.account.count_write(apply, frame.end_offset), is_inline)
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:

@@ -59,7 +59,7 @@ class LiveMemoryMonitor:
         limit = account.get_event_limit()
         if spare_bytes < 0:  # Other processes use the memory that the limit assumes.
             limit = min(limit, compute_limit_floor(memory.total_bytes))
-        if 2 * account.get_event_bytes() >= limit:
+        if 2 * account.get_event_bytes() >= limit or feed.has_inexact_removal():
             await request_successor(self._etcd, version)
         elif self._is_repair_due(feed):
             if spare_bytes >= account.dropped_bytes:

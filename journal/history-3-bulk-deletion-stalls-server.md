@@ -1,0 +1,13 @@
+# history-3, serving-11: a bulk deletion after a reconnection stalled a healthy server
+
+**Found by** independent model-run tests of the core under faults (history-3) and of the servers (serving-11).
+
+**Symptom.** After 100,000 to 200,000 deletions during a peer's pause or restart, a healthy server applied no hide or event for 24 to 59 s.
+
+**Cause.** After any reconnection, the subscriber searched all 65,536 item queues for each deleted user, under the write lock.
+
+**Fix.** The search is deleted. Equal checksums show that the sender's removals suffice. See [the design](user-removal.md).
+
+**Cost.** See history-9.
+
+**Test.** `test_removals_after_a_reconnection_touch_only_their_items` in tests/server/test_user_removal.py. It checks what is touched, not the time.

@@ -1,0 +1,264 @@
+"""Deletions and unknown event types in the feeds of several servers, across failovers, restarts and rollbacks."""
+
+import dataclasses
+import json
+import random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from coengage.config.ranking import RankingConfig
+from coengage.core.ids import hash_ids
+from coengage.core.slots import compute_slot
+from coengage.log.tail.tailer import LogChunk
+from coengage.retrieval.live import activity_log
+from coengage.retrieval.live.pool import OWNER_MASK
+from coengage.retrieval.live.writer import LiveWriter
+from coengage.retrieval.local_engine import LocalEngine
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
+from tests.server import test_live_feed
+from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
+from tests.support.live_events import NOW_MS, create_deletions, create_events
+from tests.support.retrieval_reference import ReferenceEngine
+from tests.support.serving_files import Graph, write_graph
+from tests.support.waiting import wait_until_async
+
+cluster = test_live_feed.cluster
+RANKING = RankingConfig(trending_min_users=1)
+ITEM_IDS = [f"item-{number}" for number in range(40)]
+
+
+def set_graph(cluster, graph):
+    cluster.manifest = write_graph(graph, cluster.directory, 2, build_id="removal", ranking=RANKING)
+    cluster.engine = LocalEngine(cluster.manifest, cluster.directory)
+
+
+def create_graph(histories):
+    popular = {item_id: 1 / (10 + row) for row, item_id in enumerate(ITEM_IDS)}
+    histories = {user_id: [(item_id, 1, 0) for item_id in items] for user_id, items in histories.items()}
+    return Graph(ITEM_IDS, histories, popular=popular, item_codes={item: row % 6 for row, item in enumerate(ITEM_IDS)})
+
+
+def get_response(server, **options):
+    server.loaded.engine.expire_trending()
+    return server.recommend(**options)
+
+
+class Simulation:
+    """A log, and two replicas of each of two shards that read it as the tailer does."""
+
+    def __init__(self, cluster, generator):
+        self.cluster, self.generator = cluster, generator
+        self.user_ids = [f"user-{number}" for number in range(60)]
+        self.graph = create_graph({user_id: generator.sample(ITEM_IDS, 2) for user_id in self.user_ids[:30]})
+        self.offset, self.events, self.deletions = 1, [], []
+        self.read_offsets, self.senders = {}, {}  # By server, and by shard.
+        set_graph(cluster, self.graph)
+
+    async def start_server(self, shard):
+        server = await self.cluster.start_server(shard)
+        server.get_addresses = lambda _, peer: [f"127.0.0.1:{self.senders[peer].http.port}"] if self.senders else []
+        self.read_offsets[server] = 0
+        return server
+
+    def append_events(self):
+        self.offset += 1
+        for user_id in self.generator.sample(self.user_ids, 12):
+            for row in range(3):
+                item_id = self.generator.choice(
+                    [*ITEM_IDS[:4], self.generator.choice(ITEM_IDS), "new", f"own-{user_id}"]
+                )
+                timestamp = NOW_MS - 1000 * self.generator.randrange(600) - row
+                self.events.append(
+                    {"user_id": user_id, "item_id": item_id, "offset": self.offset, "timestamp": timestamp}
+                )
+
+    def append_deletions(self):
+        self.offset += 1
+        self.deletions += [(user_id, self.offset) for user_id in self.generator.sample(self.user_ids[::2], 5)]
+
+    def list_surviving_events(self):
+        offsets = dict(self.deletions)
+        return [event for event in self.events if event["offset"] > offsets.get(event["user_id"], 0)]
+
+    async def read_log(self, server, end):
+        """Like a catch-up, this omits the events of users whose deletion follows `end`."""
+        start, self.read_offsets[server] = self.read_offsets[server], end
+        deletions = [create_deletions([user_id], offset) for user_id, offset in self.deletions if start < offset <= end]
+        events = create_events([event for event in self.list_surviving_events() if start < event["offset"] <= end])
+        await server.apply_log([*(LogChunk(deletions=table) for table in deletions), LogChunk(events=events)], end)
+
+    async def resume_server(self, server):
+        server.feed.resume(1)
+        await self.read_log(server, self.read_offsets[server])
+
+    async def wait_for_frames(self):
+        async def has_all_frames():
+            for server in self.read_offsets.keys() - self.senders.values():
+                for transport in list(server.feed._sender.transports):
+                    transport.abort()
+            return all(
+                stream.has_diverged or stream.applied_offset >= self.read_offsets[self.senders[stream.shard]]
+                for server in self.read_offsets
+                for stream in server.feed._streams
+                if server.feed._is_active.is_set() and self.senders[stream.shard].feed._is_active.is_set()
+            )
+
+        await wait_until_async(has_all_frames, "the senders' frames")
+
+    async def run_step(self):
+        generator = self.generator
+        server = generator.choice(list(self.read_offsets))
+        shard, is_active = server.loaded.shard, server.feed._is_active.is_set()
+        action = generator.choice(
+            ["events", "events", "delete", "merge", "restart", "failover", "standby", *["read"] * 5]
+        )
+        if action == "events":
+            self.append_events()
+        elif action == "delete":
+            self.append_deletions()
+        elif action == "merge":
+            self.deletions = sorted(dict(self.deletions).items(), key=lambda deletion: deletion[1])
+        elif not is_active:
+            await self.resume_server(server)
+        elif action == "standby":
+            server.feed.pause()
+        elif action == "read":
+            await self.read_log(server, max(self.read_offsets[server], self.offset - generator.randrange(3), 1))
+        else:
+            if action == "restart":
+                await server.feed.close()
+                del self.read_offsets[server]
+                server = await self.start_server(shard)
+            self.senders[shard] = server
+        await self.wait_for_frames()
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_responses_equal_those_of_a_log_without_the_deleted_users(cluster, seed):
+    simulation = Simulation(cluster, random.Random(seed))
+    simulation.senders = {shard: await simulation.start_server(shard) for shard in (0, 1, 0, 1)}
+    for _ in range(120):
+        await simulation.run_step()
+    for server in simulation.read_offsets:
+        if not server.feed._is_active.is_set():
+            server.feed.resume(1)
+        await simulation.read_log(server, simulation.offset)
+
+    graph, events = simulation.graph, simulation.list_surviving_events()
+    histories = {
+        user_id: rows for user_id, rows in graph.histories.items() if user_id not in dict(simulation.deletions)
+    }
+    manifest = write_graph(
+        dataclasses.replace(graph, histories=histories), cluster.directory, build_id="reference", ranking=RANKING
+    )
+    reference, live_items = ReferenceEngine(manifest, cluster.directory), {event["item_id"] for event in events}
+    reference.apply_events(create_events(events), NOW_MS)
+    old_items, remaining_items = (
+        {row[0] for rows in table.values() for row in rows} for table in (graph.histories, histories)
+    )
+    reference.hide_items(old_items - remaining_items - live_items)
+    for server in simulation.read_offsets:
+        await server.wait_for_streams(simulation.offset)
+        for item_id in ITEM_IDS[:8]:
+            options = {"seed_items": [item_id.encode()], "sources": U2I2I | FALLBACK}
+            response = get_response(server, **options)
+            assert not response["pool_degraded"]
+            reference.check_response(Request(**options), json.dumps(response), NOW_MS)
+            assert set(get_response(server, **options | {"sources": U2U2I})["items"]) <= live_items
+
+
+async def test_failover_between_equal_replicas_rebuilds_nothing(cluster, monkeypatch):
+    """Only the first replica has applied the events of the users that were deleted before the failover."""
+    monkeypatch.delattr(LiveWriter, "clear_activities")
+    first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS
+    deletions = [LogChunk(deletions=create_deletions(ids, offset)) for ids, offset in ((users[:5], 2), (users[25:], 3))]
+    await first.apply_log([create_chunk(["seed", "trend"], 1, users[:30]), deletions[0]], 2)
+    await receiver.wait_for_streams(2)
+    await first.feed.close()
+    second = await cluster.start_server(1)
+    await second.apply_log([deletions[0], create_chunk(["seed", "trend"], 1, users[5:30]), deletions[1]], 3)
+    await receiver.wait_for_streams(3)
+    assert receiver.get_trending_scores() == pytest.approx(second.get_trending_scores(), rel=1e-3)
+
+
+async def test_responses_are_degraded_until_a_rebuild_is_complete(cluster):
+    first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:30]
+    await first.apply_log([create_chunk(["trend"], 1, users)], 1)
+    await receiver.wait_for_streams(1)
+    await first.feed.close()
+    second = await cluster.start_server(1)
+    await second.apply_log(
+        [LogChunk(deletions=create_deletions(users[10:], 2)), create_chunk(["trend"], 1, users[:10])], 2
+    )
+
+    async def is_degraded():
+        return get_response(receiver)["pool_degraded"]
+
+    await wait_until_async(is_degraded, "the flag")
+    second.feed.pause()
+    await receiver.apply_log([], 2)
+    assert await is_degraded() and receiver.loaded.is_pool_degraded()
+    second.feed.resume(1)
+    await second.apply_log([], 2)
+    await receiver.wait_for_streams(2)
+    assert receiver.get_trending_scores() == second.get_trending_scores()
+    assert not await is_degraded()
+
+
+async def test_sampling_neither_keeps_nor_blocks_an_item(cluster, monkeypatch):
+    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 0)
+    deleted_users, other_users = SECOND_SHARD_USERS[:40], SECOND_SHARD_USERS[40:80]
+    set_graph(cluster, create_graph({user_id: [item] for user_id, item in zip(deleted_users, ITEM_IDS, strict=True)}))
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    sender.now_ms = receiver.now_ms = NOW_MS + 62_000
+    sender.feed._writer.set_clock(sender.now_ms)
+    events = [*zip(other_users, ITEM_IDS, strict=True), *((user_id, f"own-{user_id}") for user_id in deleted_users)]
+    await sender.apply_log([LogChunk(events=create_events(events, offset=1))], 1)
+    await receiver.wait_for_streams(1)
+    assert 0 < len(set(get_response(receiver)["items"]) - set(ITEM_IDS)) < len(deleted_users)
+    await sender.apply_log([LogChunk(deletions=create_deletions(deleted_users, 2))], 2)
+    await receiver.wait_for_streams(2)
+    assert set(get_response(receiver)["items"]) == set(ITEM_IDS)
+
+
+async def test_type_that_a_sender_lacks_sets_the_flag_until_it_has_restarted(cluster):
+    first, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    chunk = create_chunk(["saved"], 1, SECOND_SHARD_USERS[:30], event_type="save")
+    await first.apply_log([chunk], 1)
+    await receiver.wait_for_streams(1)
+    assert get_response(first)["pool_degraded"] and get_response(receiver)["pool_degraded"]
+    await first.feed.close()
+    cluster.event_weights = cluster.event_weights | {"save": 4}
+    await (await cluster.start_server(1)).apply_log([chunk], 1)
+
+    async def get_complete_response():
+        await receiver.apply_log([], 1)
+        return not (response := get_response(receiver))["pool_degraded"] and response
+
+    assert (await wait_until_async(get_complete_response, "a response without the flag"))["items"][0] == "saved"
+
+
+async def test_type_of_the_version_counts_on_a_server_that_lacks_it(cluster):
+    cluster.event_weights = {"click": 1}
+    server = await cluster.start_server(1)
+    await server.apply_log([create_chunk(["bought"], 1, SECOND_SHARD_USERS[:30], event_type="purchase")], 1)
+    assert get_response(server)["items"][0] == "bought"
+
+
+async def test_removals_after_a_reconnection_touch_only_their_items(cluster):
+    """A search of all queues would also find the entries of another user with the same 30 bits of `owner`."""
+    user_ids = [f"colliding-{number}" for number in range(200_000)]
+    hashes = hash_ids(pa.array(user_ids))
+    owners = (hashes & OWNER_MASK)[order := np.argsort(hashes & OWNER_MASK)]
+    pairs = ([user_ids[index] for index in order[row : row + 2]] for row in np.flatnonzero(np.diff(owners) == 0))
+    deleted_user, other_user = next(pair for pair in pairs if min(compute_slot(user.encode()) for user in pair) >= 128)
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    await sender.apply_log([create_chunk(["first", "second"], 1, [other_user])], 1)
+    await receiver.wait_for_streams(1)
+    sender.feed.pause()
+    sender.feed.resume(1)
+    await sender.apply_log([LogChunk(deletions=create_deletions([deleted_user], 2))], 2)
+    await receiver.wait_for_streams(2)
+    assert receiver.recommend(seed_items=[b"first"], sources=U2I2I)["items"] == ["second"]
