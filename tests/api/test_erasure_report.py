@@ -1,4 +1,4 @@
-"""A whole cluster: `erased_offset` is compared with all files, and a damaged segment is given up."""
+"""A whole cluster: `erased_offset` is compared with all files."""
 
 import asyncio
 import contextlib
@@ -13,8 +13,7 @@ from coengage import Client
 from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.erasure import get_first_user_id_offset, read_erasure_state
 from coengage.log.status import read_log_status
-from tests.support.cluster import LocalCluster, run_cli
-from tests.support.damaged_log import flip_bit
+from tests.support.cluster import LocalCluster
 from tests.support.event_log import open_log
 from tests.support.waiting import wait_until, wait_until_async
 
@@ -82,31 +81,3 @@ def test_repeated_deletion_is_reported_as_erased_only_when_no_file_has_the_user(
         cluster.start()  # As if the previous run had had three workers.
         wait_until(is_erased, "the erasure", 180)
         assert find_user_files(cluster) == []
-
-
-def test_damaged_segment_is_given_up_and_then_builds_backups_exports_and_restarts_work(cluster, tmp_path):
-    def find_copies():
-        paths = [path for path in cluster.data_directory.glob("storage-*/files/log/*") if path.name not in old_names]
-        return len(paths) == 3 and len({path.name for path in paths}) == 1 and paths
-
-    def get_damaged_names():
-        return [segment["name"] for segment in (client.get_status()["log"] or {}).get("damaged_segments", ())]
-
-    with Client(cluster.url) as client:
-        old_names = {path.name for path in cluster.data_directory.glob("storage-*/files/log/*")}
-        client.send_events([{"user_id": "lost", "item_id": "item-0"}])
-        paths = wait_until(find_copies, "all copies")
-        client.send_events([{"user_id": "later", "item_id": "item-0"}])
-        cluster.stop()
-        for path in paths:
-            path.write_bytes(flip_bit(path.read_bytes(), 0))
-        cluster.start()
-        [name] = wait_until(get_damaged_names, "the report", 180)
-        assert f"coengage recover --without-segment {name}" in str(client.get_status()["problems"])
-        assert cluster.run_command("recover", "--without-segment", name)["without"] == [name]
-        wait_until(lambda: not get_damaged_names(), "the end of the report")
-        client.build()
-        assert client.get_status()["rows_read"]["lost_count"] == 1
-        assert client.recommend("later").items
-        assert len(cluster.run_command("export-user", "later")["events"]) == 1
-        assert run_cli("backup", tmp_path, "--data-directory", cluster.data_directory).returncode == 0

@@ -9,10 +9,12 @@ from coengage.cli.node_files import override_config
 from coengage.config import parse_config
 from coengage.core.directory_owner import DirectoryOwner
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.files import describe_file
 from coengage.core.identity import ClusterIdentity
 from coengage.etcd.membership import read_members
 from coengage.log.catalog import read_catalog
-from coengage.log.maintenance import compaction, leaderless, schedule
+from coengage.log.epoch import start_epoch
+from coengage.log.maintenance import compaction, garbage, leaderless, schedule
 from coengage.log.status import read_log_status
 from coengage.publication.commands import read_status
 from coengage.roles.controller.schedule import FIRST_BUILD_MAX_DELAY, Schedule
@@ -53,6 +55,13 @@ async def test_first_pass_of_a_leader_merges_the_segments_that_are_a_minute_old(
     monkeypatch.setattr(ClusterClock, "read_time", read_later_time)
     async with start_maintenance(log):
         await wait_until_merged(log)
+
+
+async def test_file_of_a_killed_writer_leaves_before_its_epoch_times_out(log, monkeypatch):
+    monkeypatch.setattr(garbage, "UNCOMMITTED_FILE_TIMEOUT", 0, raising=False)
+    file = describe_file((await start_epoch(log.etcd)).get_next_name("log"), [b"events"])
+    await log.files.put(log.addresses[0], file, [b"events"], sync=False)
+    await wait_until_async(log.has_only_committed_files, "the deletion by a series of new leaders")
 
 
 def test_first_build_is_due_by_the_age_of_the_log():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,8 +13,11 @@ from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, format_cell, print_json
 from coengage.config import Config, load_config
 from coengage.core.errors import CorruptFileError
+from coengage.log.archive.store import has_stalled_calls
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
+
+_EXIT_TIMEOUT = 5.0
 
 data_directory_option = click.option(
     "--data-directory",
@@ -78,7 +82,13 @@ def command(
         return
     config = load_cluster_config(data_directory, config_path)
     with show_progress("Copying the log") as report_progress:
-        manifest = asyncio.run(back_up_log(config, destination, report_progress))
+        try:
+            manifest = asyncio.run(back_up_log(config, destination, report_progress))
+        finally:
+            if has_stalled_calls():  # After a failure, an orderly exit would wait for a stalled archive.
+                forced_exit = threading.Timer(_EXIT_TIMEOUT, os._exit, [1])
+                forced_exit.daemon = True
+                forced_exit.start()
     if as_json:
         print_json({"offset": manifest.offset, "byte_count": manifest.byte_count})
     else:

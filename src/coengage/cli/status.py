@@ -40,6 +40,8 @@ def print_log_status(log: dict[str, Any]) -> None:
     if (erasure := log["erasure"]) and erasure["due_at"]:
         due_time = datetime.datetime.fromtimestamp(erasure["due_at"], datetime.UTC)
         click.echo(f"Pending deletions: {erasure['pending_deletion_count']:,}, the oldest due {due_time:%F %R} UTC")
+    elif erasure and erasure["pending_deletion_count"]:  # The controller's next pass sets `due_at`.
+        click.echo(f"Pending deletions: {erasure['pending_deletion_count']:,}, all since the controller's last pass")
 
 
 def print_status(status: dict[str, Any]) -> None:

@@ -27,6 +27,7 @@ from coengage.log.archive.bundle import (
 )
 from coengage.log.archive.checkpoint import Checkpoint, generate_checkpoint_name, write_checkpoint
 from coengage.log.archive.garbage import ArchiveCollector
+from coengage.log.archive.relocation import clean_old_locations, record_location
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import Archive
 from coengage.log.catalog import BUNDLES_PREFIX, Catalog, read_catalog
@@ -71,6 +72,7 @@ class Archiver:
         self._read_aggregates = read_aggregates
         self._checkpoint: Checkpoint | None = None
         self._checkpoint_error: str | None = None
+        self._relocation_error: str | None = None
         self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
         self._damage = damage or KnownDamage()
@@ -79,18 +81,21 @@ class Archiver:
         self.last_error: str | None = None  # Of the last `maintain_archive`.
 
     def get_status(self, catalog: Catalog) -> ArchiveStatus:
+        errors = self.last_error, *self._collector.problems.values(), self._damage.scrub_error, self._relocation_error
         return ArchiveStatus(
             bundle_count=len(catalog.bundles),
             row_count=sum(bundle.row_count for bundle in catalog.bundles),
             byte_count=sum(bundle.size for bundle in catalog.bundles),
-            error=self.last_error or next(iter(self._collector.problems.values()), self._collector.repair_notice),
+            error=next(filter(None, errors), self._collector.repair_notice),
             checkpoint_cut_time=self._checkpoint.cut_time_ms / 1000 if self._checkpoint else None,
         )
 
     async def maintain_archive(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
         """Have the nodes at `addresses` add at most one bundle, and erase deleted users from at most one."""
-        errors = [await _capture_error(self._claim_archive(catalog))]
-        if not any(errors):  # The steps are independent, so that one damaged bundle doesn't fill the storage disks.
+        errors = [await _capture_error(self._adopt_location(catalog))]
+        is_claimed = not any(errors)
+        # The steps are independent, so that one damaged bundle doesn't fill the storage disks.
+        if is_claimed and self._config.log.archive:
             errors += [
                 await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
                 await _capture_error(self._continue_erasure(catalog, addresses)),
@@ -99,7 +104,25 @@ class Archiver:
                 await _capture_error(self._maintain_checkpoint()) or self._checkpoint_error,
                 await _capture_error(self._collector.collect_garbage(catalog)),
             ]
+        self._relocation_error = await _capture_error(self._clean_old_locations()) if is_claimed else None
         self.last_error = next(filter(None, errors), None)
+
+    async def is_needed(self, catalog: Catalog) -> bool:
+        """Return whether there is an archive, or an earlier one may still have files."""
+        if self._config.log.archive or catalog.bundles:
+            return True
+        state = await read_archive_state(self._etcd)
+        return bool(state.location or state.old_locations or state.checkpoint or state.dirty_directories)
+
+    async def _clean_old_locations(self) -> None:
+        await clean_old_locations(self._config, await read_archive_state(self._etcd, self._leader_condition))
+
+    async def _adopt_location(self, catalog: Catalog) -> None:
+        state = await read_archive_state(self._etcd, self._leader_condition)
+        has_unlocated_files = not state.location and (state.checkpoint or state.dirty_directories)  # Of release 0.5.0.
+        if self._config.log.archive or catalog.bundles or has_unlocated_files:
+            await self._claim_archive(catalog)
+        await record_location(self._config, state)
 
     async def _claim_archive(self, catalog: Catalog) -> None:
         """Write a missing owner file, if the location is empty or has this log's newest bundle."""

@@ -1,7 +1,7 @@
 """The etcd key through which every change of the archive's bundles and checkpoint is committed."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 import msgspec
@@ -20,7 +20,9 @@ _STATE_KEY = "/log/archive"
 class _StoredState(msgspec.Struct):
     dirty_directories: dict[str, int]
     checkpoint: Checkpoint | None = None
-    format_version: Literal[1] = 1
+    location: str = ""
+    old_locations: dict[str, float] = {}
+    format_version: Literal[1, 2] = 2  # Version 2 introduced the locations.
 
 
 @dataclass
@@ -33,6 +35,9 @@ class ArchiveState:
     # The directories that may hold uncommitted or replaced files, with the catalog's revision when each was marked.
     dirty_directories: dict[str, int]
     checkpoint: Checkpoint | None = None
+    location: str = ""  # log.archive, without credentials.
+    # Its earlier values that may still hold events, with the Unix time of each change.
+    old_locations: dict[str, float] = field(default_factory=dict)
 
     def replace_checkpoint(self, checkpoint: Checkpoint | None) -> None:
         """After the next commit, the collector deletes the previous checkpoint."""
@@ -47,7 +52,8 @@ class ArchiveState:
     async def commit_changes(self, operations: Sequence[Operation] = (), conditions: Sequence[Compare] = ()) -> None:
         """Store this state with `operations`. After an error, the outcome is unknown: read the state again."""
         is_unchanged = Compare(_STATE_KEY, "mod_revision", "==", self.revision)
-        put = Put(_STATE_KEY, msgspec.json.encode(_StoredState(self.dirty_directories, self.checkpoint)))
+        stored = _StoredState(self.dirty_directories, self.checkpoint, self.location, self.old_locations)
+        put = Put(_STATE_KEY, msgspec.json.encode(stored))
         result = await self.etcd.txn(
             [*self.leader_conditions, is_unchanged, *conditions], [put, *operations], idempotent=True
         )
@@ -69,7 +75,8 @@ class ArchiveState:
 async def read_archive_state(etcd: EtcdClient, *leader_conditions: Compare) -> ArchiveState:
     if item := await etcd.get(_STATE_KEY):
         stored = msgspec.json.decode(item.value, type=_StoredState)
-        return ArchiveState(etcd, leader_conditions, item.mod_revision, stored.dirty_directories, stored.checkpoint)
+        fields = stored.dirty_directories, stored.checkpoint, stored.location, stored.old_locations
+        return ArchiveState(etcd, leader_conditions, item.mod_revision, *fields)
     return ArchiveState(etcd, leader_conditions, 0, {})
 
 

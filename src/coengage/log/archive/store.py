@@ -37,8 +37,8 @@ _running_deadlines: dict[object, float] = {}  # Of the calls that occupy a threa
 class Archive:
     """Every failure or timeout raises UnavailableError: CopyError if a file is damaged, or MissingFileError."""
 
-    def __init__(self, config: Config) -> None:
-        self._url = config.log.archive
+    def __init__(self, config: Config, url: str | None = None) -> None:
+        self._url = url or config.log.archive
         self.running_writes = RunningWrites()
 
     async def check_owner(self, cluster_id: str) -> None:
@@ -143,6 +143,11 @@ class Archive:
             raise (CopyError if is_damaged else UnavailableError)(f"cannot use log.archive: {error}") from error
         finally:
             result.cancel()
+
+
+def has_stalled_calls() -> bool:
+    """An orderly exit of the process would wait for them."""
+    return any(read_clock() > deadline for deadline in _running_deadlines.copy().values())
 
 
 def _is_overdue(call: object) -> bool:

@@ -35,6 +35,7 @@ class KnownDamage:
     segments: dict[str, DamagedSegment] = field(default_factory=dict)  # By name.
     suspected_names: set[str] = field(default_factory=set)
     given_up_names: set[str] = field(default_factory=set)  # Those of `segments` to replace by their intact blocks.
+    scrub_error: str | None = None  # Why an archived segment can't be verified.
 
     def forget_segment(self, name: str) -> None:
         self.segments.pop(name, None)
@@ -103,8 +104,12 @@ class DamageMonitor:
         now = read_clock()
         while segment := self._due_segment or await self._scrubber.take_due_segment(catalog.bundles, now):
             self._due_segment = segment
-            self._damage.suspected_names.update(*await verify_on_nodes(self._config, addresses, [segment], 1))
-            self._due_segment = None
+            try:
+                self._damage.suspected_names.update(*await verify_on_nodes(self._config, addresses, [segment], 1))
+            except UnavailableError as error:
+                self._damage.scrub_error = str(error)
+                raise
+            self._due_segment = self._damage.scrub_error = None
 
     async def _check_segment(self, catalog: Catalog, addresses: Sequence[str], name: str) -> bool:
         """Record and return whether `name` is a segment of the log of which no node finds an intact copy."""

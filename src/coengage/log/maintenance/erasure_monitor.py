@@ -1,6 +1,7 @@
 """Measures which deletions have left the disks of all nodes, and the archive."""
 
 import itertools
+import sys
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Literal, TypeAlias
 
@@ -59,12 +60,14 @@ class ErasureMonitor:
         self._clean_revision = self._clean_offset = 0
         self._summaries: dict[tuple[str, int], tuple[int, int]] = {}
 
-    async def measure_erasure(self, catalog: Catalog, listings: Mapping[str, Collection[str]]) -> ErasureStatus:
-        """`listings` has the file names of each storage node that answered."""
+    async def measure_erasure(
+        self, catalog: Catalog, listings: Mapping[str, Collection[str]], retained_offset: int = sys.maxsize
+    ) -> ErasureStatus:
+        """`listings` has the file names of each storage node that answered. No version predates `retained_offset`."""
         item = await self._etcd.get(_ERASED_KEY) if catalog.deletion_segments else None
         erased_offset = msgspec.json.decode(item.value, type=_ErasedOffset).offset if item else 0
         if Window(erased_offset).select_segments(catalog.deletion_segments):
-            erased_offset = await self._advance_offset(erased_offset, catalog, listings)
+            erased_offset = await self._advance_offset(erased_offset, retained_offset, catalog, listings)
         if not (segments := Window(erased_offset).select_segments(catalog.deletion_segments)):
             return ErasureStatus(erased_offset)
         row_count, oldest_time_ms = await self._summarize_segment(segments[0], erased_offset)
@@ -72,12 +75,12 @@ class ErasureMonitor:
         return ErasureStatus(erased_offset, row_count, oldest_time_ms / 1000 + get_erasure_timeout(self._config))
 
     async def _advance_offset(
-        self, erased_offset: int, catalog: Catalog, listings: Mapping[str, Collection[str]]
+        self, erased_offset: int, retained_offset: int, catalog: Catalog, listings: Mapping[str, Collection[str]]
     ) -> int:
         if self._clean_offset <= erased_offset:
             purged_offset = (await read_erasure_state(self._etcd)).purged_offset
             user_id_offsets = filter(None, map(get_first_user_id_offset, catalog.deletion_segments))
-            clean_offset = min([purged_offset, *(offset - 1 for offset in user_id_offsets)])
+            clean_offset = min([purged_offset, retained_offset, *(offset - 1 for offset in user_id_offsets)])
             if clean_offset <= erased_offset:
                 return erased_offset
             catalog = await read_catalog(self._etcd)  # The caller's catalog may predate the end of the pass.
@@ -87,7 +90,7 @@ class ErasureMonitor:
         archive = await read_archive_state(self._etcd)
         if any(revision <= self._clean_revision for revision in archive.dirty_directories.values()):
             return erased_offset
-        if archive.checkpoint and archive.checkpoint.log_offset < self._clean_offset:
+        if archive.old_locations or (archive.checkpoint and archive.checkpoint.log_offset < self._clean_offset):
             return erased_offset
         if self._has_graphs_before and await self._has_graphs_before(self._clean_offset):
             return erased_offset

@@ -14,6 +14,7 @@ from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
 
 EPOCH_TIMEOUT = 180.0  # An epoch without a commit for this long is ended. It exceeds the timeout of a merge.
+UNCOMMITTED_FILE_TIMEOUT = 15.0  # For an epoch whose writer has uploaded a file, which delays erasure.
 _NAMES_PER_READ = 250
 
 logger = structlog.get_logger(__name__)
@@ -26,6 +27,7 @@ class GarbageCollector:
         """The caller keeps `merge_output_names` current. Any other uncommitted output of a merge is abandoned."""
         self._etcd, self._files, self._merge_output_names = etcd, files, merge_output_names
         self._first_seen_times: dict[int, float] = {}  # By the revision of an epoch.
+        self._upload_times: dict[int, float] = {}  # When an epoch's uncommitted file was first listed.
 
     async def collect_garbage(self, listings: Mapping[str, Collection[str]]) -> Catalog:
         """Delete the garbage among the file names of each address. Return the catalog that was read for it."""
@@ -49,10 +51,14 @@ class GarbageCollector:
 
     async def _end_idle_epochs(self, epochs: list[Epoch], listings: Mapping[str, Collection[str]]) -> None:
         now = time.monotonic()
+        upload_times, self._upload_times = self._upload_times, {}
         self._first_seen_times = {epoch.revision: self._first_seen_times.get(epoch.revision, now) for epoch in epochs}
         for epoch in epochs:
             name = epoch.get_next_name(MERGED_DIRECTORY)
             is_abandoned = name not in self._merge_output_names and any(name in names for names in listings.values())
+            if any(epoch.get_next_name(WRITTEN_DIRECTORY) in names for names in listings.values()):
+                self._upload_times[epoch.revision] = upload_times.get(epoch.revision, now)
+                is_abandoned |= now - self._upload_times[epoch.revision] >= UNCOMMITTED_FILE_TIMEOUT
             if is_abandoned or now - self._first_seen_times[epoch.revision] >= EPOCH_TIMEOUT:
                 await end_epoch(self._etcd, epoch)
 

@@ -39,9 +39,10 @@ class Retention:
         if self._max_age is not None:
             gaps = await update_clock_gaps(self._etcd, self._leader_condition, self._clock)
             return Window(retained_offset, gaps.subtract_age(1000 * self._max_age))
-        if not self._has_cleared_gaps and await self._etcd.get(CLOCK_GAPS_KEY):  # It would be outdated at its next use.
-            await self._etcd.txn([self._leader_condition], [Delete(CLOCK_GAPS_KEY)], idempotent=True)
-        self._has_cleared_gaps = True
+        if retained_offset and not self._has_cleared_gaps:  # A storage node passes 0, and may lack log.retention.
+            if await self._etcd.get(CLOCK_GAPS_KEY):  # It would be outdated at its next use.
+                await self._etcd.txn([self._leader_condition], [Delete(CLOCK_GAPS_KEY)], idempotent=True)
+            self._has_cleared_gaps = True
         return None
 
     def is_trim_due(self) -> bool:

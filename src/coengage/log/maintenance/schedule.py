@@ -119,7 +119,7 @@ class _Maintenance:
             )
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
         archive = growth = None
-        if self._config.log.archive or catalog.bundles:
+        if await self._archiver.is_needed(catalog):
             archive = self._archiver.get_status(catalog)
             if not is_archiving:
                 archiving = self._archiver.maintain_archive(catalog, list(listings), retained_offset)
@@ -129,7 +129,7 @@ class _Maintenance:
         self._past_revisions.append(catalog.revision)
         self._segment_count, erasure = len(catalog.segments), None
         with contextlib.suppress(UnavailableError):  # An unreadable segment must not hide the rest of the status.
-            erasure = await self._erasure_monitor.measure_erasure(catalog, listings)
+            erasure = await self._erasure_monitor.measure_erasure(catalog, listings, retained_offset)
         status = replace(summarize_catalog(catalog), erasure=erasure, archive=archive, growth=growth)
         damaged = tuple(itertools.islice(self._damage.segments.values(), _MAX_REPORTED_SEGMENTS))
         await self._publish_status(

@@ -17,7 +17,7 @@ import numpy as np
 from coengage.core.array_file import Arrays, decode_arrays, map_file
 from coengage.core.directory_owner import OWNERSHIP_FILE_NAMES
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
-from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, write_atomically
+from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, lacks_inodes, write_atomically
 from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Buffer, Rows
 from coengage.transport.files.protocol import RowQuery
@@ -65,7 +65,8 @@ class FileStore:
         component = name.partition("/")[0]
         root = self._mounts.get(component, self._directory)
         create_directory(root)  # A repair follows its deletion.
-        return shutil.disk_usage(root).free - self._reserved_bytes - self.extra_reserved_bytes.get(component, 0)
+        free_bytes = 0 if lacks_inodes(root) else shutil.disk_usage(root).free
+        return free_bytes - self._reserved_bytes - self.extra_reserved_bytes.get(component, 0)
 
     @contextlib.contextmanager
     def claim_space(self, name: str, size: int) -> Iterator[None]:
