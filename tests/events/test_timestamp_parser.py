@@ -104,3 +104,16 @@ def test_agrees_with_datetime(time, offset_minutes, text_format):
     expected = (time - datetime(1970, 1, 1, tzinfo=UTC)) // timedelta(milliseconds=1)
     assert parse_values([time.strftime(text_format)]) == [expected]
     assert parse_values([time.strftime(text_format)], text_format) == [expected]
+
+
+@given(st.integers(10**12, 2 * 10**12))
+def test_nanoseconds_are_rounded_down_in_every_column(milliseconds):
+    for nanoseconds in (milliseconds * 10**6, milliseconds * 10**6 + 999_999):
+        for column in (pa.array([nanoseconds], pa.uint64()), pa.array([str(nanoseconds), "2024-03-15"])):
+            assert TimestampParser().parse(column)[0].as_py() == milliseconds
+
+
+def test_hour_after_noon_keeps_its_value_beside_pm_and_is_invalid_beside_am():
+    assert parse_values(["3/15/2024 20:20:30 PM"]) == [EXPECTED]
+    with pytest.raises(InvalidEventError):
+        parse_values(["3/15/2024 13:00 AM"])

@@ -105,6 +105,7 @@ def parse_times_of_day(parts: dict[str, pa.Array]) -> Times:
         map_distinct(parts[name], lambda text: int(text or 0)) for name in ("hour", "minute", "second")
     )
     meridiem_hours = map_distinct(parts["meridiem"], lambda text: 12 * ("AM", "PM").index(text.upper()))
+    hours[(hours > 12) & (meridiem_hours == 0)] = np.nan
     hours = np.where(np.isnan(meridiem_hours), hours, hours % 12 + meridiem_hours)
     minutes += hours * 60 - map_distinct(parts["offset"], parse_offset_minutes)
     return (minutes * 60 + seconds) * 1000 + map_distinct(parts["fraction"], lambda text: int(text.ljust(3, "0")))
@@ -184,7 +185,7 @@ class TimestampParser:
             units = INFERRED_UNITS[np.searchsorted(UNIT_THRESHOLDS, numbers, side="right")]
         times = np.round(numbers * (units / 10**6))
         if (units < 10**6).any():  # Integer division, because float64 can't hold nanoseconds.
-            times = np.where(units < 10**6, numbers // np.maximum(10**6 // units, 1), times)
+            times = np.where(units < 10**6, numbers // np.maximum(10**6 // units, 1).astype(np.uint32), times)
             times[numbers > MAX_UNIX_NUMBER] = np.nan
         return times if self._format else replace_calendar_numbers(numbers, times)
 
@@ -213,6 +214,8 @@ class TimestampParser:
         if not self._format:
             is_rounded = match_pattern(texts, ROUNDED_NUMBER_PATTERN)
             reject_ambiguous(texts, is_rounded, "is in scientific notation, and may be rounded", "s or ms")
+        # float64 rounds nanoseconds by up to 1,024, so each moves to the middle of its millisecond.
+        texts = pc.replace_substring_regex(texts, r"^(\d{12,13})\d{6}$", r"\1500000")
         is_number = match_pattern(texts, NUMBER_PATTERN)
         return np.where(
             is_number,
