@@ -1,5 +1,9 @@
 # docs/containers.md shows how to build the image and create the secrets.
 image: ""
+# Removes all pods and keeps their disks. `image` can change only after that, unless it equals `rollingImage`.
+stopped: false
+# An image that may replace the running one pod by pod, such as another build of the same release.
+rollingImage: ""
 # A Secret with cluster.toml and the files in secrets/, from `coengage init`.
 clusterSecret: coengage-cluster
 # A TLS Secret for the public port. If it is empty, that port has plain HTTP, for when a load balancer ends TLS.

@@ -1,13 +1,19 @@
 {{- range $role, $values := .Values.roles }}
 {{- $labels := dict "app.kubernetes.io/name" "coengage" "app.kubernetes.io/instance" $.Release.Name "app.kubernetes.io/component" $role | toJson }}
 {{- $hasTls := and (eq $role "server") $.Values.publicTlsSecret }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace (printf "%s-%s" $.Release.Name $role) }}
+{{- $images := list (first .spec.template.spec.containers).image $.Values.rollingImage }}
+{{- if and (or .spec.replicas (dig "status" "replicas" 0 .)) (not (has $.Values.image $images)) }}
+{{- fail "a new image needs a full stop: upgrade with the old image and stopped=true, and wait until the pods are gone" }}
+{{- end }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $.Release.Name }}-{{ $role }}
 spec:
-  replicas: {{ $values.replicas }}
+  replicas: {{ if $.Values.stopped }}0{{ else }}{{ $values.replicas }}{{ end }}
   serviceName: {{ $.Release.Name }}-nodes
   podManagementPolicy: Parallel # No storage node or server becomes ready alone.
   {{- if eq $role "storage" }}
@@ -57,7 +63,15 @@ spec:
             {{- if and (eq $role "server") (not (dig "serving" "processes" 0 $.Values.settings)) }}
             - { name: COENGAGE_SERVING__PROCESSES, value: "1" }
             {{- end }}
-            {{- range $section, $keys := $.Values.settings }}
+            {{- with $.Values.settings.scenarios }}
+            {{- $entries := list }}
+            {{- range $name, $table := . }}
+            {{- $entries = append $entries (printf "%s = %s" (toJson $name) $table) }}
+            {{- end }}
+            - name: COENGAGE_SCENARIOS # A shell drops a variable whose name has a hyphen.
+              value: {{ printf "{%s}" (join ", " $entries) | replace "$" "$$" | quote }}
+            {{- end }}
+            {{- range $section, $keys := omit $.Values.settings "scenarios" }}
             {{- range $key, $value := $keys }}
             - name: COENGAGE_{{ upper $section }}__{{ upper $key }}
               value: {{ kindIs "string" $value | ternary $value (toJson $value) | replace "$" "$$" | quote }}

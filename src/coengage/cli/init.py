@@ -12,11 +12,18 @@ from typing import get_args
 
 import click
 
+from coengage.cli.current_settings import get_certificate_names, get_role, read_current_settings, read_node_configs
 from coengage.cli.node_files import SHARED_CONFIG_NAME, override_config, remove_unused_settings, write_config
-from coengage.config import Config, load_config
+from coengage.config import Config, parse_config, read_config_values
 from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope
 from coengage.core.errors import InvalidInputError
-from coengage.transport.credentials import CertifiedKey, create_authority, issue_public_certificate, write_credentials
+from coengage.transport.credentials import (
+    CertifiedKey,
+    create_authority,
+    issue_public_certificate,
+    read_certificate_hosts,
+    write_credentials,
+)
 
 _BOOTSTRAP_WINDOW = datetime.timedelta(days=1)
 _SECRETS_NAME = "secrets"
@@ -76,7 +83,8 @@ def command(
     """
     shared_path = output_directory / SHARED_CONFIG_NAME
     is_new_cluster = not shared_path.exists()
-    base = load_config(config_path)
+    base = parse_config(read_config_values(config_path))  # Relative paths refer to the hosts' directories.
+    existing_configs = read_node_configs(output_directory)
     node_options = {"data_directory": data_directory, "http_port": port, "port": internal_port}
     base = override_config(base, node={key: value for key, value in node_options.items() if value is not None})
     if is_new_cluster:
@@ -84,9 +92,13 @@ def command(
     elif hosts_by_role["storage"]:
         raise InvalidInputError(f"{shared_path} exists, and a cluster's storage nodes are fixed: omit --storage")
     else:
-        shared = override_config(load_config(shared_path), **base.model_dump(mode="json", exclude_unset=True))
+        current = read_current_settings(output_directory, existing_configs, base)
+        if current != parse_config(read_config_values(shared_path)):
+            write_config(shared_path, current)
+            click.echo(f"Copied the changed settings of the existing nodes to {shared_path}.", err=True)
+        shared = override_config(current, **base.model_dump(mode="json", exclude_unset=True))
     shared = override_config(shared, security={"secrets_directory": _SECRETS_NAME})
-    existing_nodes = [load_config(path).node for path in output_directory.glob("hosts/*/*.toml")]
+    existing_nodes = [config.node for config in existing_configs.values()]
     configs = list(_plan_nodes(shared, hosts_by_role, existing_nodes))
     authority_path, authority_key_path = (output_directory / name for name in _PUBLIC_AUTHORITY_NAMES)
     needs_certificates = not no_public_tls and not shared.security.tls_certificate
@@ -100,21 +112,31 @@ def command(
     authority = None
     if needs_certificates and authority_path.exists():  # Added servers have TLS only if the first ones do.
         authority = CertifiedKey.read_files(authority_path, authority_key_path)
+        public_names = [*public_names, *_read_public_names(existing_configs)]
     for config in configs:
         path = output_directory / "hosts" / config.node.host / f"{config.node.name}.toml"
-        if authority and _get_role(config.node) == "server":
+        if authority and get_role(config.node) == "server":
             config = _add_public_certificate(config, path.parent, authority, public_names)
-        write_config(path, remove_unused_settings(config, _get_role(config.node)))
+        write_config(path, remove_unused_settings(config, get_role(config.node)))
         shutil.copytree(output_directory / _SECRETS_NAME, path.parent / _SECRETS_NAME, dirs_exist_ok=True)
-        click.echo(f"{config.node.host}: coengage node {_get_role(config.node)} --config {path}")
+        click.echo(f"{config.node.host}: coengage node {get_role(config.node)} --config {path}")
     click.echo(f"Copy {output_directory}/hosts/HOST to each host. The API keys are in {shared_path}.", err=True)
     if authority:
         click.echo(f"Clients use https://, and must trust {authority_path} (COENGAGE_CA_FILE).", err=True)
+    if shared.security.tls_certificate:
+        click.echo(f"Each server also needs {shared.security.tls_certificate} and its key.", err=True)
+
+
+def _read_public_names(configs: dict[Path, Config]) -> Iterator[str]:
+    """Yield the names in the existing servers' generated certificates, other than each one's host."""
+    for path, config in configs.items():
+        if (certificate_path := path.parent / get_certificate_names(config.node)[0]).exists():
+            yield from set(read_certificate_hosts(certificate_path)) - {config.node.host}
 
 
 def _add_public_certificate(config: Config, directory: Path, authority: CertifiedKey, names: list[str]) -> Config:
     """Write a server's certificate and key under `directory`, and return `config` with their relative paths."""
-    certificate_name, key_name = f"tls/{config.node.name}.pem", f"tls/{config.node.name}-key.pem"
+    certificate_name, key_name = get_certificate_names(config.node)
     certified_key = issue_public_certificate(authority, [config.node.host, *names])
     certified_key.write_files(directory / certificate_name, directory / key_name)
     return override_config(config, security={"tls_certificate": certificate_name, "tls_key": key_name})
@@ -143,7 +165,7 @@ def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: l
     used_ports: dict[str, set[int]] = collections.defaultdict(set)
     for node in existing:
         used_ports[node.host].update(range(node.port, node.port + PORTS_PER_NODE))
-        if _get_role(node) == "server":
+        if get_role(node) == "server":
             used_ports[node.host].add(node.http_port)
     node_counts = collections.Counter(itertools.chain((node.host for node in existing), *hosts_by_role.values()))
     for role in get_args(Role):
@@ -163,7 +185,3 @@ def _allocate_ports(used_ports: set[int], first_port: int, count: int) -> int:
     port = next(port for port in itertools.count(first_port) if used_ports.isdisjoint(range(port, port + count)))
     used_ports.update(range(port, port + count))
     return port
-
-
-def _get_role(node: NodeConfig) -> str:
-    return node.name.partition("-")[0]

@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import signal
 import sys
 from typing import NoReturn
 
@@ -71,6 +72,8 @@ def exit_with_error(message: str, exit_code: int) -> NoReturn:
 def main() -> None:
     # No command uses BLAS threads, and starting one per core costs seconds of CPU on a large machine.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if sys.argv[1:2] == ["node"] and "server" in sys.argv:  # A reload must wait until the server has started.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     try:
         sys.exit(group.main(prog_name="coengage", standalone_mode=False))
     except click.exceptions.NoArgsIsHelpError as error:

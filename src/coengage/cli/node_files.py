@@ -1,14 +1,13 @@
 """The node configurations that `up` and `init` write."""
 
 from collections.abc import Mapping
-from pathlib import Path
 from typing import Any
 
-import tomli_w
-
 from coengage.config import Config, parse_config
+from coengage.config.source import write_config
 from coengage.config.usage import list_unused_keys
-from coengage.core.files import write_atomically
+
+__all__ = ["SHARED_CONFIG_NAME", "override_config", "remove_unused_settings", "write_config"]
 
 SHARED_CONFIG_NAME = "cluster.toml"  # The file in which `init` keeps the settings of all roles.
 
@@ -22,8 +21,3 @@ def override_config(config: Config, **sections: Mapping[str, Any]) -> Config:
 def remove_unused_settings(config: Config, role: str) -> Config:
     unused_keys = {section_name: keys for section_name, keys in list_unused_keys(config, role).items() if keys}
     return parse_config(config.model_dump(mode="json", exclude_unset=True, exclude_none=True, exclude=unused_keys))
-
-
-def write_config(path: Path, config: Config) -> None:
-    values = config.model_dump(mode="json", exclude_unset=True, exclude_none=True)
-    write_atomically(path, [tomli_w.dumps(values).encode()])

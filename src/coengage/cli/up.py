@@ -1,8 +1,10 @@
 """`coengage up`."""
 
 import contextlib
+import json
+import os
+import queue
 import signal
-import time
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +13,7 @@ import click
 from coengage.cli.local_cluster.layout import PORT_COUNT, LocalClusterOptions
 from coengage.cli.local_cluster.supervisor import run_local_cluster
 from coengage.cli.options import config_option
+from coengage.config.source import export_config_source
 
 _SIGNAL_CHECK_INTERVAL = 0.5
 _POSITIVE = click.IntRange(min=1)
@@ -41,12 +44,38 @@ def command(**parameters: Any) -> None:
     """Run a cluster on this machine, until SIGINT or SIGTERM."""
     options = LocalClusterOptions(**parameters)
     interrupt_on_signals()
+    reload_requests = _queue_reload_signals()
+    if options.config_path:
+        export_config_source(options.config_path)
     with contextlib.suppress(KeyboardInterrupt), run_local_cluster(options) as supervisor:
         click.echo(f"Ready at {supervisor.endpoints[0]}")
         click.echo(f"Logs are in {options.data_directory / 'logs'}. Press Ctrl-C to stop.", err=True)
         # After a pause, any thread may receive a pending signal. Python runs the handler when the main thread wakes.
         while True:
-            time.sleep(_SIGNAL_CHECK_INTERVAL)
+            with contextlib.suppress(queue.Empty):
+                reload_requests.get(timeout=_SIGNAL_CHECK_INTERVAL)
+                _reload_servers(options.data_directory)
+
+
+def _reload_servers(data_directory: Path) -> None:
+    for node in json.loads((data_directory / "cluster.json").read_bytes())["nodes"]:
+        if node["role"] == "server":
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node["pid"], signal.SIGHUP)
+
+
+def _queue_reload_signals() -> queue.SimpleQueue[int]:
+    """Return a queue that receives each SIGHUP. That of a closed terminal raises KeyboardInterrupt instead."""
+    requests, terminal_descriptors = queue.SimpleQueue[int](), list(filter(os.isatty, range(3)))
+
+    def handle_signal(signal_number: int, _frame: object) -> None:
+        if not all(map(os.isatty, terminal_descriptors)):
+            signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Both the shell and the kernel send one.
+            raise KeyboardInterrupt
+        requests.put(signal_number)
+
+    signal.signal(signal.SIGHUP, handle_signal)
+    return requests
 
 
 def interrupt_on_signals() -> None:

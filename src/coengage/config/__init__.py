@@ -3,7 +3,7 @@
 import os
 import re
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any, Self
 
@@ -18,7 +18,7 @@ from coengage.config.scenarios import ScenarioConfigs
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import InvalidInputError
 
-_VARIABLE_PATTERN = re.compile(r"COENGAGE_([A-Z]+)__(\w+)")
+_VARIABLE_PATTERN = re.compile(r"COENGAGE_(SCENARIOS|.*__.*)")
 
 
 class Config(Section):
@@ -55,22 +55,45 @@ def is_setting_variable(name: str) -> bool:
 
 def _apply_variables(values: dict[str, Any], environment: Mapping[str, str]) -> None:
     """Replace keys of `values`. Lists and tables are TOML, and other values are unquoted text."""
-    for name, text in environment.items():
-        if match := _VARIABLE_PATTERN.fullmatch(name):
-            try:
-                value = tomllib.loads(f"value = {text}")["value"] if text.startswith(("[", "{")) else text
-            except tomllib.TOMLDecodeError as error:
-                raise InvalidInputError(f"environment variable {name} is not a TOML value: {error}") from error
-            if isinstance(section := values.setdefault(match[1].lower(), {}), dict):
-                section[match[2].lower()] = value
+    for name, text in sorted(environment.items()):
+        if not is_setting_variable(name):
+            continue
+        try:
+            value = tomllib.loads(f"value = {text}")["value"] if text.startswith(("[", "{")) else text
+        except tomllib.TOMLDecodeError as error:
+            raise InvalidInputError(f"environment variable {name} is not a TOML value: {error}") from error
+        section_name, _, key = name.removeprefix("COENGAGE_").partition("__")
+        if not isinstance(section := values.setdefault(section_name.lower(), {}), dict):
+            continue  # Validation refuses it.
+        if section_name.lower() != "scenarios":
+            section[key.lower()] = value
+        elif key:
+            section[_find_scenario_name(key, section)] = value
+        elif isinstance(value, dict):
+            section.update(value)
+        else:
+            raise InvalidInputError(f"environment variable {name} must be a TOML table of scenarios")
+
+
+def _find_scenario_name(key: str, names: Collection[str]) -> str:
+    """A `key` in upper case stands for the one of `names` that equals it in any case, or else for its lower case."""
+    if not key.isupper():
+        return key
+    if len(matches := [name for name in names if name.upper() == key]) > 1:
+        raise InvalidInputError(f"COENGAGE_SCENARIOS__{key} matches the scenarios {matches}: use COENGAGE_SCENARIOS")
+    return matches[0] if matches else key.lower()
+
+
+def read_config_values(path: Path | None) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
+    except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
+        raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error
 
 
 def load_config(path: Path | None, environment: Mapping[str, str] | None = None) -> Config:
     """Read any file at `path` over the defaults. COENGAGE_SECTION__KEY in `environment` overrides a key."""
-    try:
-        values = tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
-    except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
-        raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error
+    values = read_config_values(path)
     _apply_variables(values, environment or {})
     config = parse_config(values)
     security, directory = config.security, path.absolute().parent if path else Path.cwd()

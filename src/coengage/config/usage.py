@@ -1,5 +1,9 @@
 """Which roles and commands read each setting, so that none is ignored silently."""
 
+import hashlib
+import json
+from typing import Any
+
 from coengage.config import Config
 
 _ROLES = ("storage", "server", "controller", "worker")
@@ -35,6 +39,23 @@ _READERS = {
     "security": _ROLES,
     "scenarios": ("server", "Recommender"),
 }
+# The roles whose nodes must agree on a setting, where those are not all of its readers.
+_SHARING_ROLES = {
+    "build.encoder": ("controller",),
+    "build.encoder_options": ("controller",),
+    "build.refresh_interval": ("controller",),
+    "build.task_memory": ("controller",),
+    "log.merged_directory": (),
+    "serving.shards": ("controller",),
+    "serving.processes": (),
+    "serving.live_memory": (),
+    "serving.max_connections": (),
+    "cluster": (),
+    "node": (),
+    "security": (),
+    "security.encrypt_data": _ROLES,
+    "security.api_keys": ("server",),
+}
 
 
 def get_readers(section_name: str, key: str) -> tuple[str, ...]:
@@ -55,3 +76,32 @@ def describe_unused_settings(config: Config, reader: str) -> list[str]:
         for section_name, keys in list_unused_keys(config, reader).items()
         for key in sorted(keys)
     ]
+
+
+def get_sharing_roles(name: str) -> tuple[str, ...]:
+    """Return the roles whose nodes must all have the same value of the setting `name`, which is SECTION.KEY."""
+    section_name, _, key = name.partition(".")
+    return _SHARING_ROLES.get(name, _SHARING_ROLES.get(section_name, get_readers(section_name, key)))
+
+
+def list_changed_settings(config: Config) -> dict[str, Any]:
+    """Return the values that differ from their defaults, by SECTION.KEY."""
+    sections = config.model_dump(mode="json")
+    sections["security"]["api_keys"] = {
+        scope: sorted({*keys}) for scope, keys in config.security.api_keys.items() if keys
+    }
+    return {
+        f"{section_name}.{key}": value
+        for section_name, defaults in Config().model_dump(mode="json").items()
+        for key, value in sections[section_name].items()
+        if value != defaults.get(key)
+    }
+
+
+def compute_setting_digests(config: Config, role: str) -> dict[str, str]:
+    """Return hashes of the changed settings that `role` shares with other nodes. Some values are secret."""
+    return {
+        name: hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()[:12]
+        for name, value in list_changed_settings(config).items()
+        if role in get_sharing_roles(name)
+    }

@@ -64,6 +64,11 @@ def issue_public_certificate(authority: CertifiedKey, hosts: Iterable[str]) -> C
     return _issue_certificate(authority, "O=coengage server", hosts, [ExtendedKeyUsageOID.SERVER_AUTH])
 
 
+def read_certificate_hosts(path: Path) -> list[str]:
+    extensions = (extension.value for extension in x509.load_pem_x509_certificate(path.read_bytes()).extensions)
+    return [str(name.value) for names in extensions if isinstance(names, x509.SubjectAlternativeName) for name in names]
+
+
 def _issue_certificate(
     authority: CertifiedKey, name: str, hosts: Iterable[str], usages: list[x509.ObjectIdentifier]
 ) -> CertifiedKey:

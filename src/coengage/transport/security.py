@@ -5,7 +5,7 @@ import ipaddress
 import socket
 import ssl
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from coengage.config import Config
 from coengage.config.cluster import Role
@@ -27,6 +27,11 @@ def get_tls_files(config: Config) -> TlsFiles | None:
     return TlsFiles.from_directory(directory) if directory else None
 
 
+def refuse_passphrase() -> NoReturn:
+    """The `password` of `load_cert_chain`. Without one, OpenSSL blocks on a prompt."""
+    raise PermissionError("the key is encrypted: remove its passphrase")
+
+
 def create_tls_context(files: TlsFiles, *, is_server: bool) -> ssl.SSLContext:
     """Return a context that accepts only peers certified by the cluster's own authority."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
@@ -34,7 +39,7 @@ def create_tls_context(files: TlsFiles, *, is_server: bool) -> ssl.SSLContext:
     context.verify_mode = ssl.CERT_REQUIRED
     context.set_ecdh_curve("prime256v1")  # Otherwise etcd chooses P-384, which costs it 20 ms per handshake.
     context.load_verify_locations(files.authority)
-    context.load_cert_chain(files.certificate, files.key)
+    context.load_cert_chain(files.certificate, files.key, refuse_passphrase)
     return context
 
 

@@ -22,7 +22,7 @@ from coengage.roles.server.context import ServerContext
 from coengage.roles.server.control_channel import Handlers
 from coengage.roles.server.failover import FAILOVER_PORT_OFFSET
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.http.tls import create_public_tls_context
+from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.listener import open_listener
 from coengage.roles.server.main_requests import MainProcessService
 from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
@@ -54,7 +54,7 @@ from coengage.transport.security import resolve_bind_address
 def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
     # The other cores run the main process and the kernel's network stack.
     node, process_count = config.node, config.serving.processes or max(read_core_count() // 2, 1)
-    create_public_tls_context(config.security)  # Reports an invalid certificate before any process starts.
+    certificate = read_public_certificate(config.security)
     state_file = stack.enter_context(closing(SharedFile("serving-state")))
     metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 1))))
     arrivals_file = stack.enter_context(closing(SharedFile("arrivals", ARRIVAL_SUMS_BYTES * process_count)))
@@ -67,6 +67,7 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
         open_listener(bind_address, node.port + SHARD_PORT_OFFSET, process_count, stack),
         open_listener(bind_address, node.port + FAILOVER_PORT_OFFSET, process_count, stack),
         arrivals_file.path,
+        certificate,
     )
 
 

@@ -13,6 +13,7 @@ from coengage.config.cluster import SecurityConfig
 from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.roles.server.control_channel import ControlChannel, Handlers
+from coengage.roles.server.http.tls import PublicCertificate
 from coengage.roles.server.listener import ListenerHandles
 from coengage.roles.server.request_process import ProcessSettings
 from coengage.roles.server.shared_memory import map_shared_file
@@ -65,10 +66,18 @@ class ProcessPool:
         self._routes = routes
         self._broadcast("set_routes", routes)
 
-    async def set_security(self, security: SecurityConfig) -> None:
+    async def set_security(self, security: SecurityConfig, certificate: PublicCertificate | None) -> None:
+        """A process that doesn't confirm the change in time is replaced, because it may accept a revoked key."""
         config = self._settings.config.model_copy(update={"security": security})
-        self._settings = self._settings._replace(config=config)
-        await self._broadcast("set_security", security)
+        self._settings = self._settings._replace(config=config, certificate=certificate)
+
+        async def update_process(channel: ControlChannel) -> None:
+            try:
+                await asyncio.wait_for(channel.call("set_security", security, certificate), _PING_TIMEOUT)
+            except (TimeoutError, RuntimeError):
+                channel.transport.abort()
+
+        await asyncio.gather(*map(update_process, self._channels))
 
     async def drain(self) -> None:
         await self._broadcast("drain")
@@ -101,7 +110,9 @@ class ProcessPool:
             if not await self._ping_process(channel, process_index, _MAX_STARTING_SILENT_INTERVALS):
                 return
             await asyncio.wait([initialization], timeout=_PING_INTERVAL)
-        await initialization
+        if error := initialization.exception():
+            _logger.error("request process fails to start", process_index=process_index, cause=str(error))
+            return
         while await self._ping_process(channel, process_index, _MAX_SILENT_INTERVALS):
             self._ping_deadlines[process_index] = time.monotonic() + _PING_TIMEOUT
             await wait_for_event(channel.closed, _PING_INTERVAL)

@@ -33,7 +33,7 @@ from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.http.tls import TlsTransport, create_public_tls_context
+from coengage.roles.server.http.tls import PublicCertificate, TlsTransport
 from coengage.roles.server.listener import Acceptor, ListenerHandles
 from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import SharedMetrics
@@ -62,6 +62,7 @@ class ProcessSettings(NamedTuple):
     shard_listener: ListenerHandles
     failover_listener: ListenerHandles
     arrival_sums_path: Path
+    certificate: PublicCertificate | None
 
 
 def lower_background_priority() -> None:
@@ -112,7 +113,7 @@ class RequestProcess:
         routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
         self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)
         self._peer_router = PeerRouter(retriever, reads)
-        self._tls_context = create_public_tls_context(config.security)
+        self._tls_context = settings.certificate.create_context() if settings.certificate else None
         self._peer_transport = PeerTransport(config)
         self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
         self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
@@ -121,10 +122,10 @@ class RequestProcess:
     async def set_identity(self, identity: ClusterIdentity) -> None:
         process_membership.identity = identity
 
-    async def set_security(self, security: SecurityConfig) -> None:
+    async def set_security(self, security: SecurityConfig, certificate: PublicCertificate | None) -> None:
         self._router.access = AccessPolicy(security.api_keys)
         self._clients.forget_templates()  # They contain the keys that were valid until now.
-        self._tls_context = create_public_tls_context(security)
+        self._tls_context = certificate.create_context() if certificate else None
 
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)

@@ -3,27 +3,45 @@
 import asyncio
 import contextlib
 import ssl
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 from coengage.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
 from coengage.roles.server.http.openssl import MAX_RECORD_BYTES, create_session
+from coengage.roles.server.shared_memory import SharedFile
+from coengage.transport.security import refuse_passphrase
 
 
-def create_public_tls_context(security: SecurityConfig) -> ssl.SSLContext | None:
-    if security.tls_certificate is None:
+class PublicCertificate(NamedTuple):
+    """The content of the PEM files, which may change before a request process restarts."""
+
+    chain: bytes
+    key: bytes
+
+    def create_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.options |= ssl.OP_NO_RENEGOTIATION  # So that a write never has to wait for input.
+        with contextlib.closing(SharedFile("chain")) as chain_file, contextlib.closing(SharedFile("key")) as key_file:
+            chain_file.path.write_bytes(self.chain)
+            key_file.path.write_bytes(self.key)
+            context.load_cert_chain(chain_file.path, key_file.path, refuse_passphrase)
+        return context
+
+
+def read_public_certificate(security: SecurityConfig) -> PublicCertificate | None:
+    """Raise InvalidInputError unless the files are valid."""
+    if (chain_path := security.tls_certificate) is None:
         if security.tls_key:
             raise InvalidInputError("security.tls_key is set without security.tls_certificate")
         return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.options |= ssl.OP_NO_RENEGOTIATION  # So that a write never has to wait for input.
     try:
-        context.load_cert_chain(security.tls_certificate, security.tls_key)
+        certificate = PublicCertificate(chain_path.read_bytes(), (security.tls_key or chain_path).read_bytes())
+        certificate.create_context()
     except OSError as error:
         raise InvalidInputError(
             f"cannot load security.tls_certificate={security.tls_certificate} with tls_key={security.tls_key}: {error}"
         ) from error
-    return context
+    return certificate
 
 
 class TlsTransport(asyncio.Transport, asyncio.Protocol):
