@@ -33,9 +33,10 @@ from coengage.events.tables import ReadReport, list_sources, read_event_table
 from coengage.events.validation import validate_id
 from coengage.index.private_image import create_private_image, read_verified_file
 from coengage.index.shard_files import map_files
+from coengage.log.future_events import FutureEvents
 from coengage.log.item_records import ItemRecords, read_record_file
 from coengage.log.records import RecordType
-from coengage.log.tombstones import Tombstones, create_deletions, generate_hash_key
+from coengage.log.tombstones import Tombstones, add_future_events, create_deletions, generate_hash_key
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options, parse_scenarios
 from coengage.retrieval.requests import DEFAULT_COUNT, Request
@@ -108,6 +109,7 @@ class Recommender:
         self._offset = manifest.log_offset
         self._tombstones: Tombstones | None = None
         self._last_deletion_ms = 0
+        self._future_events = FutureEvents()
         self._item_records = ItemRecords()
         self._write_lock = threading.Lock()
         self._request_lock = threading.Lock()
@@ -279,6 +281,7 @@ class Recommender:
         now_ms = read_time()
         with self._write_lock:
             self._offset += 1
+            self._future_events.add_events(table, now_ms)
             rows = add_log_columns(table, self._offset, now_ms)
             self._engine.apply_events(self._tombstones.remove_deleted(rows) if self._tombstones else rows, now_ms)
             return report.create_result(len(table), self._offset)
@@ -310,6 +313,7 @@ class Recommender:
                 self._last_deletion_ms = max(self._last_deletion_ms, _read_time_ms(self._clock))
                 self._tombstones = self._tombstones or Tombstones(generate_hash_key())
                 deletions = create_deletions(ids, self._tombstones.hash_key)
+                deletions = add_future_events(deletions, self._future_events.pop_events(ids), self._tombstones.hash_key)
                 for name, value in (("offset", self._offset), ("acknowledged_at", self._last_deletion_ms)):
                     deletions = deletions.append_column(name, pa.repeat(value, len(ids)))
                 self._tombstones.add_deletions(deletions)

@@ -6,10 +6,12 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
+from coengage import Recommender
 from coengage.core.clock import read_clock
 from coengage.events.schema import MAX_TIMESTAMP, add_log_columns
 from coengage.events.timestamps import get_time_ms
 from coengage.events.validation import normalize_events
+from coengage.log.archive.bundle import describe_bundle
 from coengage.log.records import RecordType, remove_superseded
 from coengage.log.tombstones import Tombstones, add_future_events, create_deletions
 from coengage.roles.server.app.event_routes import EventsQuery, send_events
@@ -66,3 +68,32 @@ def test_repeated_deletion_keeps_the_future_events_of_the_first():
     rows = rows.append_column("offset", [[1, 2]]).append_column("acknowledged_at", [[1, 2]])
     tombstones = Tombstones(hash_key, remove_superseded(RecordType.DELETION, rows))
     assert tombstones.remove_deleted(events)["item_id"].to_pylist() == ["c"]
+
+
+async def test_first_merge_erases_a_copy(log):
+    events = log.generate_events(3, "user", timestamp=FUTURE_MS)
+    await log.writer.append_events(events)
+    await log.compact_log()
+    await log.delete_user("user")
+    offset = await log.writer.append_events(events)
+    await log.compact_log()
+    segment = (await log.collect_garbage()).event_segments[-1]
+    assert (segment.last_offset, segment.row_count) == (offset, 0)
+
+
+async def test_descriptors_let_a_deletion_skip_segments_without_future_timestamps(log):
+    for backfill, timestamp in (False, 10**12), (True, FUTURE_MS):
+        await log.append_events(3, backfill=backfill, timestamp=timestamp)
+    assert [segment.max_timestamp for segment in (await log.collect_garbage()).segments] == [10**12, FUTURE_MS]
+    await log.compact_log()
+    segments = (await log.collect_garbage()).segments
+    assert segments[0].max_timestamp == describe_bundle("bundle", segments).max_timestamp == FUTURE_MS
+
+
+def test_recommender_drops_a_copy():
+    recommender = Recommender.fit([{"user_id": user, "item_id": item} for user in "xyz" for item in "abc"])
+    events = [{"user_id": "user", "item_id": item_id, "timestamp": get_time_ms() + 3_600_000} for item_id in "ab"]
+    recommender.send_events(events[:1])
+    recommender.delete_users("user")
+    recommender.send_events(events)
+    assert recommender.explain("user")["seeds"] == ["b"]

@@ -18,6 +18,7 @@ COMMIT_COUNTER_KEY = f"{RECENT_PREFIX}counter"  # Its version counts the commits
 NEWEST_KEY = "/log/newest"  # Its mod_revision is the offset of the last commit that changes a graph.
 NEWEST_RETRACTION_KEY = "/log/newest-retraction"  # Its mod_revision is the offset of the last retraction or undo.
 NEWEST_DELETION_KEY = "/log/newest-deletion"  # Its mod_revision is the offset of the last user deletion.
+TIMES_CHECKED_KEY = "/log/times-checked"  # Exists once no descriptor has a future time of release 0.5.0.
 PIN_KEY = "/log/pin"  # The revisions in the names of the running build's files, one per line. Empty: all files.
 
 # Their descriptors take 40% of etcd's quota, and their names fit into one request, which a cut's pin needs.

@@ -62,6 +62,7 @@ def describe_bundle(index_name: str, segments: Sequence[Segment]) -> Segment:
     committed = [segment.committed_rows for segment in segments if segment.committed_rows]
     assert len(committed) == len(segments), "every archived segment is the output of a merge"
     committed_count, committed_checksum = map(sum, zip(*committed, strict=True))
+    timestamps = [segment.max_timestamp for segment in segments if segment.max_timestamp is not None]
     return Segment(
         format_version=3,
         name=index_name,
@@ -77,6 +78,7 @@ def describe_bundle(index_name: str, segments: Sequence[Segment]) -> Segment:
         first_offset=segments[0].first_offset,
         last_offset=segments[-1].last_offset,
         committed_rows=CommittedRows(committed_count, committed_checksum % CHECKSUM_MODULUS),
+        max_timestamp=max(timestamps) if len(timestamps) == len(segments) else None,
     )
 
 

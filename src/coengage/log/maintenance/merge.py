@@ -74,9 +74,7 @@ async def merge_segments(
         elif rows.num_rows:
             checksum += await asyncio.to_thread(_sum_new_hashes, rows, request)
             committed_count += len(rows) if request.skip_damaged else 0
-            # A deletion that precedes all these events, by offset and by timestamp, removes none.
-            window = Window(inputs[0].first_offset, pc.min(rows["timestamp"]).as_py())
-            deletions = await reader.read_deletions(window.select_segments(request.deletion_segments), request.hash_key)
+            deletions = await reader.read_deletions(_select_deletion_segments(rows, request), request.hash_key)
             rows = await asyncio.to_thread(_remove_deleted, rows, deletions, request.hash_key)
             rows = request.retained_window.select_rows(rows) if request.retained_window else rows
         if request.superseding_segments:
@@ -95,6 +93,17 @@ async def merge_segments(
             acknowledged_at=max(segment.acknowledged_at for segment in inputs),  # The totals expire with the last row.
         )
     return segment, blocks
+
+
+def _select_deletion_segments(events: pa.Table, request: MergeRequest) -> list[Segment]:
+    """A deletion that precedes all `events` by offset and by timestamp removes only the copies that it lists."""
+    min_timestamp = pc.min(events["timestamp"]).as_py()
+    window = Window(request.inputs[0].first_offset, min_timestamp)
+    return [
+        segment
+        for segment in request.deletion_segments
+        if window.select_segments([segment]) or (segment.max_timestamp or 0) >= min_timestamp
+    ]
 
 
 def _remove_keys(attributes: pa.Table, keys: pa.Table) -> pa.Table:

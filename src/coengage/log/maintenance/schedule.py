@@ -22,6 +22,7 @@ from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.damage import DamageMonitor, KnownDamage
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor, GraphCheck
+from coengage.log.maintenance.future_times import correct_future_times
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import SECONDS_PER_SEGMENT, list_segment_files
 from coengage.log.maintenance.retention import get_max_age
@@ -101,6 +102,8 @@ class _Maintenance:
     async def run_pass(self, retained_offset: int) -> None:
         is_compacting = self._compaction_task and not self._compaction_task.done()
         is_archiving = self._archive_task and not self._archive_task.done()
+        if not is_compacting and not is_archiving:  # Their outputs would get the uncorrected times.
+            await _log_failure(correct_future_times(self._etcd, self._leader_condition, self._clock))
         listings = await list_segment_files(self._files, self._addresses, self._segment_count)
         catalog = await self._collector.collect_garbage(listings)
         if self._damage_task is None and (stored := await read_log_status(self._etcd)):  # The previous leader's.

@@ -19,6 +19,7 @@ from coengage.log.segment import (
     choose_block_width,
     describe_blocks,
     encode_blocks,
+    find_max_timestamp,
     unite_event_types,
 )
 from coengage.log.write.commit_checks import CommitCheck, collect_conditions, collect_operations, refresh_checks
@@ -66,6 +67,7 @@ def encode_segment(
         row_count=len(rows),
         decoded_size=sum(map(len, blocks)) if holds_events else rows.nbytes,
         acknowledged_at=0,
+        max_timestamp=find_max_timestamp(rows, record_type),
     )
     return SegmentWrite(segment, b"".join(blocks))
 
