@@ -378,6 +378,8 @@ class Simulation:
             )
             action = self.admission.decide_action(observation).action.name
             node.is_running = action == "START"
+            if observation.record.is_uncommitted_recovery and not node.disk.log:
+                node.disk = node.disk._replace(is_joining=True)
             yield
             match action:
                 case "START" if was_running:

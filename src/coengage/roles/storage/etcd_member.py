@@ -28,6 +28,8 @@ from coengage.roles.storage.peers import PeerReport, StoragePeers
 from coengage.roles.storage.recovery import check_recovery
 from coengage.roles.storage.segment_repair import SegmentRepairer
 from coengage.roles.storage.voters import VoterRecord
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.client import FileClient
 
 _POLL_INTERVAL, _SLOW_POLL_INTERVAL, _SLOW_POLL_DELAY = 0.1, 0.5, 15.0
 _LOG_DELAY = 2.0
@@ -99,6 +101,8 @@ class EtcdMember:
             raise InvalidInputError(f"{min(unknown_names)!r} is none of the storage nodes {', '.join(node_names)}")
         observation = observation._replace(has_quorum=await self._admin.commit_barrier())
         check_recovery(observation, [indexes[name] for name in names], node_names)
+        async with FileClient(self._config) as files:  # `prepare_recovery` needs the time, and can't report an error.
+            await ClusterClock(self._config, files).read_agreed_time()
         if (record := plan_recovery(observation)) is None:
             raise UnavailableError("the storage nodes are still exchanging their states")
         logger.warning("an operator gave up storage nodes", names=names)
@@ -130,6 +134,8 @@ class EtcdMember:
             is_starting = decision.action is Action.START
         finally:
             self._peers.is_running = is_starting
+        if observation.record.is_uncommitted_recovery and not reports[self._own_index].state.position.entry_index:
+            self._disk.set_joining(True)  # The operator has given up whatever this node had.
         self.wait_reason = self._describe_wait(decision) if decision.action is Action.WAIT else None
         self._outage_reason = self.wait_reason if decision.node_indexes and not observation.has_quorum else None
         match decision.action:

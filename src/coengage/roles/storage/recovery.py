@@ -15,6 +15,7 @@ from coengage.log.maintenance.listing import list_segment_files
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
 from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes
+from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 SKIPPED_VERSION_COUNT = 1_000_000  # Per recovery. One version a minute takes almost two years to use them.
@@ -40,9 +41,13 @@ def check_recovery(observation: Observation, given_up_indexes: Collection[int], 
         )
 
 
-def skip_versions(publication: PublicationState, recovery_count: int) -> PublicationState:
-    """Return `publication` with its current graph under a number above all that a lost history can have issued."""
-    version = publication.last_version + SKIPPED_VERSION_COUNT * recovery_count
+def skip_versions(publication: PublicationState, recovery_count: int, now_ms: int) -> PublicationState:
+    """Return `publication` with its current graph under a number above all that a lost history can have issued.
+
+    That history may include recoveries that no remaining disk knows. Each took over a second, so the Unix time in
+    microseconds has grown by more than they skipped. It stays below 2**53 until the year 2255.
+    """
+    version = max(publication.last_version + SKIPPED_VERSION_COUNT * recovery_count, 1000 * now_ms)
     current = replace(publication.current, version=version) if publication.current else None
     return replace(publication, current=current, pending=None, switching=False, last_version=version)
 
@@ -57,6 +62,7 @@ async def prepare_recovery(
     catalog = await read_catalog(etcd)
     async with FileClient(config) as files:
         listings = await list_segment_files(files, addresses, len(catalog.segments))
+        now_ms = (await ClusterClock(config, files).read_agreed_time()).latest_ms
     if len(listings) < len(addresses):
         raise UnavailableError(f"only {len(listings)} of the {len(addresses)} remaining storage nodes list their files")
     for segment in catalog.segments:
@@ -67,7 +73,7 @@ async def prepare_recovery(
             await etcd.txn([], [Delete(SEGMENTS_PREFIX + segment.name), *encode_loss(segment)], idempotent=True)
     logger.warning("the log continues without the storage nodes that were given up", offset=catalog.revision)
     publication = decode_optional(await etcd.range(PUBLICATION_KEY), PublicationState) or PublicationState()
-    writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count)))]
+    writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count, now_ms)))]
     if cluster_id := await etcd.get(CLUSTER_ID_KEY):  # Its new revision fences and restarts every running node.
         writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))
     return [*writes, MARK_CHANGED]
