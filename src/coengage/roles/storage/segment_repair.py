@@ -49,6 +49,7 @@ class SegmentRepairer:
         self._log_status: LogStatus | None = None
         self._missing_names: set[str] = set()
         self._corrupt_names: set[str] = set()
+        self._required_names: set[str] | None = None  # The segments at the start of the catch-up.
         self._is_catch_up_requested = asyncio.Event()
         # The node has copied what was committed before its start, and before the last `request_catch_up`.
         self.has_caught_up = asyncio.Event()
@@ -69,6 +70,8 @@ class SegmentRepairer:
 
     async def run(self) -> NoReturn:
         while True:
+            if self._is_catch_up_requested.is_set():
+                self._required_names = None
             self._is_catch_up_requested.clear()
             try:
                 await self._run_pass()
@@ -97,6 +100,10 @@ class SegmentRepairer:
         )
         self._unrestorable_names &= self._missing_names
         self._expiry_time = read_clock() + 2 * self._interval + _COPY_SECONDS
+        if not self.has_caught_up.is_set():  # A later commit or merge has a majority of copies without this node.
+            if self._required_names is None:
+                self._required_names = {segment.name for segment in catalog.segments}
+            missing_segments = [segment for segment in missing_segments if segment.name in self._required_names]
         if await self._copy_segments(missing_segments) and not self._is_catch_up_requested.is_set():
             self.has_caught_up.set()
         self.free_bytes = await asyncio.to_thread(self._store.get_free_bytes, MERGED_DIRECTORY)
@@ -143,8 +150,10 @@ class SegmentRepairer:
                 await self._files.download(file, self._store.get_path(file.name), sync=True)
             except UnavailableError:
                 has_copy = any([await self._files.verify(peer, file) for peer in filter(self._is_voter, self._peers)])
-                if has_copy or not await self._etcd.get(SEGMENTS_PREFIX + file.name):  # A merge may have replaced it.
+                if has_copy:
                     raise
+                if not await self._etcd.get(SEGMENTS_PREFIX + file.name):  # A merge has replaced it.
+                    return
                 logger.error("no reachable storage node has an intact copy of a segment", name=file.name)
                 self._unrestorable_names.add(file.name)
                 return
