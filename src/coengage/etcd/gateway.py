@@ -30,8 +30,8 @@ Result = TypeVar("Result")
 DEFAULT_TIMEOUT = 5.0
 DAMAGE_REPORT_PATH = "/etcd/damage"  # A POST to a storage node says that its member returned a damaged value.
 
-RequestKind = Literal["read", "idempotent_write", "write"]
-_HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0}
+RequestKind = Literal["read", "idempotent_write", "write", "maintenance"]
+_HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0, "maintenance": 3600.0}
 # A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
 _UNHEDGED_TIMEOUT = 2.0
 _REPORT_INTERVAL = 1.0

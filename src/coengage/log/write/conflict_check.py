@@ -61,6 +61,14 @@ def has_common_key(hashes: NDArray[np.uint64], other_hashes: NDArray[np.uint64])
     return bool((longer.take(longer.searchsorted(shorter), mode="clip") == shorter).any())
 
 
+def _get_marker_key(prefix: str, time_ms: int) -> str:
+    return f"{prefix}{max(time_ms, 0):015d}/"
+
+
+def create_marker_expiry(prefix: str, now_ms: int) -> Delete:
+    return Delete(prefix, end=_get_marker_key(prefix, now_ms - _RETENTION_MS))
+
+
 class MarkerStore(NamedTuple):
     """The markers of one kind of write. `reader` covers all slots."""
 
@@ -70,7 +78,7 @@ class MarkerStore(NamedTuple):
     prefix: str
 
     def get_key(self, time_ms: int) -> str:
-        return f"{self.prefix}{max(time_ms, 0):015d}/"
+        return _get_marker_key(self.prefix, time_ms)
 
     def remove_future_markers(self, items: list[KeyValue]) -> list[KeyValue]:
         """Those predate a step back of the clocks."""
@@ -112,7 +120,7 @@ class ConflictCheck:
         is_large = len(self._stored_hashes) > _MAX_STORED_KEY_COUNT
         marker = _Marker(None, segment=segment) if is_large else _Marker(self._stored_hashes.tobytes())
         key = self._markers.get_key(self._last_arrival_ms) + secrets.token_hex(8)
-        expiry = Delete(self._markers.prefix, end=self._markers.get_key(self._last_arrival_ms - _RETENTION_MS))
+        expiry = create_marker_expiry(self._markers.prefix, self._last_arrival_ms)
         return [Put(key, msgspec.msgpack.encode(marker)), expiry]
 
     async def refresh_conditions(self) -> bool:

@@ -29,6 +29,10 @@ def _get_deadline_ms(write_id: str) -> int:
     return int(write_id.partition("-")[0])
 
 
+def create_id_expiry(now_ms: int) -> Delete:
+    return Delete(_IDS_PREFIX, end=f"{_IDS_PREFIX}{max(now_ms - _RETENTION_MS, 0):015d}")
+
+
 async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:
     """Return an offset above which no write with one of `write_ids` is ever saved."""
     operations = [Put(_IDS_PREFIX + validate_write_id(write_id), _CANCELLED) for write_id in set(write_ids)]
@@ -40,7 +44,7 @@ class WriteIdCheck:
         """`write_ids` has one entry per write, which is empty or distinct. Raise SettledWritesError for late ones."""
         self._etcd = etcd
         self._keys = {index: _IDS_PREFIX + write_id for index, write_id in enumerate(write_ids) if write_id}
-        self._expiry = Delete(_IDS_PREFIX, end=f"{_IDS_PREFIX}{max(now.expiry_ms - _RETENTION_MS, 0):015d}")
+        self._expiry = create_id_expiry(now.expiry_ms)
         timeouts_ms = {index: _get_deadline_ms(write_ids[index]) - now.earliest_ms for index in self._keys}
         refusals: dict[int, int | Exception] = {
             index: UnavailableError(f"the write ID's deadline is in {timeout_ms} ms, expected 0 to {_MAX_TIMEOUT_MS}")

@@ -18,6 +18,7 @@ from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_hashes import Verdict, compare_databases, verify_database
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
+from coengage.roles.storage.etcd_quota import has_quota_alarm, reclaim_space
 from coengage.roles.storage.etcd_verification import LogVerifier
 from coengage.roles.storage.peers import StoragePeers
 
@@ -27,6 +28,7 @@ _CHECK_INTERVAL = 2.5
 _MIN_COMPARISON_INTERVAL, _COMPARED_BYTES_PER_SECOND = 10.0, 2e6
 _URGENT_INTERVAL_SHARE = 0.2  # After a damage report, or a comparison without a result.
 _RESTART_DELAY = 0.4  # The other members of a new quorum finish their verification, so that all restart at once.
+_QUOTA_FAULT = "etcd's database has reached its quota: it shrinks within minutes, if the disk has room for a copy"
 _MAX_FAILED_CHECKS = 30  # About a minute. A count, unlike a timeout, ignores a pause of this process.
 
 logger = structlog.get_logger(__name__)
@@ -37,7 +39,7 @@ class EtcdSupervisor:
         self._config, self._disk, self._peers, self._admin = config, disk, peers, admin
         self._own_member = admin.member_clients[peers.own_index]
         self._database_size = 0
-        self._database_damage = ""
+        self._database_damage = self._quota_fault = ""
         self._is_current = asyncio.Event()
         self.is_responsive = False  # etcd answered the last request that needs no quorum.
         self.is_serving = asyncio.Event()
@@ -46,7 +48,7 @@ class EtcdSupervisor:
     @property
     def damage(self) -> str | None:
         """Why the running member doesn't count toward an acknowledgement."""
-        return self._disk.damage or self._database_damage or None
+        return self._disk.damage or self._database_damage or self._quota_fault or None
 
     async def run_member(self, executable: Path, mode: StartMode) -> NoReturn:
         """Run until MemberStoppedError, CorruptFileError or OSError. Only a restart opens or closes the client port."""
@@ -56,7 +58,7 @@ class EtcdSupervisor:
                 mode = dataclasses.replace(mode, serves_clients=not mode.serves_clients)
             raise CorruptFileError(self._disk.damage)
         finally:
-            self._database_damage, self._peers.is_disputed = "", False
+            self._database_damage, self._quota_fault, self._peers.is_disputed = "", "", False
             self.is_serving.clear()
 
     async def _run_process(self, executable: Path, mode: StartMode) -> None:
@@ -164,6 +166,12 @@ class EtcdSupervisor:
             except CorruptFileError as error:
                 self._disk.set_damage(str(error))
                 await self._stop_if_dispensable(error)
+        if has_quota_alarm(status):
+            self._quota_fault = _QUOTA_FAULT
+            logger.error(_QUOTA_FAULT, database_size=self._database_size)
+            await asyncio.sleep(_CHECK_INTERVAL)  # Every member sees the alarm before the first ends it.
+            await reclaim_space(self._config, self._own_member)
         record, _ = await self._admin.read_record(self._own_member)
+        self._quota_fault = ""
         if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version:
             raise MemberStoppedError("the other storage nodes are excluding this one")
