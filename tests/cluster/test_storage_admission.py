@@ -59,6 +59,11 @@ def test_fault_schedules_lose_no_write_and_end_with_all_members():
         assert counts[kind] >= SCHEDULE_COUNT / 2, kind
 
 
+@pytest.mark.xfail(strict=True, reason="journal-17: the newest log can belong to a member that etcd has removed")
+def test_removed_member_with_the_newest_log_needs_no_operator():
+    assert run_schedules([2188, 2583])["final recoveries"] == 0
+
+
 # Rule -> (module, source text, replacement, expected violation)
 MUTATIONS = {
     "wait for absent voters": (admission, "absent_indexes - record.nonvoters", "frozenset()", "lost"),
