@@ -97,7 +97,7 @@ connection. The next attempt then costs a slow member a handshake, and the limit
 The second had `experiments/etcd-abandoned-reads.patch` (against 19363bf), which lets cancelled reads finish in the background. All nodes were up
 after 70 s, and all phases passed their checks, with 100 failed registrations instead of 16,000. But while the second build ran, only
 1,754 of 6,045 responses were correct and not degraded: 3,068 were degraded, 1,154 refused and 69 timed out. With 30 nodes lost, 203 of 6,048 were degraded.
-The machine was also less busy, so the patch's gain is not isolated. **It is not applied,** because it has not run under the fault tests.
+The machine was also less busy, so the patch's gain is not isolated. Release 0.5.1 has [a variant of it](journal-7-handshakes-after-cancelled-reads.md).
 
 ## What limits the size
 
