@@ -12,6 +12,7 @@ import click
 from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, format_cell, print_json
 from coengage.config import Config, load_config
+from coengage.core.directory_owner import is_locked_by_other_process
 from coengage.core.errors import CorruptFileError
 from coengage.log.archive.store import has_stalled_calls
 from coengage.log.backup.creation import back_up_log
@@ -31,7 +32,7 @@ def load_cluster_config(data_directory: Path | None, config_path: Path | None) -
     if (data_directory is None) == (config_path is None):
         raise click.UsageError("pass either --data-directory of `coengage up`, or --config with a node's configuration")
     # A stopped cluster's ports may belong to another cluster by now.
-    if data_directory and not (data_directory / "cluster.json").exists():
+    if data_directory and not is_locked_by_other_process(data_directory):
         raise click.UsageError(f"no cluster is running in {data_directory}: start it with `coengage up`")
     if data_directory:
         return load_config(data_directory / "config" / "controller-0.toml")

@@ -21,13 +21,28 @@ from coengage.cli.node_directories import (
 )
 from coengage.config import Config
 from coengage.config.cluster import Role
-from coengage.core.directory_owner import DirectoryOwner, lock_directory, read_owner, write_owner
+from coengage.config.usage import compute_setting_digests
+from coengage.core.directory_owner import (
+    DirectoryOwner,
+    exclude_earlier_releases,
+    lock_directory,
+    read_owner,
+    write_owner,
+)
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import UNKNOWN_IDENTITY, ClusterIdentity, process_membership
 from coengage.core.tasks import create_task_group, run_isolated
 from coengage.etcd.client import EtcdClient
-from coengage.etcd.cluster_creation import propose_cluster
-from coengage.etcd.cluster_record import CLUSTER_RECORD_KEY, ClusterRecord, ForeignClusterError, check_storage_list
+from coengage.etcd.cluster_creation import propose_cluster, upgrade_cluster
+from coengage.etcd.cluster_record import (
+    CLUSTER_FORMAT_VERSION,
+    CLUSTER_RECORD_KEY,
+    ClusterRecord,
+    ForeignClusterError,
+    check_storage_list,
+    decode_cluster_record,
+)
+from coengage.etcd.membership import group_by_setting, read_members
 from coengage.log.catalog import SEGMENTS_PREFIX
 from coengage.log.segment import MERGED_DIRECTORY
 from coengage.publication.store import MANIFESTS_PREFIX, get_build_suffix
@@ -56,12 +71,12 @@ async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
         await _run_storage_member(config, run_node)
     process_membership.is_joining = True
     async with asyncio.TaskGroup() as tasks:
-        claim = tasks.create_task(_claim_recomputable_data(config))
+        claim = tasks.create_task(_claim_recomputable_data(config, role))
         await run_node(config)
         claim.cancel()
 
 
-async def _claim_recomputable_data(config: Config) -> None:
+async def _claim_recomputable_data(config: Config, role: Role) -> None:
     """Join whichever cluster the storage nodes hold, and quarantine any files of another one."""
     directory = config.node.data_directory
     async with EtcdClient(config, config.cluster.storage_nodes) as etcd:
@@ -69,6 +84,8 @@ async def _claim_recomputable_data(config: Config) -> None:
         if owner := read_owner(directory):
             is_foreign = owner.identity != record.identity
         else:
+            if config.node.check_settings:
+                await _check_added_node(etcd, config, role)
             build_ids = {name.partition("/")[0] for name in list_stored_names(directory / "files") if "/" in name}
             own_suffix = get_build_suffix(record.identity.cluster_id)
             unknown_names = {f"{build_id}/" for build_id in build_ids if not build_id.endswith(own_suffix)}
@@ -77,6 +94,8 @@ async def _claim_recomputable_data(config: Config) -> None:
         raise ForeignClusterError(f"node.data_directory={directory} belongs to a storage node")
     if is_foreign:
         quarantine_data(directory)
+    with contextlib.suppress(OSError):  # A full disk must not stop the node.
+        exclude_earlier_releases(directory)
     await _hold_directories({directory: DirectoryOwner(record.identity)})
 
 
@@ -164,16 +183,50 @@ async def _hold_directories(owners: dict[Path, DirectoryOwner]) -> NoReturn:
 
 
 async def _wait_for_record(etcd: EtcdClient, config: Config, proposed_origin: str | None = None) -> ClusterRecord:
-    """Return the cluster's record. A storage node passes `proposed_origin`, and helps to create the record."""
+    """Return the cluster's record. A storage node passes `proposed_origin`, and helps to create or upgrade it."""
+    has_warned = False
     while True:
         with contextlib.suppress(UnavailableError):
             if item := await etcd.get(CLUSTER_RECORD_KEY):
-                record = msgspec.json.decode(item.value, type=ClusterRecord)
+                record = decode_cluster_record(item.value)
                 check_storage_list(config, record.storage_nodes, "the cluster")
-                return record
-            if proposed_origin is not None:
-                await propose_cluster(etcd, config, proposed_origin)
+                if record.format_version == CLUSTER_FORMAT_VERSION:
+                    return record
+                if not has_warned:
+                    logger.warning("waiting until a majority of the storage nodes runs this release")
+                    has_warned = True
+            if proposed_origin is not None and await _has_majority_with_own_release(config):
+                if item:
+                    await upgrade_cluster(etcd, record, item.mod_revision)
+                else:
+                    await propose_cluster(etcd, config, proposed_origin)
         await asyncio.sleep(_RETRY_INTERVAL)
+
+
+async def _has_majority_with_own_release(config: Config) -> bool:
+    """A node with another cluster format fails the handshake."""
+    return 1 + sum(identity is not None for identity in await _read_peer_identities(config)) >= config.cluster.majority
+
+
+async def _read_peer_identities(config: Config) -> list[ClusterIdentity | None]:
+    transport, peers = PeerTransport(config), set(config.cluster.storage_nodes) - {config.node.address}
+    return await asyncio.gather(*(transport.read_identity(peer, _PEER_TIMEOUT) for peer in peers))
+
+
+async def _check_added_node(etcd: EtcdClient, config: Config, role: Role) -> None:
+    """Raise InvalidInputError if no other node shares a setting's value. The files of `init` may be outdated."""
+    while True:
+        with contextlib.suppress(UnavailableError):
+            members = await read_members(etcd)
+            break
+        await asyncio.sleep(_RETRY_INTERVAL)
+    own_digests = compute_setting_digests(config, role)
+    groups = group_by_setting(members.down, own_digests) | group_by_setting(members.live, own_digests)
+    if names := [name for name, group in groups.items() if own_digests.get(name) not in group]:
+        raise InvalidInputError(
+            f"this added node differs from the cluster's nodes in {', '.join(names)}: copy their values to its file "
+            "and to the files of `init`, or remove node.check_settings if the difference is intended"
+        )
 
 
 async def _matches_cluster(etcd: EtcdClient, key_prefix: str, names: set[str]) -> bool:
@@ -196,9 +249,6 @@ async def _watch_peers(config: Config, is_foreign: Callable[[ClusterIdentity], b
 
 async def _read_majority_identity(config: Config) -> ClusterIdentity | None:
     """Return the identity that a majority of the storage nodes reports, not counting this node."""
-    transport, peers = PeerTransport(config), set(config.cluster.storage_nodes) - {config.node.address}
-    counts = collections.Counter(
-        await asyncio.gather(*(transport.read_identity(peer, _PEER_TIMEOUT) for peer in peers))
-    )
+    counts = collections.Counter(await _read_peer_identities(config))
     del counts[UNKNOWN_IDENTITY]
     return next((identity for identity, count in counts.items() if count >= config.cluster.majority), None)

@@ -1,7 +1,6 @@
 """`coengage up`."""
 
 import contextlib
-import json
 import os
 import queue
 import signal
@@ -54,14 +53,7 @@ def command(**parameters: Any) -> None:
         while True:
             with contextlib.suppress(queue.Empty):
                 reload_requests.get(timeout=_SIGNAL_CHECK_INTERVAL)
-                _reload_servers(options.data_directory)
-
-
-def _reload_servers(data_directory: Path) -> None:
-    for node in json.loads((data_directory / "cluster.json").read_bytes())["nodes"]:
-        if node["role"] == "server":
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(node["pid"], signal.SIGHUP)
+                supervisor.reload_servers()
 
 
 def _queue_reload_signals() -> queue.SimpleQueue[int]:

@@ -59,6 +59,8 @@ class NodeConfig(Section):
     """A storage node's etcd executable. If unset, a supported one on PATH, or else one from conda-forge."""
     reserved_disk_mib: int = Field(default=512, ge=0)
     """Free disk space that the file service leaves unused, so that etcd keeps running on a full disk."""
+    check_settings: bool = False
+    """Exit at the first start if a setting differs from that of all other nodes. `init` sets it on added nodes."""
 
     @property
     def address(self) -> str:

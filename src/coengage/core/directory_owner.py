@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
@@ -9,7 +10,7 @@ from typing import Literal
 import msgspec
 
 from coengage.core.errors import CoengageError, CorruptFileError
-from coengage.core.files import compute_checksum, create_directory, write_atomically
+from coengage.core.files import compute_checksum, create_directory, sync_directory, write_atomically
 from coengage.core.identity import ClusterIdentity
 
 OWNER_FILE_NAME = "owner.json"
@@ -66,11 +67,35 @@ def write_owner(directory: Path, owner: DirectoryOwner) -> None:
         write_atomically(directory / OWNER_FILE_NAME, [encode_owner(owner)])
 
 
+def _get_lock_path(directory: Path) -> Path:
+    return path / LOCK_FILE_NAME if (path := directory / LOCK_FILE_NAME).is_dir() else path
+
+
+def exclude_earlier_releases(directory: Path) -> None:
+    """Move the lock file into a directory of its name. A release before 0.5.1 then exits before it reads any file."""
+    if (path := directory / LOCK_FILE_NAME).is_file():
+        (new_directory := path.with_suffix(".new")).mkdir(exist_ok=True)
+        path.rename(new_directory / LOCK_FILE_NAME)
+        new_directory.rename(path)
+        sync_directory(directory)
+
+
+def is_locked_by_other_process(directory: Path) -> bool:
+    try:
+        with _get_lock_path(directory).open() as file:
+            os.lockf(file.fileno(), os.F_TEST, 0)
+    except FileNotFoundError:
+        return False
+    except (BlockingIOError, PermissionError):
+        return True
+    return False
+
+
 @contextlib.contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory`, and raise CoengageError if another process has locked it."""
     create_directory(directory.absolute())
-    with (directory / LOCK_FILE_NAME).open("a") as file:
+    with _get_lock_path(directory).open("a") as file:
         try:
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:

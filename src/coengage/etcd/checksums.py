@@ -1,10 +1,13 @@
 """The checksum before every value in etcd, whose database has no checksums of its own."""
 
+import base64
+
 import xxhash
 
 # Format version 1. No value of an earlier release starts with 0xC1: UTF-8, MessagePack and zlib headers exclude it.
 _MARKER = b"\xc1ce\x01"
 _HEADER_SIZE = len(_MARKER) + 8
+ENCODED_MARKER_PREFIX = base64.b64encode(_MARKER[:3]).decode()
 CHECKSUM_FAILURE = "fails its checksum"
 
 
@@ -28,3 +31,9 @@ def verify_checksum(key: bytes, stored_value: bytes, *, is_required: bool) -> by
     if header != _compute_header(key, value):
         raise DamagedValueError(f"the value of {key!r} {CHECKSUM_FAILURE}")
     return value
+
+
+def has_damaged_header(key: bytes, stored_value: bytes) -> bool:
+    """Return whether a value without the marker shows that it had a checksum."""
+    header, value = stored_value[:_HEADER_SIZE], stored_value[_HEADER_SIZE:]
+    return header == bytes(_HEADER_SIZE) or _MARKER + header[len(_MARKER) :] == _compute_header(key, value)

@@ -8,8 +8,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from typing import Any
 
-import msgspec
-
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.identity import process_membership
@@ -18,9 +16,10 @@ from coengage.etcd.checksums import DamagedValueError
 from coengage.etcd.cluster_record import (
     CLUSTER_ID_KEY,
     CLUSTER_RECORD_KEY,
-    ClusterRecord,
     ForeignClusterError,
+    check_cluster_format,
     check_storage_list,
+    decode_cluster_record,
 )
 from coengage.etcd.gateway import (
     DAMAGE_REPORT_PATH,
@@ -33,6 +32,7 @@ from coengage.etcd.gateway import (
     Result,
     UnknownOutcomeError,
 )
+from coengage.etcd.legacy_values import LegacyValueVotes
 from coengage.etcd.messages import (
     Compare,
     Delete,
@@ -80,6 +80,7 @@ class EtcdClient(EtcdGateway):
         self._cluster_id_revision = 0  # `coengage recover` changes it.
         self._checksum_revision = math.inf  # The cluster record's revision. Older values may lack a checksum.
         self._highest_revision = 0  # Of the responses that were conditional on `_cluster_id_revision`.
+        self._legacy_votes = LegacyValueVotes(config.cluster.majority)
         self._member_clients: list[EtcdClient] = []
 
     async def close(self) -> None:
@@ -96,6 +97,7 @@ class EtcdClient(EtcdGateway):
         async def read_member(member: EtcdClient) -> Result:
             member._cluster_id, member._cluster_id_revision = self._cluster_id, self._cluster_id_revision
             member._checksum_revision, member._highest_revision = self._checksum_revision, self._highest_revision
+            member._legacy_votes = self._legacy_votes
             return await read(member)
 
         await self.read_cluster_id()
@@ -123,10 +125,12 @@ class EtcdClient(EtcdGateway):
             result = await self._read([], [Range(CLUSTER_RECORD_KEY), Range(CLUSTER_ID_KEY)], [], timeout)
             if not (items := result.ranges[0].items):
                 raise UnavailableError("no majority of the storage nodes has agreed on cluster.storage_nodes yet")
-            record = msgspec.json.decode(items[0].value, type=ClusterRecord)
+            check_cluster_format(record := decode_cluster_record(items[0].value))
             check_storage_list(self._config, record.storage_nodes, "the cluster")
             _check_cluster_id(record.identity.cluster_id, self._cluster_id)
             self._cluster_id, self._checksum_revision = record.identity.cluster_id, items[0].create_revision
+            if len(record.storage_nodes) == 1:  # No other member can confirm what 0.4.0 stored between two upgrades.
+                self._checksum_revision = items[0].mod_revision
             self._cluster_id_revision = sum(item.mod_revision for item in result.ranges[1].items)
         return self._cluster_id
 
@@ -246,7 +250,11 @@ class EtcdClient(EtcdGateway):
         known_revision, regressed_member_ids = self._highest_revision, set()
 
         def decode_response(response: Message) -> TxnResult:
-            result = decode_txn(response, success, failure, self._checksum_revision)
+            try:
+                result = decode_txn(response, success, failure, self._checksum_revision)
+            except DamagedValueError:
+                self._legacy_votes.add_response(response)
+                result = decode_txn(response, success, failure, self._checksum_revision)
             if cluster_id and not result.succeeded:
                 if not (items := result.ranges.pop().items):
                     raise DamagedValueError(f"{CLUSTER_ID_KEY} is missing")

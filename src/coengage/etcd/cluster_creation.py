@@ -8,7 +8,13 @@ import msgspec
 from coengage.config import Config
 from coengage.core.identity import NEW_ORIGIN, ClusterIdentity
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
-from coengage.etcd.cluster_record import CLUSTER_ID_KEY, CLUSTER_RECORD_KEY, ClusterRecord, get_storage_list
+from coengage.etcd.cluster_record import (
+    CLUSTER_FORMAT_VERSION,
+    CLUSTER_ID_KEY,
+    CLUSTER_RECORD_KEY,
+    ClusterRecord,
+    get_storage_list,
+)
 
 LOG_ID_KEY = "/log/id"  # Before 0.5.0, the first backup created it. It becomes the cluster ID, so backups continue.
 _PROPOSALS_PREFIX = "/cluster/proposals/"  # + a storage node's address: a record with that node's list and origin.
@@ -35,3 +41,13 @@ async def propose_cluster(etcd: EtcdClient, config: Config, origin: str) -> None
         record = Put(CLUSTER_RECORD_KEY, msgspec.json.encode(ClusterRecord(identity, storage_list)))
         writes = (record, Put(CLUSTER_ID_KEY, cluster_id.encode()), Delete(_PROPOSALS_PREFIX, prefix=True))
         await etcd.txn([_HAS_NO_RECORD], writes, idempotent=True)
+
+
+async def upgrade_cluster(etcd: EtcdClient, record: ClusterRecord, record_revision: int) -> None:
+    """Make release 0.5.0 refuse the record. The ID's new revision fences its running processes, and restarts them."""
+    upgraded = msgspec.structs.replace(record, format_version=CLUSTER_FORMAT_VERSION)
+    writes = (
+        Put(CLUSTER_RECORD_KEY, msgspec.json.encode(upgraded)),
+        Put(CLUSTER_ID_KEY, record.identity.cluster_id.encode()),
+    )
+    await etcd.txn([Compare(CLUSTER_RECORD_KEY, "mod_revision", "==", record_revision)], writes, idempotent=True)

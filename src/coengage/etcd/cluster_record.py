@@ -1,15 +1,15 @@
 """The cluster's ID and its list of storage nodes, as etcd stores them. Neither ever changes."""
 
-from typing import Literal
-
 import msgspec
 
 from coengage.config import Config
-from coengage.core.errors import CoengageError
+from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.identity import ClusterIdentity
 
 CLUSTER_RECORD_KEY = "/cluster/record"
 CLUSTER_ID_KEY = "/cluster/id"  # The ID alone, which every transaction compares.
+# Covers all that nodes store or send. Raise it when the previous release can't share a cluster with this one.
+CLUSTER_FORMAT_VERSION = 2
 
 
 class ForeignClusterError(CoengageError):
@@ -19,7 +19,19 @@ class ForeignClusterError(CoengageError):
 class ClusterRecord(msgspec.Struct, frozen=True):
     identity: ClusterIdentity
     storage_nodes: tuple[str, ...]
-    format_version: Literal[1] = 1
+    format_version: int = CLUSTER_FORMAT_VERSION
+
+
+def decode_cluster_record(value: bytes) -> ClusterRecord:
+    record = msgspec.json.decode(value, type=ClusterRecord)
+    if (format_version := record.format_version) > CLUSTER_FORMAT_VERSION:
+        raise CoengageError(f"the cluster has {format_version=}, which needs a later release of coengage")
+    return record
+
+
+def check_cluster_format(record: ClusterRecord) -> None:
+    if record.format_version < CLUSTER_FORMAT_VERSION:
+        raise UnavailableError("the storage nodes run an earlier release of coengage: upgrade all nodes together")
 
 
 def get_storage_list(config: Config) -> tuple[str, ...]:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -11,6 +11,7 @@ import structlog
 
 from coengage.config import Config
 from coengage.config.cluster import Role
+from coengage.config.usage import compute_setting_digests, get_sharing_roles
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import process_membership
 from coengage.core.resources import read_memory
@@ -42,11 +43,24 @@ class NodeInfo(msgspec.Struct, frozen=True):
     stray_paths: tuple[str, ...] = ()  # Since format version 2. See ProcessMembership.
     warning: str | None = None  # What needs attention, although the node does its job.
     crash_count: int = 0  # Consecutive earlier processes that ended without leaving, soon after their start.
+    setting_digests: dict[str, str] | None = None  # See compute_setting_digests. Since format version 2.
 
 
 class Members(NamedTuple):
     live: list[NodeInfo]
     down: list[NodeInfo]  # Their leases have ended, and they have neither left nor been removed.
+
+
+def group_by_setting(nodes: Iterable[NodeInfo], names: Iterable[str] = ()) -> dict[str, dict[str | None, list[str]]]:
+    """Return the node names by setting and digest, for `names` and all changed settings. None is a default value."""
+    digests = {(node.name, node.role): node.setting_digests for node in nodes if node.setting_digests is not None}
+    groups: dict[str, dict[str | None, list[str]]] = {}
+    for name in sorted(set(names).union(*digests.values())):
+        roles = get_sharing_roles(name)
+        for (node_name, role), node_digests in digests.items():
+            if role in roles:
+                groups.setdefault(name, {}).setdefault(node_digests.get(name), []).append(node_name)
+    return groups
 
 
 def _decode_node(item: KeyValue) -> NodeInfo:
@@ -106,7 +120,9 @@ class Registration:
         self._node = NodeInfo(
             config.node.name, role, config.node.address, time.time(), memory_bytes=read_memory().total_bytes
         )
-        self._node = msgspec.structs.replace(self._node, **resources)
+        self._node = msgspec.structs.replace(
+            self._node, setting_digests=compute_setting_digests(config, role), **resources
+        )
         self._storage_addresses = config.cluster.storage_nodes
         self._get_fault, self._get_warning = get_fault, get_warning
         self._ttl_seconds = ttl_seconds
@@ -131,6 +147,11 @@ class Registration:
             if self._lease:
                 with contextlib.suppress(UnavailableError):
                     await self._etcd.revoke_lease(self._lease, timeout=0.5)
+
+    def set_config(self, config: Config) -> None:
+        """Register reloaded settings with the next renewal."""
+        digests = compute_setting_digests(config, self._node.role)
+        self._node = msgspec.structs.replace(self._node, setting_digests=digests)
 
     async def run_when_registered(self, function: Callable[[], Awaitable[None]]) -> None:
         await self.is_registered.wait()

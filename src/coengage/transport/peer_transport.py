@@ -24,7 +24,7 @@ _ProtocolFactory: TypeAlias = Callable[[], asyncio.BaseProtocol]
 _Exchange: TypeAlias = Generator[int, bytes, None]
 
 HANDSHAKE_TIMEOUT = 10.0
-_GREETING = b"coengage-peer-2\n"
+_GREETING = b"coengage-peer-3\n"  # It changes with the cluster record's format version.
 _NONCE_SIZE = 16
 _SIGNATURE_SIZE = 32
 _HELLO = struct.Struct(f"{len(_GREETING)}s{_NONCE_SIZE}s32s32s")  # Greeting, nonce, cluster ID and origin.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,6 +13,8 @@ from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
 from coengage.cli.node_files import write_config
 from coengage.config import Config, is_setting_variable
 from coengage.config.cluster import Role
+
+MAX_LOG_BYTES = 16 << 20
 
 
 class NodeProcess:
@@ -40,6 +43,14 @@ class NodeProcess:
                 env=environment | SINGLE_THREAD_ENVIRONMENT,
                 process_group=0,
             )
+
+    def rotate_log(self) -> None:
+        """Move a full log's content to NAME.log.1. The node keeps its descriptor, which appends."""
+        if self.log_path.stat().st_size > MAX_LOG_BYTES:
+            try:
+                shutil.copyfile(self.log_path, f"{self.log_path}.1")
+            finally:
+                os.truncate(self.log_path, 0)
 
     def request_stop(self) -> None:
         self.process.terminate()

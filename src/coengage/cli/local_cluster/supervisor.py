@@ -7,6 +7,7 @@ import functools
 import http.client
 import json
 import os
+import signal
 import ssl
 import threading
 import time
@@ -33,13 +34,16 @@ from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
 from coengage.retrieval.options import parse_scenarios
+from coengage.roles.server.storage_outage import StorageOutageCheck
 from coengage.transport.addresses import bind_port
+from coengage.transport.files.client import FileClient
 from coengage.transport.security import check_credentials, resolve_bind_address
 
 __all__ = ["LocalClusterOptions", "Supervisor", "run_local_cluster"]
 
 _POLL_INTERVAL = 0.1
 _START_TIMEOUT = 280.0
+_OUTAGE_REPORT_DELAY = 15.0
 _MAX_START_FAILURES = 3
 _MIN_SECONDS_BETWEEN_STARTS = 2.0
 
@@ -74,6 +78,7 @@ class Supervisor:
         self._nodes: list[NodeProcess] = []
         self._description_path = directory / "cluster.json"
         self._exit_counts: collections.Counter[NodeProcess] = collections.Counter()
+        self._reported_cause = ""
         self._is_stopping = threading.Event()
         self._monitor = threading.Thread(target=self._monitor_nodes, daemon=True)
         scheme = "https" if nodes[0].config.security.tls_certificate else "http"
@@ -108,6 +113,11 @@ class Supervisor:
         self._write_description()
         self._monitor.start()
 
+    def reload_servers(self) -> None:
+        for node in self._nodes:
+            if node.role == "server":
+                node.process.send_signal(signal.SIGHUP)
+
     def stop(self) -> None:
         self._is_stopping.set()
         if self._monitor.is_alive():
@@ -129,8 +139,17 @@ class Supervisor:
         try:
             asyncio.run(read_key())
         except UnavailableError:
+            if time.monotonic() - self._nodes[0].started_at > _OUTAGE_REPORT_DELAY:
+                asyncio.run(self._report_outage())
             return False
         return True
+
+    async def _report_outage(self) -> None:
+        async with FileClient(config := self._nodes[0].config) as files:
+            cause = await StorageOutageCheck(config.cluster, files).find_cause()
+        if cause and cause != self._reported_cause:
+            click.echo(f"Waiting, because {cause}", err=True)
+            self._reported_cause = cause
 
     def _monitor_nodes(self) -> None:
         is_outdated = False
@@ -145,6 +164,8 @@ class Supervisor:
         """Return whether any node was restarted."""
         has_restarted = False
         for node in self._nodes:
+            with contextlib.suppress(OSError):
+                node.rotate_log()
             if (exit_code := node.process.poll()) is None:
                 continue
             node.kill()

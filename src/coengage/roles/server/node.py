@@ -115,7 +115,6 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             }
 
         tasks.create_task(pool.run(create_handlers))
-        tasks.create_task(reload_on_signal(config_path, config.security, pool))
         memory_monitor = LiveMemoryMonitor(host, etcd, memory, reconciler.request_replay)
         tasks.create_task(memory_monitor.run(lambda: serving_state.read().version))
         tasks.create_task(degradation.run())
@@ -127,6 +126,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             get_warning=lambda: reconciler.describe_slow_load() or degradation.get_warning(),
         )
         tasks.create_task(registration.run())
+        tasks.create_task(reload_on_signal(config_path, config, pool, registration))
         tasks.create_task(registration.run_when_registered(reconciler.run))
 
         await stop_requested.wait()

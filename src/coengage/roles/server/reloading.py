@@ -8,10 +8,11 @@ from typing import NoReturn
 
 import structlog
 
-from coengage.config import load_config
+from coengage.config import Config, load_config
 from coengage.config.cluster import SecurityConfig
 from coengage.config.source import ConfigSource, read_config_source, write_config
 from coengage.core.errors import InvalidInputError
+from coengage.etcd.membership import Registration
 from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.process_pool import ProcessPool
 
@@ -46,9 +47,11 @@ class _SecurityLoader:
             raise InvalidInputError(f"`up` generates {self._config_path}: make the change in {self.source.path}")
 
 
-async def reload_on_signal(config_path: Path, initial: SecurityConfig, pool: ProcessPool) -> NoReturn:
+async def reload_on_signal(
+    config_path: Path, config: Config, pool: ProcessPool, registration: Registration
+) -> NoReturn:
     """The command has blocked SIGHUP since its start, so an earlier one is pending."""
-    reload_requested, loader = asyncio.Event(), _SecurityLoader(config_path, initial)
+    reload_requested, loader = asyncio.Event(), _SecurityLoader(config_path, config.security)
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_requested.set)
     blocked_signals = signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
     try:
@@ -58,6 +61,7 @@ async def reload_on_signal(config_path: Path, initial: SecurityConfig, pool: Pro
             try:
                 security = loader.load_security()
                 await pool.set_security(security, read_public_certificate(security))
+                registration.set_config(config.model_copy(update={"security": security}))
                 loader.update_generated_file(security)
             except (InvalidInputError, OSError) as error:
                 _logger.error("cannot reload the API keys and certificate", cause=str(error))

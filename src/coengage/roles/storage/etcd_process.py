@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from coengage.config import Config
+from coengage.core.directory_owner import exclude_earlier_releases
 from coengage.core.errors import CorruptFileError
 from coengage.roles.storage.etcd_wal import RESOURCE_ERRORS
 from coengage.transport.addresses import (
@@ -122,6 +123,7 @@ def check_etcd_ports(config: Config) -> None:
 @contextlib.asynccontextmanager
 async def run_etcd(config: Config, executable: Path, mode: StartMode) -> AsyncIterator[asyncio.subprocess.Process]:
     """The caller must run `raise_on_exit`, which reads the process's output."""
+    exclude_earlier_releases(config.node.data_directory)
     # Nothing else is inherited: ETCD_* and proxy variables would redirect the member.
     environment = ETCD_ENVIRONMENT | {"GOMAXPROCS": str(config.node.threads or 4)}
     prctl = ctypes.CDLL(None).prctl
