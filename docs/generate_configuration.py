@@ -22,6 +22,7 @@ A node, `evaluate` or `Recommender.fit` gives a warning for each key in its file
 
 For `node`, `up`, `backup` and `restore`, an environment variable `COENGAGE_SECTION__KEY` overrides the file, as in
 `COENGAGE_BUILD__REFRESH_INTERVAL=30m`. Lists and tables are TOML: `COENGAGE_EVENTS__WEIGHTS='{view = 1, buy = 4}'`.
+An unknown key is refused. `COENGAGE_SCENARIOS` is a table that replaces the scenarios that it names.
 
 ```toml
 [build]
