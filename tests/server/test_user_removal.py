@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 from coengage.config.ranking import RankingConfig
+from coengage.core.clock import read_clock
 from coengage.core.ids import hash_ids
 from coengage.core.slots import compute_slot
 from coengage.log.tail.tailer import LogChunk
@@ -262,3 +263,9 @@ async def test_removals_after_a_reconnection_touch_only_their_items(cluster):
     await sender.apply_log([LogChunk(deletions=create_deletions([deleted_user], 2))], 2)
     await receiver.wait_for_streams(2)
     assert receiver.recommend(seed_items=[b"first"], sources=U2I2I)["items"] == ["second"]
+
+
+async def test_obsolete_version_counts_as_lagging(cluster):
+    server = await cluster.start_server(0)
+    await server.feed.apply_chunk(LogChunk(read_at=read_clock(), offset=1, is_obsolete=True))
+    assert server.loaded.is_lagging() and server.loaded.is_replayed()

@@ -47,6 +47,7 @@ class LogChunk(NamedTuple):
     read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
     attributes: pa.Table = ATTRIBUTE_SCHEMA.empty_table()  # Of all items. Only each key's rows are in offset order.
+    is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -84,7 +85,15 @@ class LogTailer:
         record_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
         tombstones = self._tombstone_caches.setdefault(slots, TombstoneCache(self._etcd, event_reader))
         wait_for_segments = functools.partial(self._wait_for_segments, slots)
-        return Subscription(wait_for_segments, event_reader, record_reader, tombstones, log_offset, self._history)
+        return Subscription(
+            wait_for_segments,
+            event_reader,
+            record_reader,
+            tombstones,
+            log_offset,
+            self._history,
+            self._config.serving.pool_window,
+        )
 
     async def _wait_for_segments(self, slots: range, after_revision: int) -> Poll:
         self._slot_ranges.add((slots.start, slots.stop))
@@ -112,13 +121,14 @@ class Subscription:
         tombstones: TombstoneCache,
         log_offset: int,
         history: PollHistory,
+        pool_window: float,
     ) -> None:
         self.applied_at = -math.inf  # The `read_clock` start time of the last read that was fully applied.
         self.caught_up = asyncio.Event()
-        self._has_priority = False
-        self._replay_count = 0
+        self._has_priority = self._is_obsolete = False
+        self._replay_count, self._pool_window = 0, pool_window
         self._wait_for_segments, self._history = wait_for_segments, history
-        self._window = Window(log_offset)
+        self._log_offset, self._window = log_offset, Window(log_offset)
         self._event_reader, self._record_reader = event_reader, record_reader
         self._tombstones, self._attributes = tombstones, AttributeTail(record_reader)
         # The records up to these offsets are applied. The version's build has applied the earlier deletions.
@@ -138,13 +148,13 @@ class Subscription:
             try:
                 if not self._event_offset:
                     self._window = await self._history.create_window(self._window.after_offset)
-                poll = await self._wait_for_segments(self._event_offset)
+                poll = await self._wait_for_poll()
                 await self._apply_hides(poll.catalog, apply)
                 await self._apply_deletions(poll.catalog, apply)
                 await self._apply_attributes(poll.catalog, apply)
                 await self._load_retractions(poll.catalog)
                 await self._apply_events(poll.catalog, apply)
-                await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset))
+                await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset, is_obsolete=self._is_obsolete))
             except UnavailableError as error:
                 logger.warning("cannot read the log", offset=self._event_offset, error=str(error))
             else:
@@ -152,6 +162,14 @@ class Subscription:
                 if replay_count == self._replay_count:
                     self.caught_up.set()
                     self._has_priority |= read_clock() - poll.started_at < _PRIORITY_LAG
+
+    async def _wait_for_poll(self) -> Poll:
+        """Live events can be archived after the pool window, and only the whole catalog shows that."""
+        is_recent = read_clock() - self.applied_at < self._pool_window
+        poll = await self._wait_for_segments(self._event_offset if is_recent else 0)
+        if bundles := poll.catalog.bundles:
+            self._is_obsolete |= bundles[-1].last_offset > max(self._event_offset, self._log_offset)
+        return poll
 
     async def _apply_attributes(self, catalog: Catalog, apply: _Apply) -> None:
         async def apply_rows(rows: pa.Table) -> None:
@@ -176,6 +194,7 @@ class Subscription:
             rows = unapplied.select_rows(await self._record_reader.read_deletions(segments, self._tombstones.hash_key))
             # An ID is erased only once no retained version predates its deletion.
             deletions = rows.select(DELETION_SCHEMA.names).filter(pc.not_equal(rows["user_id"], ""))
+            self._is_obsolete |= len(deletions) < len(rows)
             for chunk in _split_table(await asyncio.to_thread(deletions.sort_by, "offset")):
                 await apply(LogChunk(deletions=chunk))
         self._deletion_offset = max(self._deletion_offset, catalog.revision)

@@ -66,6 +66,7 @@ class LiveFeed:
         self._is_active = asyncio.Event()
         self._streams = self._create_streams()
         self._stream_tasks: list[asyncio.Task[None]] = []
+        self._is_obsolete = False
         self._own_offset = 0  # This shard's activities are applied up to it.
         # The offset and the start time of each log read that some stream has not reached.
         self._heads: deque[tuple[int, float]] = deque(maxlen=_MAX_HEAD_COUNT)
@@ -99,12 +100,14 @@ class LiveFeed:
         return self._loaded.local_shard.live.status.has_dropped_events
 
     def has_inexact_removal(self) -> bool:
-        return self._loaded.local_shard.live.status.has_inexact_removal
+        return self._is_obsolete or self._loaded.local_shard.live.status.has_inexact_removal
 
     def list_degradations(self) -> Iterator[str]:
         """Yield each cause for which some responses now have `pool_degraded`."""
         loaded, live = self._loaded, self._loaded.local_shard.live
-        if loaded.is_lagging():
+        if self._is_obsolete:
+            yield "the log no longer has some deletions or events after this version's cut"
+        elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
         elif loaded.is_pool_degraded():
             offset = self._heads[0][0] if self._heads else 0
@@ -112,7 +115,7 @@ class LiveFeed:
             yield f"the activities of {shards=} are over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_unknown_types:
             yield "the log has events of a type that some server's events.weights lacks"
-        if self.has_inexact_removal():
+        if live.status.has_inexact_removal:
             yield "a deletion needs a new graph, because an earlier release has truncated this one's histories"
         if self.has_dropped_rows():
             cause = self.account.get_drop_cause() or "another shard's activities did not fit in a server's memory"
@@ -143,6 +146,7 @@ class LiveFeed:
             await self._apply_events(chunk, is_inline=True)
         if chunk.read_at is not None:
             await self._wait_for_pending_chunks(0)
+            self._is_obsolete = chunk.is_obsolete
             await self._finish_read(chunk.offset, chunk.read_at)
 
     async def close(self) -> None:
@@ -188,7 +192,8 @@ class LiveFeed:
             await self._write(self._writer.activity_log.sample_old_blocks)
         self._heads.append((offset, read_at))
         self._update_pool_time()
-        self._loaded.set_applied_time(read_at)
+        # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
+        self._loaded.set_applied_time(max(read_at - 2 * self._loaded.max_lag, 1e-9) if self._is_obsolete else read_at)
         self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at))
         overdue_offset = self._get_head_offset(timeout := _OVERDUE_SHARE * self._loaded.max_lag)
         for stream in self._streams:
