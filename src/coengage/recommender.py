@@ -246,7 +246,10 @@ class Recommender:
         self, item_id: Id, count: int | None = None, **options: Unpack[FilterKeywords]
     ) -> SimilarItems:
         fields = parse_options(format_options(count, options, FilterKeywords), self._scenarios)
-        return SimilarItems(0, False, False, *self._engine.find_similar_items(format_id(item_id).encode(), **fields))
+        is_degraded = self._engine.engines[0].shard.live.status.has_inexact_removal
+        return SimilarItems(
+            0, False, is_degraded, *self._engine.find_similar_items(format_id(item_id).encode(), **fields)
+        )
 
     def get_similar_users(self, user_id: Id, count: int = DEFAULT_COUNT) -> SimilarUsers:
         return SimilarUsers(0, False, False, *self._engine.find_similar_users(format_id(user_id).encode(), count))
