@@ -47,7 +47,7 @@ ROW_SCHEMAS = {
     RecordType.RETRACTION: pa.schema([*_RETRACTION_FIELDS, *_COMMIT_FIELDS, _SLOT_FIELD]),
     RecordType.DIRECTIVE: _EVENT_ROW_SCHEMA,
 }
-# A record supersedes the earlier records that have the same value in this column.
+# A hide or deletion supersedes the earlier records that have the same value in this column.
 KEY_COLUMNS = {RecordType.HIDE: "item_id", RecordType.DELETION: "user_hash", RecordType.RETRACTION: "event_range"}
 
 
@@ -72,6 +72,8 @@ def keep_last_rows(record_type: RecordType, rows: pa.Table) -> pa.Table:
 def remove_superseded(record_type: RecordType, rows: pa.Table) -> pa.Table:
     """Keep each key's last record, in offset order. It gets the key's latest time, in case a clock was set back."""
     ordered_rows = rows.sort_by("offset")  # Stable, so the order within a commit is kept.
+    if record_type == RecordType.RETRACTION:  # `retract --list` prints all.
+        return ordered_rows
     groups = _group_by_key(record_type, ordered_rows)
     maxima = groups.aggregate([("index", "max"), ("acknowledged_at", "max")]).sort_by("index_max")
     last_rows = replace_column(ordered_rows.take(maxima["index_max"]), "acknowledged_at", maxima["acknowledged_at_max"])
