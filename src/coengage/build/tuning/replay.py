@@ -23,6 +23,7 @@ from coengage.config.fusion import FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.events.replay_log import Indexes, ReplayLog, create_replay_log
+from coengage.index.validation import validate_shard
 from coengage.model.fusion import compute_scores, fit_network
 from coengage.retrieval.replay import Replay, Variant
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
@@ -71,6 +72,7 @@ def _build_version(inputs: ReplayInputs, log: ReplayLog, cut: int, directory: Pa
         cut_time_ms=cut_time_ms,
         shard_count=1,
     )
+    validate_shard(manifest, 0, directory)
     return Replay(log, cut, manifest, directory, config.serving.pool_window)
 
 

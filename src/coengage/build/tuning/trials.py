@@ -45,6 +45,7 @@ from coengage.index.encoders import (
     encode_user_lists,
 )
 from coengage.index.formats import POPULAR_LENGTH
+from coengage.index.validation import validate_shard
 from coengage.model.quantizer import NO_CODE
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import DEFAULT_COUNT
@@ -148,8 +149,8 @@ class _ServedGroup:
     directory: Path
     files: dict[float, list[FileReference]]  # By `edge_exponent`.
 
-    def rank_items(self, ranking: RankingConfig, user_count: int | None = None) -> ItemLists:
-        manifest = Manifest(
+    def create_manifest(self, ranking: RankingConfig) -> Manifest:
+        return Manifest(
             build_id="trial",
             log_offset=0,
             cut_time_ms=0,
@@ -163,7 +164,10 @@ class _ServedGroup:
             shard_files=[self.files[ranking.edge_exponent]],
             export_files=[],
         )
-        return ItemLists(*LocalEngine(manifest, self.directory).rank(self.user_ids[:user_count], 0)[:2])
+
+    def rank_items(self, ranking: RankingConfig, user_count: int | None = None) -> ItemLists:
+        engine = LocalEngine(self.create_manifest(ranking), self.directory)
+        return ItemLists(*engine.rank(self.user_ids[:user_count], 0)[:2])
 
     def score_ranking(self, ranking: RankingConfig) -> float:
         """Return the weighted log recall, less the cost of the requests."""
@@ -178,7 +182,10 @@ def _serve_group(store: Store, file: FileReference, group: Sequence[RankingConfi
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
         trial_store = LocalStore(Path(directory), build_id=".")  # Creating a subdirectory would sync the disk.
         files = _write_serving_files(trial_store, data, group)
-        yield _ServedGroup(data.sample, data.sample.user_ids.to_arrow().to_pylist(), trial_store.directory, files)
+        served = _ServedGroup(data.sample, data.sample.user_ids.to_arrow().to_pylist(), trial_store.directory, files)
+        for ranking in {ranking.edge_exponent: ranking for ranking in group}.values():
+            validate_shard(served.create_manifest(ranking), 0, served.directory)
+        yield served
 
 
 def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
