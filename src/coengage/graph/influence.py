@@ -3,6 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.jit.compile import compile_kernel
+
 _DAY_MS = 86_400_000
 # A rate's limit is the larger of its minimum and _LIMIT_FACTOR times the users' 95th percentile.
 _LIMIT_FACTOR = 4
@@ -19,19 +21,38 @@ def _compute_excess(rates: NDArray[np.float64], min_limit: float) -> NDArray[np.
     return rates / max(_LIMIT_FACTOR * float(np.quantile(rates, 0.95)), min_limit)
 
 
+@compile_kernel()
+def count_active_days(offsets: NDArray[np.int64], times: NDArray[np.int64]) -> NDArray[np.float64]:
+    """Return each user's event count divided by that of the day of an average event, so quiet days count little.
+
+    A user's `times` descend. A day is the 24 hours up to the newest event that is in no later day.
+    """
+    day_counts = np.ones(len(offsets) - 1)
+    for user in range(len(day_counts)):
+        row, end, squared_sum = offsets[user], offsets[user + 1], 0.0
+        while row < end and times[row] > 0:
+            first_row = row
+            while row < end and times[row] > max(times[first_row] - _DAY_MS, 0):
+                row += 1
+            squared_sum += float(row - first_row) ** 2
+        if squared_sum:
+            day_counts[user] = float(row - offsets[user]) ** 2 / squared_sum
+    return day_counts
+
+
 def compute_influence(
     offsets: NDArray[np.int64], event_offsets: NDArray[np.int64], event_times: NDArray[np.int64]
 ) -> NDArray[np.float64]:
     """Return each user's factor in [0, 1], which falls to 0 for crawlers and click fraud.
 
-    `offsets` delimits each user's distinct items, and `event_offsets` each user's `event_times`. Only rates per day
-    count, so neither event weights nor a long history lower the factor.
+    `offsets` delimits each user's distinct items, and `event_offsets` each user's `event_times`, newest first. Only
+    rates per active day count, so neither event weights nor the length of a history change the factor.
     """
     if len(event_times) == 0:
         return np.ones(0)
     last_times = np.maximum.reduceat(event_times, event_offsets[:-1])
     first_times = np.minimum.reduceat(np.where(event_times > 0, event_times, last_times.max()), event_offsets[:-1])
-    days = np.maximum((last_times - first_times) / _DAY_MS, 1)
+    days = ((last_times - first_times) / _DAY_MS).clip(1, count_active_days(event_offsets, event_times))
     degrees, daily_events = np.diff(offsets), np.diff(event_offsets) / days
     crawling = _compute_excess(degrees / days, _MIN_DAILY_ITEM_LIMIT)
     repetition = _compute_excess(daily_events / degrees, _MIN_DAILY_REPETITION_LIMIT)
