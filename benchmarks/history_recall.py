@@ -29,11 +29,11 @@ QUERY_COUNT, TARGET_COUNT, MAX_SEED_COUNT = 4000, 10, 20
 def find_event_budget(train, now_ms, pair_share):
     def count_pairs(event_budget):
         retained = select_retained(events, rule, find_limit(level_counts, event_budget), config.weights)
-        return len(fold_pairs(retained, config.weights).histories.items)
+        return len(fold_pairs(retained, config.weights, {}).histories.items)
 
     config, events = EventsConfig(), create_event_set(add_log_columns(read_event_table(train), 0, now_ms))
     rule = RetentionRule(now_ms, config.lifetimes)
-    level_counts = np.bincount(compute_levels(events, rule), minlength=MAX_LEVEL + 1)
+    level_counts = np.bincount(compute_levels(events, rule)[0], minlength=MAX_LEVEL + 1)
     budgets, pair_count = np.linspace(1, len(train), 512).astype(int).tolist(), count_pairs(len(train))
     event_budget = budgets[bisect_left(budgets, pair_share * pair_count, key=count_pairs)]
     return event_budget, count_pairs(event_budget) / pair_count

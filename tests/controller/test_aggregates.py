@@ -94,12 +94,15 @@ def select_expected_events(rows, deletions, config, published_offset, now_ms):
     events = [event for event in epochs if event[2] in config.events.weights]
     events.sort(key=lambda e: (int(HASHES[e[0]]) % 2**32, -e[4], TIE_KEYS[e[:2]], HASHES[e[2]], (e[3] - e[4]) % 2**64))
     epochs = {event: max(epoch, (now_ms - window_ms) // epoch_ms - 1) for event, epoch in epochs.items()}
-    levels = {}
+    levels, latest_copies = {}, set({event[:4]: event for event in sorted(events)}.values())
     for index, event in enumerate(events):
-        rank = sum(other[:3:2] == event[:3:2] and epochs[other] >= epochs[event] for other in events[: index + 1])
+        newer_events = latest_copies.intersection(events[: index + 1])
+        rank = sum(other[:3:2] == event[:3:2] and epochs[other] >= epochs[event] for other in newer_events)
         levels[event] = compute_level(rank, max(now_ms - event[4], 0), config.events.lifetimes.get(event[2], 1))
-    count = max(config.build.event_budget, list(levels.values()).count(-math.inf))
-    selected = sorted(sorted(events, key=levels.get)[:count], reverse=True)
+    counted = sorted(filter(latest_copies.__contains__, events), key=levels.get)
+    budget = config.build.event_budget
+    limit = max(levels[counted[budget]], -1000) if budget < len(counted) else math.inf
+    selected = sorted(counted[:budget] + [event for event in events if levels[event] < limit], reverse=True)
     return sorted({event[:4]: event for event in selected}.values())
 
 
@@ -235,7 +238,7 @@ def test_parts_of_one_slot_share_one_read(tmp_path, config, monkeypatch):
     append_day(log, 0)
     reference.update_aggregates(config, now_ms := append_day(log, 1))
     monkeypatch.setattr("coengage.build.aggregate_merger.get_partition_count", lambda *_: 2 * SLOT_COUNT)
-    monkeypatch.setattr("coengage.build.aggregate_merger.get_max_task_events", lambda _: 10)
+    monkeypatch.setattr("coengage.build.aggregate_merger.get_max_task_events", lambda *_: 10)
     builder.update_aggregates(config, now_ms)
     assert set(count_reads(log).values()) == {1}
     assert builder.read_graph_events() == reference.read_graph_events()

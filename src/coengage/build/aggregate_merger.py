@@ -8,7 +8,15 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import Executor
 from coengage.build.plan import find_overlapping_parts, get_max_task_events, get_partition_count
-from coengage.build.stages.aggregates import LogRows, MergeInputs, SplitInputs, SplitResult, merge_part, split_slot
+from coengage.build.stages.aggregates import (
+    LogRows,
+    MergeInputs,
+    MergeResult,
+    SplitInputs,
+    SplitResult,
+    merge_part,
+    split_slot,
+)
 from coengage.config import Config
 from coengage.core.aggregates import AggregatePart, RetentionRule, StoredAggregates
 from coengage.core.slots import SLOT_COUNT
@@ -29,7 +37,7 @@ class AggregateMerger:
         """`aggregates` has this build's rule. Its files belong to an earlier build, and are not deleted."""
         self.aggregates = aggregates
         self._executor, self._config, self._event_budget = executor, config, event_budget
-        self._level_counts: dict[int, NDArray[np.int64]] = {}  # By part.
+        self._results: dict[int, MergeResult] = {}  # The last of each part.
         self._round_count = 0
 
     def merge_rows(self, rows: LogRows, unread_offset: int) -> NDArray[np.uint64] | None:
@@ -41,7 +49,10 @@ class AggregateMerger:
         parts = list(stored.parts)
         indexes = [index for index, part in enumerate(parts) if part.unread_offset > unread_offset]
         if reads_all := is_first or len(indexes) in (0, len(parts)):
-            count = get_partition_count(sum(part.event_count for part in parts) + rows.row_count, self._config.build)
+            stored_count = sum(part.event_count for part in parts)
+            id_bytes = stored_count * sum(stored.level_id_bytes) / max(sum(stored.level_counts), 1) + rows.id_bytes
+            event_count = stored_count + rows.row_count
+            count = get_partition_count(event_count, self._config.build, id_bytes / max(event_count, 1))
             if count > len(parts) or (count < len(parts) and is_first and not stored.unread_offset):
                 parts = _repartition(parts, count)
             indexes = list(range(len(parts)))
@@ -63,7 +74,7 @@ class AggregateMerger:
         for index, result in zip(indexes, results, strict=True):
             offset = min(parts[index].unread_offset, unread_offset)
             parts[index] = AggregatePart(result.file, result.event_count, offset)
-            self._level_counts[index] = result.level_counts
+            self._results[index] = result
         self.aggregates = self._lower_limit(replace(stored, parts=tuple(parts)))
         replaced_files = () if is_first else set(stored.files) - set(self.aggregates.files)
         split_files = [file for split in splits.values() for file in split.files]
@@ -73,20 +84,29 @@ class AggregateMerger:
 
     def _split_slots(self, rows: LogRows, indexes: list[int], part_count: int) -> dict[int, SplitResult]:
         slots = sorted({index * SLOT_COUNT // part_count for index in indexes})
-        inputs = SplitInputs(rows, slots, part_count, get_max_task_events(self._config.build))
+        max_file_rows = get_max_task_events(self._config.build, rows.id_bytes / max(rows.row_count, 1))
+        inputs = SplitInputs(rows, slots, part_count, max_file_rows)
         return dict(zip(slots, self._executor.run_stage("split", split_slot, inputs, len(slots)), strict=True))
 
     def _lower_limit(self, aggregates: StoredAggregates) -> StoredAggregates:
         """The events above the new `max_level` leave the files at the next merge."""
-        level_counts = np.sum(list(self._level_counts.values()), axis=0)[: aggregates.max_level + 1].tolist()
+        results = self._results.values()
+        level_counts = np.sum([result.level_counts for result in results], axis=0)[: aggregates.max_level + 1].tolist()
         limit = find_limit(level_counts, STORED_EVENTS_PER_BUDGET * self._event_budget)
         max_level = min(limit.level, aggregates.max_level)
-        return replace(aggregates, max_level=max_level, level_counts=tuple(level_counts[: max_level + 1]))
+        level_id_bytes = np.sum([result.level_id_bytes for result in results], axis=0).tolist()
+        return replace(
+            aggregates,
+            max_level=max_level,
+            level_counts=tuple(level_counts[: max_level + 1]),
+            level_id_bytes=tuple(level_id_bytes[: max_level + 1]),
+            has_values=any(result.has_values for result in results),
+        )
 
 
 def merge_source(executor: Executor, source: EventSource, config: Config, cut_time_ms: int) -> StoredAggregates:
     """Return the aggregates of a build without a log."""
     empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.lifetimes))
     merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
-    merger.merge_rows(LogRows(source.row_count, source.read_events), 0)
+    merger.merge_rows(LogRows(source.row_count, source.read_events, id_bytes=source.id_bytes), 0)
     return merger.aggregates

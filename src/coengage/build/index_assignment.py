@@ -12,6 +12,7 @@ from coengage.build.stages.indexes import (
     AggregateInputs,
     IndexInputs,
     aggregate_partition,
+    count_partition_values,
     index_items,
 )
 from coengage.config import Config
@@ -19,6 +20,7 @@ from coengage.config.events import get_weight_unit
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.errors import InvalidInputError
 from coengage.core.rows import NO_INDEX, compute_offsets
+from coengage.graph.aggregation import compute_median_values
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
 from coengage.graph.influence import get_established_degree
 from coengage.graph.pagerank import NodeType
@@ -35,12 +37,18 @@ def select_events(aggregates: StoredAggregates, config: Config, event_budget: in
     event_count = max(min(sum(counts), event_budget or sum(counts)), counts[0])
     # The files may hold some of the events above `max_level`.
     limit = min(find_limit(counts, event_budget or math.inf), EventLimit(aggregates.max_level))
-    return GraphEvents(aggregates.files, aggregates.rule, limit, list(config.events.weights), event_count)
+    id_bytes = sum(aggregates.level_id_bytes[: limit.level + 1]) / max(sum(counts[: limit.level + 1]), 1)
+    return GraphEvents(aggregates.files, aggregates.rule, limit, list(config.events.weights), event_count, id_bytes)
 
 
-def _assign_indexes(executor: Executor, events: GraphEvents, config: Config, budget_scale: float) -> SampleInputs:
-    partition_count = get_partition_count(events.event_count, config.build)
+def _assign_indexes(
+    executor: Executor, events: GraphEvents, config: Config, budget_scale: float, has_values: bool
+) -> SampleInputs:
+    partition_count = get_partition_count(events.event_count, config.build, events.mean_id_bytes)
     inputs = AggregateInputs(events, partition_count, config.events.weights, config.ranking)
+    if has_values:
+        value_counts = executor.run_stage("values", count_partition_values, inputs, partition_count)
+        inputs = inputs._replace(median_values=compute_median_values(value_counts))
     aggregates = executor.run_stage("aggregate", aggregate_partition, inputs, partition_count)
     pair_count = sum(result.pair_count for result in aggregates)
     sampling = get_sampling_budget(pair_count, budget_scale)
@@ -71,7 +79,7 @@ def assign_bounded_indexes(
     """Lower `event_budget`, so that idle nodes leave, until all nodes have an index. Also return the final budget."""
     while True:
         events = select_events(aggregates, config, event_budget)
-        indexed = _assign_indexes(executor, events, config, budget_scale)
+        indexed = _assign_indexes(executor, events, config, budget_scale, aggregates.has_values)
         user_count, item_count = map(indexed.plan.get_node_count, NodeType)
         if (excess := max(user_count / MAX_USER_COUNT, item_count / MAX_ITEM_COUNT)) <= 1:
             return indexed, event_budget

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.rows import compute_offsets
@@ -17,6 +18,9 @@ class MemoryEventSource:
     def __init__(self, events: pa.Table, acknowledged_at: int) -> None:
         """Index validated `events` (EVENT_SCHEMA) by slot."""
         self.row_count: int = events.num_rows
+        self.id_bytes: int = sum(
+            pc.sum(pc.binary_length(events[name]), min_count=0).as_py() for name in ("user_id", "item_id")
+        )
         self._acknowledged_at = acknowledged_at
         self._batches = []
         for start in range(0, events.num_rows, _BATCH_SIZE):

@@ -13,7 +13,8 @@ from coengage.graph.budgets import ListBudget, SamplingBudget
 from coengage.graph.weights import LogSummary
 
 # Peak memory of a task, measured: see journal/build-partitions.md.
-_BYTES_PER_EVENT = 320
+_BYTES_PER_EVENT, _INCLUDED_ID_BYTES = 320, 20
+_BYTES_PER_ID_BYTE = 4
 BYTES_PER_REFERENCE = 1500
 
 _EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
@@ -40,14 +41,15 @@ def derive_user_budget(user_count: float, last_day_count: float, new_row_count: 
     return max(int(event_count + new_row_count), _MIN_DEFAULT_EVENT_BUDGET)
 
 
-def get_max_task_events(config: BuildConfig) -> int:
-    return config.task_memory // _BYTES_PER_EVENT
+def get_max_task_events(config: BuildConfig, id_bytes: float = 0) -> int:
+    """`id_bytes` is the mean length of an event's user ID plus that of its item ID."""
+    return config.task_memory // int(_BYTES_PER_EVENT + _BYTES_PER_ID_BYTE * max(id_bytes - _INCLUDED_ID_BYTES, 0))
 
 
-def get_partition_count(event_count: int, config: BuildConfig) -> int:
+def get_partition_count(event_count: int, config: BuildConfig, id_bytes: float = 0) -> int:
     """Return a power of two. A shuffle costs partition_count^2 requests, so it grows as the square root of events."""
     parallel_bits = min(round(math.log2(max(event_count / 12_000, 1)) / 2), SLOT_BITS)
-    memory_bits = math.ceil(math.log2(max(event_count / get_max_task_events(config), 1)))
+    memory_bits = math.ceil(math.log2(max(event_count / get_max_task_events(config, id_bytes), 1)))
     return 1 << max(parallel_bits, memory_bits)
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from coengage.core.files import FileReference
 
 FORMAT_VERSION = 2  # Of this description and of the files. Aggregates of another version are recomputed.
+RANK_VERSION = 2  # Version 1 counted copies of events, and so may have evicted too many.
 MAX_LEVEL = 511  # An event's level grows with the logarithm of its cost: see graph/retention.py.
 
 
@@ -36,6 +37,10 @@ class StoredAggregates:
     level_counts: tuple[int, ...] = ()  # Events of the configured types, by level up to `max_level`.
     # By `last_offset`: the row checksums of the read segments whose descriptors have none.
     segment_checksums: dict[int, int] = field(default_factory=dict)
+    rank_version: int = 1  # Of the rule that has set `max_level`.
+    # Like `level_counts`, these are recomputed by the first merge of every build.
+    level_id_bytes: tuple[int, ...] = ()  # The summed lengths of the counted events' user and item IDs.
+    has_values: bool = False
 
     @property
     def files(self) -> list[FileReference]:

@@ -95,6 +95,10 @@ class EventSource(Protocol):
     def row_count(self) -> int:
         """An upper bound on the number of events, duplicates included."""
 
+    @property
+    def id_bytes(self) -> int:
+        """The summed lengths of those events' user and item IDs."""
+
     def read_events(self, slots: range) -> Iterator[pa.Table]:
         """Yield the events of the users in `slots`, in LOGGED_EVENT_SCHEMA, without those of deleted users."""
 

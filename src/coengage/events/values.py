@@ -1,12 +1,15 @@
 """The event field `value`: its 16-bit code in the aggregates, and its effect on an event's weight."""
 
+from collections.abc import Mapping, Sequence
+from typing import Any
+
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 NO_VALUE = 0
 _CODE_SHIFT = 15  # A code is 1 plus the exponent and 8 mantissa bits of a float32, so codes are ordered like values.
-_MIN_FACTOR, _MAX_FACTOR = 1 / 64, 16
+_MIN_FACTOR, MAX_FACTOR = 1 / 64, 16
 
 
 def encode_values(events: pa.Table) -> NDArray[np.uint16]:
@@ -25,12 +28,27 @@ def append_values(events: pa.Table, codes: NDArray[np.uint16]) -> pa.Table:
     return events.append_column("value", pa.array(decode_values(codes), from_pandas=True)) if codes.any() else events
 
 
-def compute_median_value(codes: NDArray[np.uint16]) -> float | None:
-    """Return the median of the values above 0, if there are any."""
-    codes = codes[codes > NO_VALUE + 1]
-    return float(np.median(decode_values(codes))) if len(codes) else None
+def count_value_codes(codes: NDArray[np.uint16]) -> dict[int, int]:
+    """Return the number of values above 0, by code."""
+    counts = np.bincount(codes[codes > NO_VALUE + 1])
+    return dict(zip(np.flatnonzero(counts).tolist(), counts[counts > 0].tolist(), strict=True))
 
 
-def compute_value_factors(values: NDArray[np.float64], median_values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the factors of the events' weights. They are 1 for NaN, and don't depend on the values' unit."""
-    return np.nan_to_num(np.log2(1 + values / median_values), nan=1).clip(_MIN_FACTOR, _MAX_FACTOR)
+def compute_median_value(code_counts: Mapping[int, int]) -> float | None:
+    if not code_counts:
+        return None
+    codes, counts = zip(*sorted(code_counts.items()), strict=True)
+    totals = np.cumsum(counts)
+    middle_indexes = np.searchsorted(totals, [(totals[-1] - 1) // 2, totals[-1] // 2], "right")
+    return float(decode_values(np.array(codes, np.uint16)[middle_indexes]).mean())
+
+
+def compute_value_factors(
+    codes: NDArray[np.uint16],
+    type_indexes: NDArray[np.integer[Any]],
+    type_names: Sequence[str],
+    median_values: Mapping[str, float | None],
+) -> NDArray[np.float64]:
+    """Return the factors of the events' weights. They are 1 for NO_VALUE. A type without a median has the median 1."""
+    medians = np.array([median_values.get(name) or 1 for name in type_names], np.float64)[type_indexes]
+    return np.nan_to_num(np.log2(1 + decode_values(codes) / medians), nan=1).clip(_MIN_FACTOR, MAX_FACTOR)

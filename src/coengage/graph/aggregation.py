@@ -1,7 +1,8 @@
 """Aggregates one partition's distinct events into weighted U-I edges."""
 
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -11,7 +12,7 @@ from coengage.config.events import get_type_mask, get_weight_unit, list_engageme
 from coengage.core.fingerprints import compute_fingerprints
 from coengage.core.rows import compute_offsets
 from coengage.events.checksum import hash_columns
-from coengage.events.values import compute_median_value, compute_value_factors, decode_values
+from coengage.events.values import MAX_FACTOR, compute_median_value, compute_value_factors, count_value_codes
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
@@ -26,6 +27,7 @@ from coengage.graph.retention import mark_listed_types
 from coengage.jit.compile import compile_kernel
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
+ValueCounts: TypeAlias = dict[str, dict[int, int]]  # By event type and code.
 
 
 class Histories(NamedTuple):
@@ -37,7 +39,7 @@ class Histories(NamedTuple):
     timestamps: NDArray[np.int64]  # Unix milliseconds of the pair's latest event; 0 if unknown.
     # A bit for each type of the pair's events, by position in the sorted configured types. Later types share bit 7.
     event_types: NDArray[np.uint8] = np.empty(0, np.uint8)
-    # The pair's weight in other users' candidates, in [0, 1]: that of its heaviest event relative to the heaviest
+    # The pair's weight in other users' candidates, in [0, 16]: that of its heaviest event relative to the heaviest
     # configured type, times the user's influence.
     strengths: NDArray[np.float32] = np.empty(0, np.float32)
     hashes: NDArray[np.uint32] = np.empty(0, np.uint32)  # Of both IDs, so that samples don't depend on other IDs.
@@ -123,15 +125,22 @@ def _fold_events(
     return ratios
 
 
-def _compute_event_weights(entries: Entries, type_weights: NDArray[np.float64]) -> NDArray[np.float64]:
-    if not entries.values.any():
-        return type_weights[entries.types]
-    medians = [compute_median_value(entries.values[entries.types == index]) or 1 for index in range(len(type_weights))]
-    factors = compute_value_factors(decode_values(entries.values), np.array(medians)[entries.types])
-    return type_weights[entries.types] * factors
+def count_values(events: EventSet) -> ValueCounts:
+    types, values = events.entries.types, events.entries.values
+    return {name: count_value_codes(values[types == index]) for index, name in enumerate(events.types.decode_ids())}
 
 
-def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregate:
+def compute_median_values(partition_counts: Iterable[ValueCounts]) -> dict[str, float | None]:
+    totals: dict[str, Counter[int]] = defaultdict(Counter)
+    for counts in partition_counts:
+        for name, code_counts in counts.items():
+            totals[name].update(code_counts)
+    return {name: compute_median_value(code_counts) for name, code_counts in totals.items()}
+
+
+def fold_pairs(
+    events: EventSet, event_weights: Mapping[str, float], median_values: Mapping[str, float | None]
+) -> Aggregate:
     """Aggregate the `events` whose type has a weight above 0. `remove_future_copies` must have been applied.
 
     The events of the other configured types add only to `event_count` and `event_checksum`.
@@ -151,7 +160,9 @@ def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregat
     del timestamps
     type_weights = np.array([event_weights[name] for name in names], np.float64)
     type_masks = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
-    weights, weight_unit = _compute_event_weights(events.entries, type_weights), float(get_weight_unit(event_weights))
+    weights, weight_unit = type_weights[types], float(get_weight_unit(event_weights))
+    if events.entries.values.any():
+        weights *= compute_value_factors(events.entries.values, types, names, median_values)
     event_pairs, pair_count = _number_pairs(users, items, len(events.items.hashes))
     pairs = _Pairs._make(np.zeros(pair_count, dtype) for dtype in (np.int64, np.float64, np.float64, np.uint8))
     ratios = _fold_events(events.entries, event_pairs, weights, type_masks, weight_unit, pairs)
@@ -160,7 +171,7 @@ def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregat
     order, event_offsets = event_pairs[rows], compute_offsets(np.bincount(users))
     offsets = compute_offsets(np.bincount(users[rows]))
     influence = compute_influence(offsets, event_offsets, times)
-    strengths = (pairs.max_weights[order] / max(event_weights.values())).clip(_MIN_WEIGHT, 1)
+    strengths = (pairs.max_weights[order] / max(event_weights.values())).clip(_MIN_WEIGHT, MAX_FACTOR)
     histories = Histories(
         offsets,
         items[rows],
@@ -178,4 +189,5 @@ def fold_pairs(events: EventSet, event_weights: Mapping[str, float]) -> Aggregat
 
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:
     """Aggregate the `events` (LOGGED_EVENT_SCHEMA) whose type has a weight. Their order doesn't affect the result."""
-    return fold_pairs(remove_future_copies(create_event_set(events)), event_weights)
+    event_set = remove_future_copies(create_event_set(events))
+    return fold_pairs(event_set, event_weights, compute_median_values([count_values(event_set)]))

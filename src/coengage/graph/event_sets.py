@@ -151,14 +151,19 @@ def remove_unused_ids(events: EventSet) -> EventSet:
     return EventSet._make([*vocabularies, Entries._make(columns)])
 
 
-def remove_future_copies(events: EventSet) -> EventSet:
-    """Keep the earliest copy of each event with a future timestamp. Its copies differ in their clipped times."""
+def mark_distinct_events(events: EventSet, *, latest: bool) -> NDArray[np.bool_]:
+    """Mark the earliest or `latest` entry of each event. Copies with a future timestamp differ in their times."""
     users, items, types, times, skews = events.entries[:5]
-    if not (is_future := skews > 0).any():
-        return events
-    is_candidate = np.isin(users, users[is_future]) & np.isin(items, items[is_future]) & (skews >= 0)
-    rows = np.flatnonzero(is_candidate)[::-1]
-    keys = users[rows], items[rows], types[rows], times[rows] + skews[rows]
-    order, is_kept = sort_lexically(*keys), np.ones(len(users), np.bool_)
-    is_kept[rows[order]] = mark_run_starts(*(key[order] for key in keys))
-    return events.select_entries(is_kept)
+    is_marked = np.ones(len(users), np.bool_)
+    if (is_future := skews > 0).any():
+        is_candidate = np.isin(users, users[is_future]) & np.isin(items, items[is_future]) & (skews >= 0)
+        rows = np.flatnonzero(is_candidate)[:: 1 if latest else -1]
+        keys = users[rows], items[rows], types[rows], times[rows] + skews[rows]
+        order = sort_lexically(*keys)
+        is_marked[rows[order]] = mark_run_starts(*(key[order] for key in keys))
+    return is_marked
+
+
+def remove_future_copies(events: EventSet) -> EventSet:
+    """Keep the earliest copy of each event with a future timestamp."""
+    return events.select_entries(mark_distinct_events(events, latest=False))

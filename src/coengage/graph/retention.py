@@ -2,6 +2,8 @@
 
 An event's rank counts its user's events of the same type that are at least as new, and that leave the history window no
 earlier. Rank and age never decrease, so select(select(A) | B) == select(A | B). See journal/stored-aggregates.md.
+Of an event's copies with different times, only the latest counts, in ranks and in the budget. With the earliest,
+a merge of older segments would lower ranks.
 """
 
 from collections.abc import Collection, Sequence
@@ -11,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.aggregates import MAX_LEVEL, RetentionRule
-from coengage.graph.event_sets import Entries, EventSet
+from coengage.graph.event_sets import Entries, EventSet, mark_distinct_events
 from coengage.graph.sorting import find_distinct, sort_lexically
 from coengage.jit.compile import compile_kernel
 
@@ -31,7 +33,12 @@ class EventLimit(NamedTuple):
 
 @compile_kernel()
 def _compute_levels(
-    entries: Entries, epochs: NDArray[np.int64], epoch_count: int, cut_time_ms: int, lifetimes: NDArray[np.float64]
+    entries: Entries,
+    is_counted: NDArray[np.bool_],
+    epochs: NDArray[np.int64],
+    epoch_count: int,
+    cut_time_ms: int,
+    lifetimes: NDArray[np.float64],
 ) -> NDArray[np.uint16]:
     users, types, times = entries.users, entries.types, entries.times
     levels = np.zeros(len(users), np.uint16)
@@ -41,7 +48,7 @@ def _compute_levels(
         if rank_users[event_type] != users[row]:
             rank_users[event_type], ranks[event_type] = users[row], 0
         for epoch in range(epochs[row] + 1):
-            ranks[event_type, epoch] += 1
+            ranks[event_type, epoch] += is_counted[row]
         rank, age_ms = ranks[event_type, epochs[row]], max(cut_time_ms - times[row], 0)
         if age_ms > _PROTECTED_AGE_MS or rank > _PROTECTED_RANK:
             cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetimes[event_type])
@@ -49,12 +56,14 @@ def _compute_levels(
     return levels
 
 
-def compute_levels(events: EventSet, rule: RetentionRule) -> NDArray[np.uint16]:
+def compute_levels(events: EventSet, rule: RetentionRule) -> tuple[NDArray[np.uint16], NDArray[np.bool_]]:
+    """Return each entry's level, and whether it counts. Another copy's level is at least that of the counted one."""
     lifetimes = np.array([rule.lifetimes.get(name, 1) for name in events.types.decode_ids()], np.float64)
-    epochs = events.entries.epochs
+    epochs, is_counted = events.entries.epochs, mark_distinct_events(events, latest=True)
     if rule.epoch_ms:  # All epochs before the window leave it together, at the next build.
         _, epochs = find_distinct(np.maximum(epochs - rule.first_epoch + 1, 0))
-    return _compute_levels(events.entries, epochs, int(epochs.max(initial=0)) + 1, rule.cut_time_ms, lifetimes)
+    epoch_count = int(epochs.max(initial=0)) + 1
+    return _compute_levels(events.entries, is_counted, epochs, epoch_count, rule.cut_time_ms, lifetimes), is_counted
 
 
 def mark_listed_types(events: EventSet, event_types: Collection[str]) -> NDArray[np.bool_]:
@@ -73,9 +82,11 @@ def select_retained(events: EventSet, rule: RetentionRule, limit: EventLimit, ev
     """Apply `limit`. Its share counts only `event_types`, and goes to pseudorandom users."""
     if limit == EventLimit():
         return events
-    levels = compute_levels(events, rule)
-    rows = np.flatnonzero((levels == limit.level) & mark_listed_types(events, event_types))
+    levels, is_counted = compute_levels(events, rule)
+    rows = np.flatnonzero((levels == limit.level) & is_counted & mark_listed_types(events, event_types))
     rows = rows[sort_lexically(events.users.hashes[events.entries.users[rows]].astype(np.uint32))]
     is_retained = levels <= limit.level
+    if limit.share < 1:
+        is_retained &= is_counted | (levels < limit.level)
     is_retained[rows[int(limit.share * len(rows)) :]] = False
     return events.select_entries(is_retained)

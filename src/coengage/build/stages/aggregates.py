@@ -55,6 +55,7 @@ class LogRows(NamedTuple):
     create_filter: Callable[[range], RowFilter] | None = None  # Its filter removes deleted and expired rows.
     last_offsets: Sequence[int] = ()  # Of each segment.
     after_offset: int = -1  # The aggregates already have the rows up to this offset.
+    id_bytes: int = 0  # An estimate of the summed lengths of all user and item IDs.
 
 
 class _PartFile(NamedTuple):
@@ -86,6 +87,7 @@ class GraphEvents(NamedTuple):
     limit: EventLimit
     event_types: Collection[str]
     event_count: int  # An upper bound.
+    mean_id_bytes: float = 0
 
     def read_partition(self, store: Store, partition: int, partition_count: int) -> EventSet:
         parts = _read_parts(store, self.files, partition, partition_count)
@@ -99,7 +101,7 @@ class GraphEvents(NamedTuple):
 
         That time is the clipped timestamp. Neither the rows nor their order depend on the number of `files`.
         """
-        count, tables = get_partition_count(self.event_count, BuildConfig()), []
+        count, tables = get_partition_count(self.event_count, BuildConfig(), self.mean_id_bytes), []
         for partition in range(math.ceil(user_share * count)):
             events = self.read_partition(store, partition, count)
             is_sampled = (events.users.hashes >> 32 < user_share * 2**32)[events.entries.users]
@@ -201,6 +203,8 @@ class MergeResult(NamedTuple):
     event_count: int
     level_counts: NDArray[np.int64]  # Of the configured types.
     segment_totals: NDArray[np.uint64]  # As in SplitResult. Empty if the rows came from `split_files`.
+    level_id_bytes: NDArray[np.int64]
+    has_values: bool
 
 
 def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row_filter: RowFilter) -> EventSet:
@@ -230,8 +234,14 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     if (stored_offset := inputs.stored_offset) is not None:
         stored = (_remove_outdated(events, stored_offset, rule.first_epoch, row_filter) for events in stored)
     events = merge_sets(list(stored), events)
-    levels = compute_levels(events, rule)
-    level_counts = np.bincount(levels[mark_listed_types(events, inputs.event_types)], minlength=MAX_LEVEL + 1)
+    levels, is_counted = compute_levels(events, rule)
+    is_counted &= mark_listed_types(events, inputs.event_types)
+    level_counts = np.bincount(levels[is_counted], minlength=MAX_LEVEL + 1)
+    id_bytes = np.diff(events.users.ids.offsets)[events.entries.users]
+    id_bytes += np.diff(events.items.ids.offsets)[events.entries.items]
+    level_id_bytes = np.bincount(levels, id_bytes * is_counted, MAX_LEVEL + 1).astype(np.int64)
     events = events.select_entries(levels <= inputs.max_level)
     file = write_part(store, inputs.name, part, events)
-    return MergeResult(file, len(events.entries.users), level_counts, totals)
+    return MergeResult(
+        file, len(events.entries.users), level_counts, totals, level_id_bytes, bool(events.entries.values.any())
+    )

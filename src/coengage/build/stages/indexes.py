@@ -24,8 +24,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import RetainedEvents
 from coengage.core.rows import Rows, compute_offsets
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.values import compute_median_value
-from coengage.graph.aggregation import fold_pairs
+from coengage.graph.aggregation import ValueCounts, count_values, fold_pairs
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.event_sets import EventSet, encode_ids, remove_future_copies
 from coengage.graph.lists import repeat_rows
@@ -84,6 +83,7 @@ class AggregateInputs(NamedTuple):
     partition_count: int
     event_weights: Mapping[str, float]
     ranking: RankingConfig
+    median_values: Mapping[str, float | None] = {}  # By type, over all partitions.
 
 
 class AggregateResult(NamedTuple):
@@ -109,33 +109,35 @@ def _describe_types(events: EventSet, inputs: AggregateInputs) -> dict[str, Reta
         if name in inputs.event_weights and len(times := events.entries.times[is_selected]):
             ages = np.maximum(inputs.events.rule.cut_time_ms - times[times > 0], 0) // 1000
             median_age, max_age = (int(np.median(ages)), int(ages.max())) if len(ages) else (None, None)
-            median_value = compute_median_value(events.entries.values * is_selected)
-            descriptions[name] = RetainedEvents(len(times), median_age, max_age, median_value)
+            descriptions[name] = RetainedEvents(len(times), median_age, max_age, inputs.median_values.get(name))
     return descriptions
 
 
 def combine_retained_events(results: Sequence[AggregateResult]) -> dict[str, RetainedEvents]:
-    """Partitions are random samples of the users, so the median of their medians estimates that of all."""
+    """Partitions are random samples of the users, so the median of their median ages estimates that of all."""
     descriptions = {}
     for name in sorted({name for result in results for name in result.retained_events}):
         parts = [result.retained_events[name] for result in results if name in result.retained_events]
         medians = [part.median_age_seconds for part in parts if part.median_age_seconds is not None]
         max_age = max((part.max_age_seconds for part in parts if part.max_age_seconds is not None), default=None)
-        values = [part.median_value for part in parts if part.median_value]
         descriptions[name] = RetainedEvents(
             sum(part.event_count for part in parts),
             int(np.median(medians)) if medians else None,
             max_age,
-            float(np.median(values)) if values else None,
+            parts[0].median_value,
         )
     return descriptions
+
+
+def count_partition_values(store: Store, inputs: AggregateInputs, partition: int) -> ValueCounts:
+    return count_values(remove_future_copies(inputs.events.read_partition(store, partition, inputs.partition_count)))
 
 
 def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -> AggregateResult:
     events = remove_future_copies(inputs.events.read_partition(store, partition, inputs.partition_count))
     retained_events = _describe_types(events, inputs)
     users, items, histories, ignored_event_counts, event_count, event_checksum, event_gains, fingerprints = fold_pairs(
-        events, inputs.event_weights
+        events, inputs.event_weights, inputs.median_values
     )
     del events
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)

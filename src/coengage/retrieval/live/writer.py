@@ -11,7 +11,7 @@ from coengage.core.fingerprints import compute_fingerprints
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_TIMESTAMP, list_sparse_columns
-from coengage.events.values import compute_value_factors
+from coengage.events.values import compute_value_factors, encode_values
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
@@ -225,12 +225,11 @@ class LiveWriter:
             load_item_counts(self._live.counters, items, user_counts, first_times, Array(Float32, log_counts), cut_time)
 
     def _compute_value_factors(self, events: pa.Table, types: pa.DictionaryArray) -> Array[float]:
-        """A type without values in the version has the median 1."""
         if "value" not in list_sparse_columns(events):
             return _NO_VALUE_FACTORS
         medians = {name: retained.median_value for name, retained in self._shard.manifest.retained_events.items()}
-        row_medians = np.array([medians.get(name) or 1 for name in types.dictionary.to_pylist()])[types.indices]
-        return Array(float, compute_value_factors(events["value"].to_numpy(), row_medians))
+        type_indexes, type_names = types.indices.to_numpy(), types.dictionary.to_pylist()
+        return Array(float, compute_value_factors(encode_values(events), type_indexes, type_names, medians))
 
     def _encode_events(self, events: pa.Table, now_ms: int, not_before_ms: int) -> Exchange[EventColumns]:
         offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()

@@ -9,13 +9,15 @@ import structlog
 from coengage.build.aggregate_merger import AggregateMerger
 from coengage.build.executor import Executor
 from coengage.build.stages.aggregates import LogRows
-from coengage.core.aggregates import MAX_LEVEL, AggregatePart, RetentionRule, StoredAggregates
+from coengage.core.aggregates import MAX_LEVEL, RANK_VERSION, AggregatePart, RetentionRule, StoredAggregates
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
 from coengage.log.cut import LogCut
 from coengage.log.segment import Segment
 from coengage.publication.progress import BuildError
+
+_ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.
 
 logger = structlog.get_logger(__name__)
 
@@ -44,6 +46,7 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     has_lower_levels = rule.cut_time_ms < previous.rule.cut_time_ms or any(
         rule.lifetimes.get(name, 1) > old_lifetimes.get(name, 1) for name in rule.lifetimes | old_lifetimes
     )
+    has_lower_levels |= previous.rank_version < RANK_VERSION
     if rule.first_epoch < previous.rule.first_epoch or (has_lower_levels and previous.max_level < MAX_LEVEL):
         previous = _mark_unread(previous)
     return replace(previous, rule=rule)
@@ -90,7 +93,8 @@ def update_aggregates(
     ) -> None:
         part = replace(cut, event_segments=segments, skip_damaged=skip_damaged)
         last_offsets = [segment.last_offset for segment in segments]
-        rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset)
+        id_bytes = max(sum(segment.decoded_size for segment in segments) - _ROW_BYTES * part.row_count, 0)
+        rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset, id_bytes)
         if (totals := merger.merge_rows(rows, unread_offset)) is not None and not skip_damaged:
             for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):
                 _check_segment(segment, row_count, row_checksum)
@@ -128,7 +132,7 @@ def update_aggregates(
     new_segments = [segment for segment in cut.event_segments if segment.last_offset > stored_offset]
     for segments in _split_rounds(new_segments, event_budget):
         merge_segments(segments, stored_offset, stored_offset)
-    merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset)
+    merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)
     read_old_segments()
     stored = merger.aggregates
     if previous and (event_count := sum(part.event_count for part in stored.parts)) > cut.row_count:

@@ -1,0 +1,18 @@
+# Long IDs exceeded `build.task_memory`
+
+Found by an independent model-run test of resource limits (damage-12), after a model's review of the journal (journal-24).
+
+**Symptom.** With IDs of 250 bytes and a limit of 64 MiB, a worker grew by 411 MiB in `merge` and 250 MiB in `aggregate`.
+
+**Cause.** Partitions assumed 320 bytes per event.
+
+**Fix.** Each byte of an event's two IDs beyond 20 adds 4. A merge estimates the lengths from the segments' `decoded_size` and from the
+last merge. The later stages use the exact mean of the graph's levels, so an incremental build has the partitions of one from the whole
+log.
+
+**Cost.** More partitions where memory sets their number: two UUIDs raise the estimate from 320 to 528 bytes. The first merge after an
+upgrade doesn't know the stored IDs' lengths yet.
+
+**Test.** tests/build/test_long_ids.py.
+
+**Wrong guess.** That the stored files' sizes show the lengths. They are compressed, and gave 2 parts instead of 8.
