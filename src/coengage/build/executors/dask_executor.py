@@ -203,6 +203,7 @@ class DaskExecutor:
         stage = run.progress.name
         logger.warning("task failed", stage=stage, index=attempt.index, worker=attempt.worker, exc_info=error)
         run.failures.append(attempt)
+        self._scheduler.has_failed_read |= isinstance(error, UnreadableFileError)
         self._penalties[attempt.worker] += 1
         if sum(failure.index == attempt.index for failure in run.failures) >= _MAX_TASK_FAILURES:
             error_type = FilesLostError if isinstance(error, UnreadableFileError) else BuildError

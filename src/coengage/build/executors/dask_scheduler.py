@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import pickle
 import shutil
 import time
 import uuid
+import zlib
 from collections import Counter
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass, field
@@ -14,6 +16,7 @@ from distributed import Client, Scheduler
 from distributed.core import Server
 from distributed.scheduler import WorkerState, heartbeat_interval
 
+from coengage.build.executors import connectivity
 from coengage.build.executors.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
 from coengage.build.executors.dask_task import TaskOutcome, execute_task
 from coengage.build.executors.file_exchange import FileExchange
@@ -52,6 +55,8 @@ class BuildScheduler:
     exchange: FileExchange
     # Includes attempts whose result is no longer needed: they occupy a thread until they end.
     attempts: dict[AttemptTask, Attempt] = field(default_factory=dict)
+    isolated_workers: set[str] = field(default_factory=set)  # Cut off from other workers. They count as unresponsive.
+    has_failed_read: bool = False  # Of a worker's file, since the last probe of the links.
     _peer_recipients: set[WorkerState] = field(default_factory=set)
 
     async def announce_address(self) -> None:
@@ -62,12 +67,32 @@ class BuildScheduler:
             await self.etcd.put(SCHEDULER_KEY, address)
 
     async def wait_for_workers(self) -> None:
-        """Return once all registered workers are responsive, or after a timeout."""
+        """Return once all registered workers are responsive, or after a timeout. Then update `isolated_workers`."""
         await self.announce_address()
         registered = {node.address for node in await list_nodes(self.etcd, "worker")}
+        self.has_failed_read |= bool(self.isolated_workers)
+        self.isolated_workers = set()
         deadline = time.monotonic() + _WORKER_WAIT_SECONDS
         while registered - self.get_responsive_workers().keys() and time.monotonic() < deadline:
             await asyncio.sleep(POLL_INTERVAL)
+        if self.has_failed_read and (workers := list(self.get_responsive_workers())):
+            self.isolated_workers = connectivity.select_isolated_workers(await self._probe_links(workers))
+            self.has_failed_read = False
+
+    async def _probe_links(self, workers: list[str]) -> dict[str, list[str]]:
+        """Return the unreachable peers of each worker that answers in time."""
+        task = zlib.compress(pickle.dumps((connectivity.list_unreachable_peers, workers)))
+        stage = Stage(connectivity.PROBE_DIRECTORY, task)
+        probes = {worker: self.start_attempt(Attempt(0, worker, time.monotonic()), stage) for worker in workers}
+        try:
+            await asyncio.wait(probes.values(), timeout=3 * connectivity.PROBE_TIMEOUT)
+        finally:
+            self.remove_stage(stage)
+        return {
+            worker: pickle.loads(outcome.pickled_result)
+            for worker, probe in probes.items()
+            if probe.done() and isinstance(outcome := probe.result(), TaskOutcome)
+        }
 
     def get_free_threads(self) -> dict[str, int]:
         """Return the number of idle threads of each usable worker, which is negative if a spare one is busy."""
@@ -120,7 +145,11 @@ class BuildScheduler:
         # After the clock was set back, older heartbeats have later times.
         newest_time = min((worker.last_seen for worker in workers), key=lambda seen: abs(now - seen), default=0)
         timeout = _MISSED_HEARTBEATS * heartbeat_interval(len(self.scheduler.workers))
-        return {str(worker.name): worker for worker in workers if abs(newest_time - worker.last_seen) < timeout}
+        return {
+            str(worker.name): worker
+            for worker in workers
+            if abs(newest_time - worker.last_seen) < timeout and worker.name not in self.isolated_workers
+        }
 
     def _send_message(self, worker: WorkerState, handler: str, **arguments: object) -> None:
         """Use the stream that carries the worker's tasks, so that the message precedes later tasks."""

@@ -1,0 +1,74 @@
+"""Workers that reach the controller, but not each other."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+
+from coengage.build.executors.connectivity import select_isolated_workers
+from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
+from coengage.build.executors.dask_scheduler import start_scheduler
+from coengage.roles.worker import node
+from coengage.transport.files.client import FileClient
+from coengage.transport.hedging import PeerError
+from tests.support.publication_cluster import cancel_task, create_node_config
+
+
+@pytest.mark.parametrize(
+    ("unreachable_peers", "expected_workers"),
+    [
+        ({"a": "", "b": ""}, ""),
+        ({"a": "", "b": "a"}, "a"),
+        ({"a": "de", "b": "de", "c": "de", "d": "abc", "e": "abc"}, "de"),
+        ({"a": "bd", "b": "ac", "c": "bd", "d": "ac"}, "ac"),
+    ],
+)
+def test_the_largest_side_remains(unreachable_peers, expected_workers):
+    assert select_isolated_workers(unreachable_peers) == set(expected_workers)
+
+
+def write_number(store, _, index):
+    return store.write_arrays(f"numbers/{index}", {"number": np.array([index + 1])})
+
+
+def sum_numbers(store, files, _):
+    return sum(int(store.read_arrays(file)["number"][0]) for file in files)
+
+
+def run_shuffle(executor):
+    return executor.run_stage("sum", sum_numbers, executor.run_stage("write", write_number, None, 2), 1)
+
+
+async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd, tmp_path, first_port, monkeypatch):
+    def send_request(client, method, address, *arguments, **options):
+        if {client._own_address, address} == separated_workers:
+            raise PeerError(f"{address} is unreachable")
+        return original_request(client, method, address, *arguments, **options)
+
+    async def run_build(build_id):
+        await scheduler.wait_for_workers()
+        return await DaskExecutor(scheduler, build_id, lambda _: None).run_build(run_shuffle)
+
+    names, original_request = ("controller", "first", "second"), FileClient._request
+    controller, *workers = (
+        create_node_config(etcd_config, tmp_path, name, first_port + 10 * index) for index, name in enumerate(names)
+    )
+    separated_workers = {worker.node.address for worker in workers}
+    monkeypatch.setattr(FileClient, "_request", send_request)
+    monkeypatch.setattr(node, "_retain_freed_memory", lambda: None)
+    monkeypatch.setattr(node.gc, "freeze", lambda: None)
+    monkeypatch.setattr(node.LogCut, "process_config", None)
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(200):
+        files = await stack.enter_async_context(FileClient(controller))
+        scheduler = await stack.enter_async_context(start_scheduler(controller, etcd, files))
+        for worker in workers:
+            worker.node.data_directory.mkdir()
+            stack.push_async_callback(cancel_task, asyncio.create_task(node.run_node(worker)))
+        while len(scheduler.get_responsive_workers()) < 2:
+            await asyncio.sleep(0.1)
+        with pytest.raises(FilesLostError):
+            await run_build("first")
+        assert await run_build("second") == [3] and len(scheduler.isolated_workers) == 1
+        separated_workers.clear()
+        assert await run_build("third") == [3] and not scheduler.isolated_workers
