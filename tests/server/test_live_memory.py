@@ -8,7 +8,7 @@ import pytest
 from coengage.core.resources import Memory
 from coengage.log.tail.tailer import LogChunk
 from coengage.publication.records import BuildStatus
-from coengage.publication.store import BUILD_REQUEST_KEY
+from coengage.publication.store import SERVER_BUILD_REQUEST_KEY
 from coengage.retrieval.requests import U2U2I
 from coengage.roles.server.versions import available_memory, live_memory
 from tests.server.test_live_feed import SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
@@ -142,5 +142,5 @@ async def test_activity_log_shrinks_to_its_share_and_counts_once_a_build_would_f
 async def test_all_servers_together_request_at_most_one_build(etcd, monkeypatch, version, build, request_count):
     monkeypatch.setattr(live_memory, "read_status", AsyncMock(return_value=Mock(current=Mock(version=2), build=build)))
     await asyncio.gather(*(live_memory.request_successor(etcd, version) for _ in range(5)))
-    request = await etcd.get(BUILD_REQUEST_KEY)
+    request = await etcd.get(SERVER_BUILD_REQUEST_KEY)
     assert (request.version if request else 0) == request_count

@@ -5,12 +5,14 @@ import contextlib
 import itertools
 import time
 from dataclasses import replace
+from functools import partial
 
 from coengage.config.cluster import NodeConfig
 from coengage.etcd.membership import Registration
 from coengage.index.shard_files import ShardFiles
 from coengage.publication.store import encode_manifest
 from coengage.roles.controller.leadership import acquire_leadership
+from coengage.roles.controller.retraction_check import is_cut_retracted
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.roles.server.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
@@ -95,7 +97,8 @@ class PublicationCluster(contextlib.AsyncExitStack):
         await self.enter_async_context(storage_service)
         self.leadership = leadership = await self.enter_async_context(acquire_leadership(self.etcd, "controller"))
         self.push_async_callback(cancel_task, asyncio.create_task(leadership.renew_lease()))
-        self.loop = SwitchDriver(leadership, ClusterClock(self.config, self.files))
+        check = partial(is_cut_retracted, self.config, self.etcd, self.files)
+        self.loop = SwitchDriver(leadership, ClusterClock(self.config, self.files), check)
         self.push_async_callback(cancel_task, task := asyncio.create_task(self.loop.run()))
         self.controller_task = task
         return self

@@ -58,7 +58,7 @@ from coengage.build.stages.replication import (
     sum_graph_sizes,
     write_hot_lists,
 )
-from coengage.build.tuning.planning import plan_tuning
+from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
@@ -236,6 +236,7 @@ def build_graph(
     version_memory: int | None = None,
     attribute_count: int = 0,
     previous: Manifest | None = None,
+    holdout_cache: HoldoutCache | None = None,
     on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
     """Build the graph of the events in `source`. A `budget_scale` below 1 lowers the event, sampling and list budgets.
@@ -250,7 +251,7 @@ def build_graph(
     event_budget = config.build.event_budget
     events = select_events(aggregates, config, event_budget)
     events = events._replace(event_types=list_engagement_types(config.events.weights))
-    tuning_plan = plan_tuning(executor, events, config, previous, build_graph)
+    tuning_plan = plan_tuning(executor, events, config, previous, build_graph, holdout_cache)
     config = config.model_copy(update={"ranking": tuning_plan.ranking})
     if budget_scale < 1 and events.event_count > MIN_SCALED_EVENT_BUDGET:
         event_budget = max(int(budget_scale * events.event_count), MIN_SCALED_EVENT_BUDGET)

@@ -13,7 +13,7 @@ _DEFAULT_ENCODER = "coengage.model.encoder:NeighborEncoder"
 
 class BuildConfig(Section):
     refresh_interval: Duration = 3600.0
-    """Time between the log cuts of scheduled builds."""
+    """Time between the log cuts of scheduled builds. At most half of `freshness_deadline` applies."""
     history_window: Duration | None = None
     """How far back a build reads, in acknowledgement time. Unlimited if unset."""
     event_budget: int | None = Field(default=None, ge=1)

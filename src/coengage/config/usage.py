@@ -18,7 +18,7 @@ _READERS = {
     "build.encoder_options": (*_BUILDERS, "worker"),
     "build.task_memory": (*_BUILDERS, "worker"),
     "build.exportable_versions": ("controller",),
-    "build.freshness_deadline": ("controller",),
+    "build.freshness_deadline": ("controller", "server"),
     "build.quality_gate": ("controller",),
     "ranking": _BUILDERS,
     "events": (*_BUILDERS, "server"),

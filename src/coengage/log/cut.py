@@ -48,6 +48,7 @@ class LogCut:
     hash_key: bytes = field(repr=False)
     retractions: Sequence[Retraction] = field(default=(), kw_only=True)
     losses: Sequence[Loss] = field(default=(), kw_only=True)
+    is_backdated: bool = field(default=False, kw_only=True)  # It has the time and the window of an earlier cut.
     skip_damaged: bool = field(default=False, kw_only=True)  # Then `read_rows` omits blocks without an intact copy.
 
     @property
@@ -150,9 +151,16 @@ async def has_deletions(etcd: EtcdClient, after_offset: int) -> bool:
 
 @contextlib.asynccontextmanager
 async def open_cut(
-    config: Config, etcd: EtcdClient, leader_condition: Compare, published_log_offset: int
+    config: Config,
+    etcd: EtcdClient,
+    leader_condition: Compare,
+    published_log_offset: int,
+    published_time_ms: int | None = None,
 ) -> AsyncIterator[LogCut]:
-    """Cut the log at its newest offset. The cut's files are kept until exit, or until the next cut is opened."""
+    """Cut the log at its newest offset. The cut's files are kept until exit, or until the next cut is opened.
+
+    If the history window has no segment, the cut is backdated to `published_time_ms`.
+    """
     previous_pin = await etcd.get(PIN_KEY)
     # All files are pinned first, so that none is collected between reading the catalog and pinning its names.
     pin_revision = await _replace_pin(etcd, leader_condition, previous_pin.mod_revision if previous_pin else 0, [])
@@ -162,6 +170,10 @@ async def open_cut(
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
         window, event_segments = select_window(config, catalog.history_segments, published_log_offset, now.expiry_ms)
+        time_ms, is_backdated = now.earliest_ms, False
+        if published_time_ms is not None and config.build.history_window and not event_segments:
+            time_ms, is_backdated = published_time_ms, True
+            window, event_segments = select_window(config, catalog.history_segments, published_log_offset, time_ms)
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
         pinned_segments = event_segments + deletion_segments + catalog.retraction_segments
@@ -174,12 +186,13 @@ async def open_cut(
         yield LogCut(
             config,
             catalog.revision,
-            now.earliest_ms,
+            time_ms,
             window,
             *segments,
             hash_key,
             retractions=retractions,
             losses=losses,
+            is_backdated=is_backdated,
         )
     finally:
         with contextlib.suppress(UnavailableError):

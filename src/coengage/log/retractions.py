@@ -86,6 +86,18 @@ async def read_retraction_offset(etcd: EtcdClient) -> int:
     return item.mod_revision if item else 0
 
 
+def may_retract_cut(
+    retractions: Iterable[Retraction], segments: Sequence[Segment], log_offset: int, cut_time_ms: int
+) -> bool:
+    """Return whether a retraction after a cut may cover one of its events, even one that has left `segments`."""
+    return any(
+        events.start_time <= cut_time_ms or events.select_segments(segments)
+        for retraction in retractions
+        if retraction.offset > log_offset and not retraction.is_undo
+        if (events := retraction.events.limit_offsets(log_offset)).first_offset <= log_offset
+    )
+
+
 def remove_retracted(events: pa.Table, retractions: Sequence[Retraction]) -> pa.Table:
     if not retractions or events.num_rows == 0:
         return events

@@ -77,12 +77,12 @@ async def settle_hold(
     return status.current
 
 
-async def roll_back(etcd: EtcdClient, save_request: SaveRequest, retraction_offset: int = 0) -> VersionRecord:
-    """Publish the previous version's files under a new version, unless they predate `retraction_offset`."""
+async def roll_back(etcd: EtcdClient, save_request: SaveRequest, retraction_offset: int | None = 0) -> VersionRecord:
+    """Publish the previous graph under a new version, unless it predates `retraction_offset`. None forces it."""
     status = await read_status(etcd)
     if status.current is None or status.previous is None:
         raise InvalidInputError("cannot roll back: there is no previous version")
-    if status.previous.graph.log_offset < retraction_offset:
+    if status.previous.graph.log_offset < (retraction_offset or 0):
         raise InvalidInputError(
             f"cannot roll back: version {status.previous.version} predates the retraction at offset "
             f"{retraction_offset}, and may hold retracted events. Pass --force (force=true) to serve it anyway"
@@ -90,7 +90,7 @@ async def roll_back(etcd: EtcdClient, save_request: SaveRequest, retraction_offs
     if status.leader is None:
         raise UnavailableError("cannot roll back: no controller is running")
     version = status.current.version
-    await save_request(_create_rollback_request(version))
+    await save_request(_create_rollback_request(version, is_forced=retraction_offset is None))
     try:
         return await _wait_for_rollback(etcd, status.current, status.previous)
     except UnavailableError as error:
@@ -98,8 +98,8 @@ async def roll_back(etcd: EtcdClient, save_request: SaveRequest, retraction_offs
         raise CoengageError(f"rollback of version={version} is requested, but not confirmed: {error}") from error
 
 
-def _create_rollback_request(version: int) -> Put:
-    return Put(ROLLBACK_REQUEST_KEY, encode_record(RollbackRequest(version)))
+def _create_rollback_request(version: int, is_forced: bool) -> Put:
+    return Put(ROLLBACK_REQUEST_KEY, encode_record(RollbackRequest(version, is_forced=is_forced)))
 
 
 async def _wait_for_rollback(etcd: EtcdClient, source: VersionRecord, target: VersionRecord) -> VersionRecord:
@@ -123,4 +123,6 @@ async def _wait_for_rollback(etcd: EtcdClient, source: VersionRecord, target: Ve
             raise CoengageError(f"rollback of version={source.version} failed: {request.error}")
         if request.version < current.version:  # The graph was republished, for example after a retraction.
             is_unchanged = Compare(ROLLBACK_REQUEST_KEY, "mod_revision", "==", stored_request.mod_revision)
-            await etcd.txn([is_unchanged], [_create_rollback_request(current.version)], idempotent=True)
+            await etcd.txn(
+                [is_unchanged], [_create_rollback_request(current.version, request.is_forced)], idempotent=True
+            )

@@ -39,6 +39,10 @@ class VersionRecord(msgspec.Struct, frozen=True):
     assignments: dict[str, int]  # Server name -> shard. Entries are added, never changed.
     retraction_offset: int = 0  # The live state of this version reflects the retractions up to this log offset.
 
+    def get_retraction_bound(self) -> int:
+        """Return the offset after which a retraction outdates the live state."""
+        return max(self.retraction_offset, self.graph.log_offset)
+
 
 class PublicationState(msgspec.Struct, frozen=True, rename={"pending": "candidate"}):
     """Written only by the leading controller, by compare-and-swap."""
@@ -110,6 +114,8 @@ class GraphFigures:
     user_count: int
     item_count: int
     quality: GraphQuality
+    log_offset: int = 0  # 0 for a graph of release 0.5.0.
+    is_baseline: bool = True  # For the quality gate. False once it is replaced after a rollback, or retracted.
 
 
 @dataclass(frozen=True)
@@ -133,6 +139,9 @@ class BuildStatus:
     progress: float = 0.0
     budget_scale: float = 1.0
     projected_seconds: float | None = None
+    is_late: bool = False  # The running build is projected to miss `build.freshness_deadline`.
+    isolated_workers: list[str] = field(default_factory=list)  # Addresses. They can't reach the other workers.
+    last_build_seconds: float | None = None  # From the cut to the publication.
     full_budget_seconds: float | None = None  # The estimated duration of a build with budget_scale=1.
     default_event_budget: int = 0
     stages: list[StageProgress] = field(default_factory=list)
@@ -153,6 +162,7 @@ class HoldRequest:
 class RollbackRequest:
     version: int  # The request applies only while this version is current.
     error: str | None = None
+    is_forced: bool = False  # The previous graph may hold retracted events.
 
 
 @dataclass(frozen=True)

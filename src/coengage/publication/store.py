@@ -25,6 +25,7 @@ CONTROLLER_PREFIX = "/controller/"
 LEADER_KEY = "/controller/leader"
 BUILD_STATUS_KEY = "/controller/build-status"
 BUILD_REQUEST_KEY = "/controller/build-request"  # Its mod_revision is the request ID.
+SERVER_BUILD_REQUEST_KEY = "/controller/server-build-request"  # The version that a server needs replaced.
 ROLLBACK_REQUEST_KEY = "/controller/rollback-request"
 HOLD_REQUEST_KEY = "/controller/hold-request"
 MANIFESTS_PREFIX = "/manifests/"

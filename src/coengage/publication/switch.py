@@ -29,17 +29,19 @@ LOAD_ERROR_TIMEOUT = 5.0  # For a server whose attempts to load fail.
 STRAGGLER_TIMEOUT = 60.0  # For a slow server, at least, once all shards are ready elsewhere.
 REJECTION_TIMEOUT = 20.0  # For a pending version with a shard that no server can load.
 LOAD_TIMEOUT = 3600.0
+RETRACTED_REJECTION = "the graph may hold events that were retracted since its log cut"
 
 
 @dataclass(frozen=True)
 class Proposal:
     proposal_id: str
     graph: GraphSummary
+    is_retracted: bool = False
 
 
 @dataclass(frozen=True)
 class Change:
-    """One transaction, conditional on leadership and on the snapshot's `publication_revision`."""
+    """One transaction, conditional on leadership, the snapshot's `publication_revision` and `retraction_offset`."""
 
     publication: PublicationState
     evicted_instances: tuple[str, ...] = ()
@@ -134,17 +136,24 @@ class SwitchStateMachine:
 
     def _needs_replay(self, record: VersionRecord) -> bool:
         is_requested = any(report.replay_version == record.version for report in self._servers.values())
-        return is_requested or record.retraction_offset < self.retraction_offset
+        return is_requested or record.get_retraction_bound() < self.retraction_offset
 
     def _advance_publication(self, publication: PublicationState, proposal: Proposal | None) -> PublicationState:
         current, pending = publication.current, publication.pending
+        if proposal and proposal.is_retracted:
+            return _settle_proposal(publication, proposal, RETRACTED_REJECTION)
         if proposal:
             graph = proposal.graph
         elif current and (self._needs_reassignment(current) or self._needs_replay(current)):
             graph = current.graph
         else:
             return _drop_pending(publication)
-        if pending is None or pending.graph != graph or self._needs_reassignment(pending):
+        if (
+            pending is None
+            or pending.graph != graph
+            or self._needs_reassignment(pending)
+            or self._needs_replay(pending)
+        ):
             return self._propose_graph(publication, graph)
         groups = self._group_load_states(pending)
         if rejection := self._find_rejection(pending.version, groups):
@@ -164,9 +173,7 @@ class SwitchStateMachine:
         previous = publication.previous
         template = previous if previous and previous.graph == graph else publication.current
         assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
-        # A rollback may resume the previous version's live state. Any other version replays the log.
-        retraction_offset = previous.retraction_offset if previous and template is previous else self.retraction_offset
-        pending = VersionRecord(publication.last_version + 1, graph, assignments, retraction_offset)
+        pending = VersionRecord(publication.last_version + 1, graph, assignments, self.retraction_offset)
         return replace(publication, pending=pending, switching=False, last_version=pending.version)
 
     def _find_rejection(self, version: int, groups: list[list[ShardLoadState]]) -> str | None:

@@ -2,13 +2,13 @@
 
 import json
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from coengage.build.executor import Executor
 from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tuning.replay import ReplayInputs, tune_on_replay
-from coengage.build.tuning.sample import get_sample_share
+from coengage.build.tuning.sample import SampleProperties, get_sample_share
 from coengage.build.tuning.search import tune_on_holdout
 from coengage.build.tuning.served_version import plan_version_replay
 from coengage.build.tuning.trials import write_trial_data
@@ -27,6 +27,13 @@ class TuningPlan(NamedTuple):
     ranking: RankingConfig  # The values that a build reads are final.
     # Runs the replay, which changes only values that serving reads. So it can run beside the build.
     finish: Callable[[], tuple[RankingConfig, Tuning | None]]
+
+
+@dataclass
+class HoldoutCache:
+    """Keeps the tuned graph parameters for a restart on the same events."""
+
+    result: tuple[RankingConfig, SampleProperties] | None = None
 
 
 def _keep_ranking(ranking: RankingConfig, tuning: Tuning | None) -> TuningPlan:
@@ -69,6 +76,7 @@ def plan_tuning(
     config: Config,
     previous: Manifest | None,
     build_graph: Callable[..., Manifest],
+    cache: HoldoutCache | None = None,
 ) -> TuningPlan:
     """Run the stages that choose the graph's parameters. `previous` is the served version."""
     if not config.ranking.tune or source.event_count < _MIN_EVENT_COUNT:
@@ -81,11 +89,14 @@ def plan_tuning(
     )
     if previous and (plan := _plan_from_version(executor, source, config, previous, tuning)):
         return plan
-    [sample] = executor.run_stage("tune-sample", write_trial_data, (source, config), 1)
-    if sample is None:
-        return _keep_ranking(config.ranking, tuning)
-    ranking = tune_on_holdout(executor, sample, config.ranking, source.event_count)
-    if not sample.properties.time_span:
+    cache = cache or HoldoutCache()
+    if cache.result is None:
+        [sample] = executor.run_stage("tune-sample", write_trial_data, (source, config), 1)
+        if sample is None:
+            return _keep_ranking(config.ranking, tuning)
+        cache.result = tune_on_holdout(executor, sample, config.ranking, source.event_count), sample.properties
+    ranking, properties = cache.result
+    if not properties.time_span:
         return _keep_ranking(ranking, tuning)
-    inputs = ReplayInputs(source, config, ranking, sample.properties.feedback_start_ms, build_graph)
+    inputs = ReplayInputs(source, config, ranking, properties.feedback_start_ms, build_graph)
     return TuningPlan(ranking, lambda: (executor.run_stage("tune-replay", tune_on_replay, inputs, 1)[0], tuning))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 import uuid
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from coengage.build.executor import Executor, Result
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import BuildScheduler
 from coengage.build.pipeline import STAGE_SHARES, build_graph
+from coengage.build.tuning.planning import HoldoutCache
 from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
@@ -26,6 +28,7 @@ from coengage.log.archive.store import Archive
 from coengage.log.attribute_names import count_names
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
+from coengage.log.retractions import may_retract_cut
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import BuildFailure, BuildStatus, GraphFigures, GraphSummary
 from coengage.publication.store import (
@@ -39,12 +42,12 @@ from coengage.publication.store import (
 )
 from coengage.roles.controller.aggregate_copies import locate_parts
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
-from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds
+from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds, get_cut_interval
 from coengage.roles.controller.event_budget import choose_default_budget, choose_graph_budget
 from coengage.roles.controller.leadership import Leadership
-from coengage.roles.controller.quality_gate import QualityGate
+from coengage.roles.controller.quality_gate import QualityGate, exclude_retracted, exclude_rolled_back
 from coengage.roles.controller.server_memory import estimate_version_memory
-from coengage.roles.controller.switch_driver import PUBLICATION_STAGE, SwitchDriver
+from coengage.roles.controller.switch_driver import PUBLICATION_STAGE, RetractedGraphError, SwitchDriver
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
 from coengage.roles.controller.worker_disks import WorkerDisks
 
@@ -52,7 +55,7 @@ CUT_STAGE = "cut"
 LOST_FILES_REASON = "lost files"
 AGGREGATES_SUFFIX = "-aggregates"  # After a build ID, for the directory of that build's aggregates.
 PROJECTION_INTERVAL = 0.5
-PROGRESS_TIMEOUT = 1800.0
+MIN_PROGRESS_TIMEOUT = 1800.0  # Under a short deadline, a slow build is late, but must not fail every time.
 RECENT_GRAPH_COUNT = 12
 MAX_RESTARTS = 2  # Of one build, after all copies of one of its files were lost.
 
@@ -85,6 +88,8 @@ class BuildRunner:
     ) -> None:
         self.status = BuildStatus()
         self._progress_time = 0.0
+        self._empty_cut_time = float("-inf")  # Of the last cut without events. No unpublished event is older.
+        self._cut: LogCut | None = None  # Of the running build.
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -108,12 +113,19 @@ class BuildRunner:
                 completed_id = max(request_id, await self._find_fulfilled_request(graph))
             self.status = replace(self.status, completed_request_id=completed_id, failure_count=0, last_error=None)
         finally:
-            self.status = replace(self.status, state="idle", stage=None)
+            self.status = replace(self.status, state="idle", stage=None, is_late=False)
+            self._cut = None
+
+    def _get_cut_interval(self) -> float:
+        config = self._config.build
+        return get_cut_interval(config.refresh_interval, config.freshness_deadline, self.status.last_build_seconds)
 
     async def publish_held_graph(self, graph: GraphSummary) -> None:
         """End the hold. If the publication fails, a retry builds a new graph."""
         try:
             await self._publish_graph(graph)
+        except RetractedGraphError:
+            self._switch_driver.hold = None
         except BuildError as error:
             self._switch_driver.hold = None
             self._record_failure(error, 0)
@@ -121,7 +133,9 @@ class BuildRunner:
     async def delete_unused_builds(self) -> None:
         """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
         await self._cleanup.delete_unused_manifests()
-        await self._cleanup.delete_unused_files(self._scheduler.get_free_threads())
+        await self._cleanup.delete_unused_files(
+            {*self._scheduler.get_free_threads(), *self._scheduler.isolated_workers}
+        )
 
     def _record_failure(self, error: Exception, request_id: int) -> None:
         if not isinstance(error, BuildError):
@@ -131,21 +145,37 @@ class BuildRunner:
         self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
 
     async def _publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
+        served, recent_graphs = self._switch_driver.publication.current, self.status.recent_graphs
         await self._switch_driver.publish_graph(graph, cut_clock_time)
         self._switch_driver.hold, version = None, self._switch_driver.publication.last_version
         logger.info("build published", build_id=graph.build_id, version=version)
         counts = graph.event_count, graph.user_count, graph.item_count
-        recent_graphs = [*self.status.recent_graphs, GraphFigures(version, graph.cut_time_ms, *counts, graph.quality)]
+        figures = GraphFigures(version, graph.cut_time_ms, *counts, graph.quality, graph.log_offset)
+        recent_graphs = [*(exclude_rolled_back(recent_graphs, served.graph) if served else recent_graphs), figures]
         self.status = replace(self.status, recent_graphs=recent_graphs[-RECENT_GRAPH_COUNT:])
 
     async def _build_with_restarts(self, reason: str, is_requested: bool) -> GraphSummary:
-        for _ in range(MAX_RESTARTS):
+        loss_count = 0
+        while True:
             try:
                 return await self._build_and_publish(reason, is_requested)
+            except RetractedGraphError:
+                reason = "retraction"
             except FilesLostError as error:
+                if (loss_count := loss_count + 1) > MAX_RESTARTS:
+                    raise
                 logger.warning("build files lost", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
                 reason = LOST_FILES_REASON
-        return await self._build_and_publish(reason, is_requested)
+
+    def _must_replace_graph(self, cut: LogCut) -> bool:
+        """Return whether a new graph is needed even without new events."""
+        driver, current = self._switch_driver, self._switch_driver.publication.current
+        if current is None or driver.switch.is_shard_lost or not driver.history_complete:
+            return True
+        oldest_offset = driver.get_published_graphs()[0].log_offset  # Deleted users must leave both graphs' files.
+        return any(segment.last_offset > oldest_offset for segment in cut.deletion_segments) or any(
+            retraction.offset > current.graph.log_offset for retraction in cut.retractions
+        )
 
     async def _build_and_publish(self, reason: str, is_requested: bool) -> GraphSummary:
         build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
@@ -161,18 +191,29 @@ class BuildRunner:
         await wait_for_merge_space(self._config, self._etcd, self._leadership.leader_condition)
         cut_clock_time = read_clock()
         deadline, graph_age = self._config.build.freshness_deadline, self._switch_driver.get_newest_age() or 0.0
-        async with open_cut(self._config, self._etcd, self._leadership.leader_condition, published_offset) as cut:
-            if graphs and cut.row_count == 0 and (window := self._config.build.history_window):
-                raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
+        condition, published_time_ms = self._leadership.leader_condition, graphs[-1].cut_time_ms if graphs else None
+        async with open_cut(self._config, self._etcd, condition, published_offset, published_time_ms) as cut:
+            if cut.is_backdated:
+                self._empty_cut_time, window = cut_clock_time, self._config.build.history_window
+                if not self._must_replace_graph(cut):
+                    raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
+            self._cut, event_age = cut, min(graph_age, cut_clock_time - self._empty_cut_time)
+            recent_graphs = exclude_retracted(self.status.recent_graphs, cut, published_offset)
             await self._disks.prepare_build(build_id, aggregates_id, has_failed=self.status.failure_count > 0)
+            isolated_workers = sorted(self._scheduler.isolated_workers)
+            self.status = replace(self.status, recent_graphs=recent_graphs, isolated_workers=isolated_workers)
             members = await read_members(self._etcd)
             default_budget = choose_default_budget(
                 members, self._config.serving.shards, self.status.default_event_budget
             )
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
+            if cut.is_backdated and may_retract_cut(cut.retractions, [], published_offset, cut.cut_time_ms):
+                previous = None  # The retracted events' segments may have expired.
             graph_budget = choose_graph_budget(cut, graphs[-1] if graphs else None, previous)
             event_budget = self._config.build.event_budget or min(default_budget, graph_budget)
-            reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(deadline, graph_age)
+            reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(
+                deadline, event_age, 0, self._get_cut_interval()
+            )
             update = partial(
                 update_aggregates,
                 cut=cut,
@@ -184,20 +225,26 @@ class BuildRunner:
             aggregates = await self._update_aggregates(aggregates_id, update, previous)
             self.status = replace(self.status, default_event_budget=default_budget)
         start_time = read_clock()
-        allowed_seconds = get_allowed_seconds(deadline, graph_age, start_time - cut_clock_time)
+        allowed_seconds = get_allowed_seconds(
+            deadline, event_age, start_time - cut_clock_time, self._get_cut_interval()
+        )
         budget = BuildBudget(allowed_seconds, self.status.full_budget_seconds)
+        due_time = cut_clock_time + deadline - event_age
+        arguments = cut, aggregates, event_budget, budget, start_time, due_time, HoldoutCache()
         try:
-            manifest = await self._build_graph(build_id, cut, aggregates, event_budget, budget, start_time)
+            manifest = await self._build_graph(build_id, *arguments)
         except _LateBuildError:
             logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
             self._reset_progress()
             attempt_id = f"{build_id}-{budget.scale}"  # The files of the abandoned attempt are removed.
             await self._disks.prepare_build(attempt_id, aggregates_id)
-            manifest = await self._build_graph(attempt_id, cut, aggregates, event_budget, budget, start_time)
+            manifest = await self._build_graph(attempt_id, *arguments)
         if graphs and manifest.event_count == 0 and manifest.ignored_event_counts:
-            raise BuildError(
-                INPUT_STAGE, f"events.weights lists none of the saved types {[*manifest.ignored_event_counts]}"
-            )
+            has_removed_type = not graphs[-1].retained_events.keys() <= manifest.event_weights.keys()
+            if has_removed_type or not self._must_replace_graph(cut):
+                raise BuildError(
+                    INPUT_STAGE, f"events.weights lists none of the saved types {[*manifest.ignored_event_counts]}"
+                )
         self.status = replace(self.status, state="publishing", stage=PUBLICATION_STAGE, progress=1.0)
         check_manifest(manifest, cut.row_count, self._config.serving.shards)
         worker_names = encode_worker_names(manifest.build_id, members.live + await list_nodes(self._etcd))
@@ -209,13 +256,17 @@ class BuildRunner:
             self._switch_driver.hold = hold
             return graph
         try:
-            await self._publish_graph(graph, cut_clock_time)
+            await self._publish_graph(graph, cut_clock_time - graph_age if cut.is_backdated else cut_clock_time)
         except BuildError as error:
             workers = self._scheduler.get_responsive_workers().keys()
             if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
                 raise FilesLostError(error.stage, error.cause) from error
             raise
-        self.status = replace(self.status, full_budget_seconds=budget.estimate_full_seconds(read_clock() - start_time))
+        self.status = replace(
+            self.status,
+            last_build_seconds=read_clock() - cut_clock_time,
+            full_budget_seconds=budget.estimate_full_seconds(read_clock() - start_time),
+        )
         return graph
 
     async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
@@ -261,12 +312,20 @@ class BuildRunner:
         event_budget: int,
         budget: BuildBudget,
         start_time: float,
+        due_time: float,
+        holdout_cache: HoldoutCache,
     ) -> Manifest:
         """Raise _LateBuildError if the stages must restart with the lowered `budget`."""
 
         def check_deadline() -> None:
-            must_restart = budget.observe_progress(read_clock() - start_time, self.status.progress)
-            self.status = replace(self.status, projected_seconds=budget.projected_seconds)
+            seconds, must_restart = read_clock() - start_time, False
+            has_started = any(STAGE_SHARES.get(stage.name) for stage in self.status.stages)
+            if has_started and not math.isclose(self.status.progress, 1):
+                must_restart = budget.observe_progress(seconds, self.status.progress)
+            else:
+                budget.observe_tuning(seconds)
+            is_late = start_time + max(budget.projected_seconds or 0, seconds) > due_time
+            self.status = replace(self.status, projected_seconds=budget.projected_seconds, is_late=is_late)
             if must_restart:
                 raise _LateBuildError
 
@@ -285,6 +344,7 @@ class BuildRunner:
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
             attribute_count=await count_names(self._etcd),
             previous=await self._read_served_manifest(cut),
+            holdout_cache=holdout_cache,
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
         manifest = await self._run_stages(attempt_id, build, aggregates, check_deadline)
@@ -306,15 +366,23 @@ class BuildRunner:
             if not task.cancelling():
                 self._record_progress(stage)
 
+        timeout = max(self._config.build.freshness_deadline, MIN_PROGRESS_TIMEOUT)
         try:
             while not (await asyncio.wait([task], timeout=PROJECTION_INTERVAL))[0]:
-                if read_clock() - self._progress_time > PROGRESS_TIMEOUT:
-                    raise TimeoutError(f"no task finished within {PROGRESS_TIMEOUT:.0f} s")
+                if read_clock() - self._progress_time > timeout:
+                    raise TimeoutError(f"no task finished within {timeout:.0f} s")
+                await self._check_retractions()
                 check_deadline()
         finally:
             task.cancel()
             disk_monitor.cancel()
         return task.result()
+
+    async def _check_retractions(self) -> None:
+        """End a build early that the version switch would reject."""
+        with contextlib.suppress(UnavailableError):
+            if self._cut and await self._switch_driver.is_retracted(self._cut.log_offset, self._cut.cut_time_ms):
+                raise RetractedGraphError
 
     async def _announce_files(self, partial_manifest: Manifest) -> None:
         """Let the servers prefetch the files of `partial_manifest`."""

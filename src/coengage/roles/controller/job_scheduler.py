@@ -3,6 +3,7 @@
 import asyncio
 import time
 from dataclasses import replace
+from functools import partial
 from typing import NoReturn
 
 import structlog
@@ -25,10 +26,12 @@ from coengage.publication.store import (
     CONTROLLER_PREFIX,
     HOLD_REQUEST_KEY,
     ROLLBACK_REQUEST_KEY,
+    SERVER_BUILD_REQUEST_KEY,
     decode_record,
     encode_record,
 )
 from coengage.roles.controller.build_runner import BuildRunner
+from coengage.roles.controller.deadline import get_cut_interval
 from coengage.roles.controller.leadership import Leadership, LeadershipLostError
 from coengage.roles.controller.schedule import Schedule
 from coengage.roles.controller.switch_driver import SwitchDriver
@@ -46,7 +49,11 @@ class JobScheduler:
         self._leadership = leadership
         self._switch_driver = switch_driver
         self._runner = runner
-        self._schedule = Schedule(config.build.refresh_interval)
+        self._get_cut_interval = partial(
+            get_cut_interval, config.build.refresh_interval, config.build.freshness_deadline
+        )
+        self._schedule = Schedule(self._get_cut_interval(None))
+        self._retraction_offset, self._was_shard_lost = 0, False  # When the schedule was last consulted.
         self._keys: dict[str, KeyValue] = {}  # Those under CONTROLLER_PREFIX, as of `_revision`.
         self._revision = 0
         self._term_failure_count = 0
@@ -58,7 +65,7 @@ class JobScheduler:
     async def run(self) -> NoReturn:
         await self._switch_driver.wait_until(lambda publication: True)
         await self._read_keys()
-        self._runner.status = replace(self._get_stored_status(), state="idle", stage=None)
+        self._runner.status = replace(self._get_stored_status(), state="idle", stage=None, is_late=False)
         self._switch_driver.hold = self._runner.status.hold
         self._schedule.record_outcome(self._runner.status.failure_count, read_clock())
         async with self._tasks:
@@ -104,7 +111,12 @@ class JobScheduler:
         request, status = self._keys.get(BUILD_REQUEST_KEY), self._runner.status
         request_id = request.mod_revision if request else 0
         answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
+        self._schedule.refresh_interval = self._get_cut_interval(status.last_build_seconds)
         is_shard_lost = self._switch_driver.switch.is_shard_lost
+        retraction_offset = self._switch_driver.switch.retraction_offset
+        if retraction_offset > self._retraction_offset or is_shard_lost > self._was_shard_lost:
+            self._schedule.skip_retry_delay(read_clock())
+        self._retraction_offset, self._was_shard_lost = retraction_offset, is_shard_lost
         if reason := self._schedule.get_build_reason(
             read_clock(),
             graph_age,
@@ -112,10 +124,17 @@ class JobScheduler:
             is_shard_lost,
             self._switch_driver.history_complete,
             self._switch_driver.has_new_retraction,
+            self._has_server_request(),
         ):
             self._job = self._tasks.create_task(self._run_build(reason, request_id))
         elif read_clock() >= self._cleanup_time:
             self._job = self._tasks.create_task(self._delete_unused_builds())
+
+    def _has_server_request(self) -> bool:
+        stored, current = self._keys.get(SERVER_BUILD_REQUEST_KEY), self._switch_driver.publication.current
+        if stored is None or current is None or self._switch_driver.is_rolled_back or self._switch_driver.hold:
+            return False
+        return decode_record(stored.value, int) == current.version
 
     async def _observe_log(self) -> None:
         """The first build's delay counts from the first event, so that it doesn't restart with each leader."""
@@ -175,7 +194,7 @@ class JobScheduler:
         """Return the request to roll back the current version, if one is pending."""
         stored, current = self._keys.get(ROLLBACK_REQUEST_KEY), self._switch_driver.publication.current
         request = decode_record(stored.value, RollbackRequest) if stored else None
-        return request if current and request == RollbackRequest(current.version) else None
+        return request if current and request and request.version == current.version and not request.error else None
 
     async def _roll_back(self) -> None:
         await self._cancel_job()
@@ -183,7 +202,7 @@ class JobScheduler:
         if request is None or previous is None:
             return  # The cancelled build's commit was already sent.
         try:
-            await self._switch_driver.publish_graph(previous.graph)
+            await self._switch_driver.publish_graph(previous.graph, allow_retracted=request.is_forced)
             logger.info("rolled back", from_version=request.version, build_id=previous.graph.build_id)
         except BuildError as error:
             logger.error("rollback failed", from_version=request.version, cause=error.cause)

@@ -10,6 +10,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.publication.store import LEADER_KEY, encode_record
+from coengage.transport.cluster_clock import ClusterClock
 
 LEADER_TTL_SECONDS = 5
 RENEWAL_INTERVAL = 1.0
@@ -41,10 +42,17 @@ class Leadership:
 
 
 @contextlib.asynccontextmanager
-async def acquire_leadership(etcd: EtcdClient, name: str) -> AsyncIterator[Leadership]:
-    """Wait until no controller leads, and start a term. Raises LeadershipLostError if another one is first."""
+async def acquire_leadership(
+    etcd: EtcdClient, name: str, clock: ClusterClock | None = None
+) -> AsyncIterator[Leadership]:
+    """Wait until no controller leads, and start a term. Raises LeadershipLostError if another one is first.
+
+    A leader needs `clock`, and so a majority of the storage nodes, whereas etcd is reachable through one.
+    """
     while await etcd.get(LEADER_KEY):
         await asyncio.sleep(RENEWAL_INTERVAL)
+    if clock:
+        await clock.read_time()
     lease = await etcd.grant_lease(LEADER_TTL_SECONDS)
     try:
         is_vacant = Compare(LEADER_KEY, "create_revision", "==", 0)

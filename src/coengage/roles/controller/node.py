@@ -1,6 +1,7 @@
 """The controller role: it leads, or waits to."""
 
 import asyncio
+from functools import partial
 
 import structlog
 
@@ -17,6 +18,7 @@ from coengage.roles.controller.build_runner import BuildRunner
 from coengage.roles.controller.graph_file_monitor import GraphFileMonitor
 from coengage.roles.controller.job_scheduler import JobScheduler
 from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
+from coengage.roles.controller.retraction_check import is_cut_retracted
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
@@ -31,7 +33,7 @@ async def run_node(config: Config) -> None:
         await registration.is_registered.wait()
         while True:
             try:
-                async with acquire_leadership(etcd, config.node.name) as leadership:
+                async with acquire_leadership(etcd, config.node.name, ClusterClock(config, files)) as leadership:
                     logger.info("leadership acquired")
                     await run_isolated(_run_term(config, leadership, files))
             except* (LeadershipLostError, UnavailableError) as errors:
@@ -40,7 +42,8 @@ async def run_node(config: Config) -> None:
 
 
 async def _run_term(config: Config, leadership: Leadership, files: FileClient) -> None:
-    switch_driver = SwitchDriver(leadership, ClusterClock(config, files))
+    check_cut = partial(is_cut_retracted, config, leadership.etcd, files)
+    switch_driver = SwitchDriver(leadership, ClusterClock(config, files), check_cut)
 
     def get_retained_offset() -> int:
         graphs = switch_driver.get_published_graphs() if switch_driver.history_complete else []

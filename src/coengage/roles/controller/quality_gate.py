@@ -2,11 +2,13 @@
 
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 
 from coengage.config import Config
 from coengage.etcd.client import EtcdClient
+from coengage.log.cut import LogCut
 from coengage.log.range_summary import summarize_range
-from coengage.log.retractions import EventRange
+from coengage.log.retractions import EventRange, may_retract_cut
 from coengage.publication.records import BuildStatus, GraphFigures, GraphSummary, Hold
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.files.client import FileClient
@@ -40,11 +42,33 @@ def _check_share(name: str, samples: Iterable[tuple[float | None, int]], default
         yield f"{name} is {share:.1%}, expected at least {MIN_BASELINE_SHARE * baseline:.1%}"
 
 
+def exclude_rolled_back(recent_graphs: Sequence[GraphFigures], served: GraphSummary) -> list[GraphFigures]:
+    """Clear `is_baseline` of the graphs with a later cut than that of `served`."""
+
+    def is_later(figures: GraphFigures) -> bool:
+        if figures.log_offset:
+            return figures.log_offset > served.log_offset
+        return figures.cut_time_ms > served.cut_time_ms
+
+    return [replace(figures, is_baseline=False) if is_later(figures) else figures for figures in recent_graphs]
+
+
+def exclude_retracted(recent_graphs: Sequence[GraphFigures], cut: LogCut, published_offset: int) -> list[GraphFigures]:
+    """Clear `is_baseline` of the graphs that may hold an event that is retracted in `cut`."""
+
+    def is_retracted(figures: GraphFigures) -> bool:
+        log_offset = figures.log_offset or published_offset
+        return may_retract_cut(cut.retractions, cut.event_segments, log_offset, figures.cut_time_ms)
+
+    return [replace(figures, is_baseline=False) if is_retracted(figures) else figures for figures in recent_graphs]
+
+
 def list_deviations(served: GraphSummary, graph: GraphSummary, recent_graphs: Sequence[GraphFigures]) -> list[str]:
     """Describe the figures in which `graph` is far from `served`."""
     if served.event_count < MIN_SERVED_EVENTS or not (served.history_complete and graph.history_complete):
         return []
-    qualities = [*(figures.quality for figures in recent_graphs), graph.quality]
+    baselines = exclude_rolled_back(recent_graphs, served)
+    qualities = [*(figures.quality for figures in baselines if figures.is_baseline), graph.quality]
     overlaps = ((quality.list_overlap, quality.list_count) for quality in qualities)
     recalls = ((quality.validation_recall, quality.validation_count) for quality in qualities)
     return [

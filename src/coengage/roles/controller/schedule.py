@@ -18,6 +18,7 @@ class Schedule:
     _last_event_time: float = float("inf")
     _retry_time: float | None = None
     _earliest_refresh_time: float = float("-inf")
+    _held_start_time: float = float("-inf")
 
     @property
     def has_observed_events(self) -> bool:
@@ -34,8 +35,13 @@ class Schedule:
         delay = min(MIN_RETRY_DELAY * 2 ** min(failure_count - 1, 16), MAX_RETRY_DELAY, self.refresh_interval)
         self._retry_time = now + delay if failure_count else None
 
+    def skip_retry_delay(self, now: float) -> None:
+        if self._retry_time is not None:
+            self._retry_time = now
+
     def record_hold(self, start_time: float, expiry_time: float) -> None:
         """Count the held build from `start_time` as a refresh. If it is discarded, one is due by `expiry_time`."""
+        self._held_start_time = start_time
         self._earliest_refresh_time = min(start_time + self.refresh_interval, expiry_time)
 
     def get_build_reason(
@@ -46,6 +52,7 @@ class Schedule:
         is_shard_lost: bool,
         history_complete: bool = True,
         has_new_retraction: bool = False,
+        has_server_request: bool = False,
     ) -> str | None:
         """Return why a build is due, if it is. `graph_age` is None before the first version."""
         if is_requested:
@@ -61,6 +68,9 @@ class Schedule:
         if has_new_retraction:
             return "retraction"
         if graph_age is not None:
+            would_repeat_hold = now - graph_age < self._held_start_time and now < self._earliest_refresh_time
+            if has_server_request and not would_repeat_hold:
+                return "server request"
             return "refresh" if graph_age >= self.refresh_interval and now >= self._earliest_refresh_time else None
         due_time = min(self._last_event_time + FIRST_BUILD_IDLE_SECONDS, self._first_event_time + FIRST_BUILD_MAX_DELAY)
         return "first events" if now >= due_time else None

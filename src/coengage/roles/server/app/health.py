@@ -20,6 +20,7 @@ from coengage.publication.records import ControllerStatus, ServerReport, Version
 HealthState = Literal["up", "loading", "leaving", "failing", "down"]
 Operation = Literal["reads", "writes", "builds"]
 _MIN_CRASH_LOOP_LENGTH = 2
+_MAX_IDLE_DEADLINE_SHARE = 0.75  # Both the schedule and a hold start a build earlier.
 
 
 class NodeStatus(Struct):
@@ -46,6 +47,8 @@ class ClusterState:
     is_pool_degraded: bool = False  # On the server that answers.
     storage_health: dict[str, StorageHealth | None] = field(default_factory=dict)  # By address. None: no answer.
     degradation_cause: str | None = None  # On the server that answers.
+    graph_age_seconds: float | None = None
+    newest_offset: int = 0
 
     @cached_property
     def nodes(self) -> list[NodeStatus]:
@@ -167,11 +170,32 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
         yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
     if error := state.controller.build.last_error:
         yield Problem(error.cause if error.stage == INPUT_STAGE else "build failed", ("builds",))
+    for node in state.nodes:
+        if node.state == "up" and node.address in state.controller.build.isolated_workers:
+            yield Problem(f"the last build left out {node.name}, which was cut off from other workers")
     if hold := state.controller.build.hold:
         yield Problem(
             f"a new graph is held back until {time.strftime('%F %T', time.gmtime(hold.expires_at))} UTC: "
             f"{'; '.join(hold.deviations)}. Run `coengage retract` if the new events are wrong, or `coengage publish`"
         )
+
+
+def _check_freshness(state: ClusterState) -> Iterator[Problem]:
+    """The events after the newest published cut are at most as old as that cut, also after a rollback."""
+    controller, deadline = state.controller, state.config.build.freshness_deadline
+    build, log_offset, age = controller.build, 0, state.graph_age_seconds or 0.0
+    if current := controller.current:
+        graph = max(current.graph, (controller.previous or current).graph, key=lambda graph: graph.log_offset)
+        log_offset, age = graph.log_offset, age - (graph.cut_time_ms - current.graph.cut_time_ms) / 1000
+    if state.newest_offset <= log_offset or (build.last_error and build.last_error.stage == INPUT_STAGE):
+        return
+    setting = f"build.freshness_deadline={deadline:g}s"
+    if age > deadline:
+        yield Problem(f"{setting} is missed: no version has the events after offset {log_offset}")
+    elif build.is_late and controller.leader and not build.hold:
+        yield Problem(f"{setting} is going to be missed: the running build is too slow")
+    elif build.state == "idle" and not build.hold and age > _MAX_IDLE_DEADLINE_SHARE * deadline:
+        yield Problem(f"{setting} is going to be missed: no build is running")
 
 
 def _check_nodes(state: ClusterState) -> Iterator[Problem]:
@@ -191,6 +215,6 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
 
 def list_problems(state: ClusterState) -> list[Problem]:
     """Return the problems that stop an operation first."""
-    checks = _check_log, _check_serving, _check_builds, _check_nodes
+    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_nodes
     problems = (problem for check in checks for problem in check(state))
     return sorted(problems, key=lambda problem: not problem.stopped_operations)

@@ -132,6 +132,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
         set_version_fields(status, controller.current, context)
     state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded, storage_health)
     state = dataclasses.replace(state, degradation_cause=context.get_degradation_cause())
+    state = dataclasses.replace(state, graph_age_seconds=status.graph_age_seconds, newest_offset=newest_offset)
     set_health_fields(status, state)
     return status
 

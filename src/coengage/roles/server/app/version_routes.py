@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import FileReference
-from coengage.etcd.membership import NodeInfo, list_nodes
+from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
 from coengage.log.retractions import read_retraction_offset
@@ -56,7 +56,7 @@ async def start_build(context: ServerContext, request: HttpRequest) -> BuildRequ
 
 async def roll_back_version(context: ServerContext, request: HttpRequest, query: RollbackQuery) -> PublishedVersion:
     """Republish the previous graph under a new version. This is not idempotent."""
-    retraction_offset = 0 if query.force else await read_retraction_offset(context.etcd)
+    retraction_offset = None if query.force else await read_retraction_offset(context.etcd)
     return await _run_command(roll_back(context.etcd, _bind_origin(context, request), retraction_offset))
 
 
@@ -126,7 +126,13 @@ async def get_exported_file(context: ServerContext, name: str, query: ExportQuer
     await _check_deletions(context, query, record)
     try:
         data = await context.files.get(file)
-    except MissingFileError as error:
+    except UnavailableError as error:
+        members = await read_members(context.etcd)
+        has_holder = any(
+            node.role == "worker" and node.address in file.addresses for node in members.live + members.down
+        )
+        if has_holder and not isinstance(error, MissingFileError):
+            raise
         raise HttpError(
             410,
             f"none of the workers {', '.join(file.addresses)} returned {name}. A worker deletes "

@@ -53,6 +53,7 @@ class _HeldVersion:
     graph: GraphSummary
     load_state: ShardLoadState
     routes: list[ShardRoute]
+    retraction_bound: int
     unload_time: float | None = None
     load_start_time: float = field(default_factory=read_clock)
     task: asyncio.Task[None] = field(init=False)
@@ -102,7 +103,8 @@ class HeldVersions:
         for record in (publication.current, publication.pending):
             if record and record.version not in self._held and self._name in record.assignments:
                 load_state = ShardLoadState(record.assignments[self._name])
-                held = _HeldVersion(record.version, record.graph, load_state, [ShardRoute()] * record.graph.shard_count)
+                routes = [ShardRoute()] * record.graph.shard_count
+                held = _HeldVersion(record.version, record.graph, load_state, routes, record.get_retraction_bound())
                 self._held[record.version] = held
                 held.task = self._tasks.create_task(self._hold_version(held))
 
@@ -169,7 +171,9 @@ class HeldVersions:
                 await asyncio.wait([other.task])  # It is about to become the standby.
         manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
         shard = held.load_state.shard
-        loaded = await self._loader.load_shard(manifest, shard, self._find_peers(held.graph, shard))
+        loaded = await self._loader.load_shard(
+            manifest, shard, self._find_peers(held.graph, shard), held.retraction_bound
+        )
         async with loaded.resources:
             await self._serve_version(held, loaded)
 

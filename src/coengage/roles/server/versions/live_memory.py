@@ -11,7 +11,7 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.publication.commands import read_status
-from coengage.publication.store import BUILD_REQUEST_KEY
+from coengage.publication.store import SERVER_BUILD_REQUEST_KEY, encode_record
 from coengage.roles.server.versions.available_memory import AvailableMemory, trim_heap
 from coengage.roles.server.versions.live_feed import LiveFeed
 from coengage.roles.server.versions.memory_account import LOADING_MARGIN, compute_limit_floor
@@ -27,8 +27,14 @@ async def request_successor(etcd: EtcdClient, version: int) -> None:
     status = await read_status(etcd)
     build = status.build
     if status.current and status.current.version == version and build.state == "idle" and not build.failure_count:
-        is_answered = Compare(BUILD_REQUEST_KEY, "mod_revision", "<", build.completed_request_id + 1)
-        await etcd.txn([is_answered], [Put(BUILD_REQUEST_KEY, b"")])
+        request, stored = (
+            Put(SERVER_BUILD_REQUEST_KEY, encode_record(version)),
+            await etcd.get(SERVER_BUILD_REQUEST_KEY),
+        )
+        if stored is None or stored.value != request.value:
+            await etcd.txn(
+                [Compare(request.key, "mod_revision", "==", stored.mod_revision if stored else 0)], [request]
+            )
 
 
 class LiveMemoryMonitor:

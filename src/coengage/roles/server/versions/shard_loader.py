@@ -30,6 +30,7 @@ class LoadedShard(NamedTuple):
     image_path: Path
     restoration: asyncio.Task[NoReturn]  # Keeps the files on disk equal to the image.
     resources: AsyncExitStack
+    retraction_bound: int  # See VersionRecord.
 
 
 class ShardLoader:
@@ -46,11 +47,16 @@ class ShardLoader:
         self._standby_duration = standby_duration
         self._standby: LoadedShard | None = None
 
-    async def load_shard(self, manifest: Manifest, shard: int, peers: Sequence[str]) -> LoadedShard:
+    async def load_shard(
+        self, manifest: Manifest, shard: int, peers: Sequence[str], retraction_bound: int
+    ) -> LoadedShard:
         """Return the standby if it matches, or else a new image. The caller must close its `resources`."""
         if standby := self._take_standby():
             if (standby.manifest.build_id, standby.shard) == (manifest.build_id, shard):
-                return standby
+                async with standby.resources:
+                    if standby.retraction_bound != retraction_bound:
+                        await self._release_live_state(standby.image_path)
+                    return standby._replace(resources=standby.resources.pop_all(), retraction_bound=retraction_bound)
             await standby.resources.aclose()
         files = manifest.get_serving_files(shard)
         await self._files.fetch_files(manifest, shard, peers)
@@ -64,7 +70,7 @@ class ShardLoader:
             resources.push_async_callback(self._release_live_state, image_path)
             restoration = asyncio.create_task(self._files.restore_files(files, image_path))
             resources.callback(restoration.cancel)
-            return LoadedShard(manifest, shard, image_path, restoration, resources.pop_all())
+            return LoadedShard(manifest, shard, image_path, restoration, resources.pop_all(), retraction_bound)
 
     async def keep_standby(self, loaded: LoadedShard) -> None:
         """Take over the `resources` of `loaded`, for at most `standby_duration`, and only while memory is available."""

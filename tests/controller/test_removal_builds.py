@@ -1,0 +1,56 @@
+"""Retractions and deletions reach the graph during a build, and while the history window is empty."""
+
+import signal
+
+import pytest
+
+from coengage import Client
+from coengage.core.errors import CoengageError
+from tests.support.cluster import LocalCluster
+from tests.support.waiting import wait_until
+
+SMALL_CLUSTER = {"shards": 1, "replicas": 1, "storage_nodes": 1, "workers": 1}
+
+
+def create_events(user):
+    return [{"user_id": user, "item_id": item} for item in ("tent", f"item-of-{user}")]
+
+
+def test_running_build_does_not_publish_retracted_events(tmp_path):
+    def get_status():
+        return client.get_status()["build"]
+
+    with LocalCluster(tmp_path, {}, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
+        client.send_events(create_events("ana"), backfill=True)
+        client.build()
+        offset, build_id = client.send_events(create_events("wrong")).offset, get_status()["build_id"]
+        cluster.signal_node("worker-0", signal.SIGSTOP)
+        client.send_request("POST", "/v1/builds")
+        wait_until(lambda: (build := get_status())["build_id"] != build_id and build["stages"], "a build after its cut")
+        client.retract_events(first_offset=offset)
+        cluster.signal_node("worker-0", signal.SIGCONT)
+        client.build()
+        assert {graph["event_count"] for graph in get_status()["recent_graphs"]} == {2}
+
+
+def test_empty_window_gets_the_served_events_without_the_removed_ones(tmp_path):
+    def is_window_empty():
+        return client.get_status()["graph_age_seconds"] > 22
+
+    def wait_for_event_count(count):
+        wait_until(lambda: client.get_status()["event_count"] == count, f"event_count={count}", 120)
+
+    config = {"build": {"history_window": "20s"}}
+    with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
+        cluster.signal_node("controller-0", signal.SIGSTOP)  # The first cut gets all events.
+        *_, offset = (client.send_events(create_events(user), backfill=True).offset for user in ("ana", "bo", "wrong"))
+        cluster.signal_node("controller-0", signal.SIGCONT)
+        wait_until(lambda: client.get_status()["version"], "the first version", 600)
+        wait_until(is_window_empty, "an empty window")
+        client.retract_events(first_offset=offset)
+        wait_for_event_count(4)
+        client.delete_users(["bo"])
+        assert [client.build()["event_count"] for _ in range(2)] == [2, 2]  # The previous graph is replaced too.
+        assert client.get_similar_items("tent").items == ["item-of-ana"] and is_window_empty()
+        with pytest.raises(CoengageError, match="no event was saved"):
+            client.build()
