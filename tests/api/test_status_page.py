@@ -86,7 +86,7 @@ def look_up_user(page, user_id):
 
 
 def test_new_cluster_shows_the_next_step(cluster, client, page):
-    expect(page.locator("#next-step")).to_contain_text("coengage import")
+    expect(page.locator("#next-step")).to_contain_text(f"coengage import FILE --url {page.url[:-1]}")
     expect(page.locator("#node-summary")).to_have_text("5 of 5 up")
     cluster.signal_node("worker-0", signal.SIGSTOP)
     client.send_events(EVENTS, backfill=True)
@@ -137,7 +137,7 @@ def test_lookup_names_its_user(client, built_page):
     page.route(re.compile("user_id=user-0-0"), lambda route: held_routes.append(route))
     look_up_user(page, "user-0-0")
     look_up_user(page, "nobody")
-    expect(summary).to_have_text(re.compile(r"for nobody .* no history for this user"))
+    expect(summary).to_have_text(re.compile(r"for nobody .* no item of this user"))
     with page.expect_request_finished(lambda request: "user-0-0" in request.url):
         held_routes[0].continue_()
     page.wait_for_event("request")
@@ -157,12 +157,54 @@ def test_narrow_page_fits_and_keeps_the_selection(built_page):
     assert page.evaluate("() => getSelection().toString()") == "controller-0"
 
 
+def edit_responses(page, path, edit):
+    def handle_route(route):
+        edit(body := route.fetch().json())
+        route.fulfill(json=body)
+
+    page.route(re.compile(path), handle_route)
+
+
+def test_lookup_shows_ids_unambiguously_and_from_the_first_rank(built_page):
+    page, summary = built_page, built_page.get_by_role("status")
+    edit_responses(page, "v1/explain", lambda body: body.update(seeds=["x, y", "a\u202eb", "plain"]))
+    look_up_user(page, "u5 ")
+    expect(summary.locator("bdi")).to_have_text(['"u5 "', '"x, y"', '"a\\u{202e}b"', "plain"])
+    result = page.locator("#lookup-result")
+    assert result.evaluate("element => (element.scrollTop = 1e6) && element.scrollTop") > 0
+    page.get_by_role("button", name="Try an example").click()
+    expect(summary).to_contain_text(re.compile("candidates for (recent-user|user-)"))
+    expect(page.get_by_label("User ID")).to_have_value(summary.locator("bdi").first.text_content())
+    assert result.evaluate("element => element.scrollTop") == 0
+
+
+def test_latency_beyond_the_histogram_is_shown_as_a_lower_bound(built_page):
+    def add_slow_requests(traffic):
+        for server in traffic["servers"]:
+            server["latency_counts"][-1] = int(1000 * server["clock_time"])
+
+    edit_responses(built_page, "v1/traffic", add_slow_requests)
+    expect(built_page.locator("figcaption", has_text="Latency")).to_contain_text("p50 > 1Kp99 > 1K")
+    built_page.unroute_all(behavior="ignoreErrors")
+
+
+def test_row_of_the_served_graph_is_marked_after_a_rollback(client, built_page):
+    version = client.get_status()["version"]
+    client.send_events([{"user_id": "user-0-0", "item_id": "sku-1-0"}])
+    client.build()
+    client.send_request("POST", "/v1/rollback")
+    label = f"{version} served as {client.get_status()['version']}"
+    expect(built_page.locator("#graphs tr", has_text="served")).to_contain_text(label)
+
+
 def test_outage_dates_the_values_and_names_the_cause(cluster, built_page):
     page = built_page
     cluster.signal_node("storage-0", signal.SIGSTOP)
     expect(page.get_by_role("alert")).to_contain_text("cannot reach a majority of the storage nodes")
     expect(page.locator("#status-time")).to_have_text(re.compile(r"The values below are from [\d:]+\."))
     expect(page.locator("#status")).to_have_css("opacity", "0.5")
+    expect(page.locator("#status-time")).to_contain_text("came from server-")
+    expect(page.locator("#node-summary")).to_have_text("states unknown")
     cluster.signal_node("storage-0", signal.SIGCONT)
     expect(page.locator("#status")).to_have_css("opacity", "1")
     for name in "server-0", "server-1":

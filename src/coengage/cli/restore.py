@@ -18,7 +18,7 @@ from coengage.log.records import RecordType
 @data_directory_option
 @config_option
 @click.option("--skip-damaged", is_flag=True, help="Restore what is intact, and report the rest.")
-@click.option("--force", is_flag=True, help="Discard an incomplete restore of another backup.")
+@click.option("--force", is_flag=True, help="Discard an incomplete restore, and start again.")
 @json_option
 def command(
     source: str, data_directory: Path | None, config_path: Path | None, skip_damaged: bool, force: bool, as_json: bool

@@ -5,11 +5,13 @@ from typing import Literal
 
 import msgspec
 
-from coengage.etcd.client import Compare, EtcdClient, KeyValue, Put
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import Compare, EtcdClient, KeyValue, Put, Range
 from coengage.events.attributes import NO_ATTRIBUTE
 from coengage.events.item_validation import check_names
+from coengage.log.restore_state import NO_RESTORE_CONDITION, check_no_restore
 
-_NAMES_KEY = "/log/attribute-names"
+NAMES_KEY = "/log/attribute-names"
 
 
 class _StoredNames(msgspec.Struct):
@@ -22,16 +24,24 @@ def _decode_names(item: KeyValue | None) -> set[str]:
 
 
 async def count_names(etcd: EtcdClient) -> int:
-    return len(_decode_names(await etcd.get(_NAMES_KEY)))
+    return len(_decode_names(await etcd.get(NAMES_KEY)))
 
 
-async def register_names(etcd: EtcdClient, names: Collection[str]) -> None:
-    """Raise InvalidInputError if the cluster would have more than MAX_ATTRIBUTE_COUNT names."""
+async def register_names(etcd: EtcdClient, names: Collection[str], condition: Compare = NO_RESTORE_CONDITION) -> None:
+    """Raise InvalidInputError if the cluster would have more than MAX_ATTRIBUTE_COUNT names.
+
+    A restore passes its own `condition`. Any other caller gets UnavailableError while a restore is incomplete.
+    """
     while True:
-        item = await etcd.get(_NAMES_KEY)
+        if not (result := await etcd.txn([condition], [Range(NAMES_KEY)])).succeeded:
+            await check_no_restore(etcd)
+            raise UnavailableError("a restore has just ended")
+        item = next(iter(result.ranges[0].items), None)
         stored_names = _decode_names(item)
         if (all_names := stored_names.union(names) - {NO_ATTRIBUTE}) == stored_names:
             return
         check_names(all_names)
-        is_unchanged = Compare(_NAMES_KEY, "mod_revision", "==", item.mod_revision if item else 0)
-        await etcd.txn([is_unchanged], [Put(_NAMES_KEY, msgspec.json.encode(_StoredNames(all_names)))], idempotent=True)
+        is_unchanged = Compare(NAMES_KEY, "mod_revision", "==", item.mod_revision if item else 0)
+        await etcd.txn(
+            [is_unchanged, condition], [Put(NAMES_KEY, msgspec.json.encode(_StoredNames(all_names)))], idempotent=True
+        )

@@ -1,4 +1,4 @@
-"""The key of the deleted users' hashes. The first deletion or a restore creates it, and it never changes."""
+"""The key of the deleted users' hashes. The first deletion or a restore creates it. Only a new restore replaces it."""
 
 from typing import Literal
 
@@ -15,10 +15,13 @@ class _StoredKey(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
-async def get_hash_key(etcd: EtcdClient, initial_key: bytes = b"") -> bytes:
-    """Return the key. If the log has none, it gets `initial_key` or a random one."""
+def encode_hash_key(hash_key: bytes) -> Put:
+    return Put(HASH_KEY_KEY, msgspec.json.encode(_StoredKey(hash_key)))
+
+
+async def get_hash_key(etcd: EtcdClient) -> bytes:
+    """Return the key. If the log has none, it gets a random one."""
     while (item := await etcd.get(HASH_KEY_KEY)) is None:
         is_absent = Compare(HASH_KEY_KEY, "version", "==", 0)
-        value = msgspec.json.encode(_StoredKey(initial_key or generate_hash_key()))
-        await etcd.txn([is_absent], [Put(HASH_KEY_KEY, value)], idempotent=True)
+        await etcd.txn([is_absent], [encode_hash_key(generate_hash_key())], idempotent=True)
     return msgspec.json.decode(item.value, type=_StoredKey).hash_key

@@ -8,6 +8,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient
 
 RESTORE_KEY = "/log/restore"
+RESTORED_KEY = "/log/restored"  # The final RestoreState.
 NO_RESTORE_CONDITION = Compare(RESTORE_KEY, "version", "==", 0)
 
 
@@ -17,7 +18,9 @@ class RestoreState(msgspec.Struct, frozen=True):
     finished_count: int = 0  # Of the parts.
     event_count: int = 0
     lost_counts: dict[str, int] = {}  # Records in damaged blocks, by record type.
-    format_version: Literal[1] = 1
+    counted_checksums: frozenset[str] = frozenset()  # Of the record files that `lost_counts` includes.
+    published_time_ms: int | None = None  # The source had published the events that it acknowledged before this.
+    format_version: Literal[1, 2] = 2  # Version 1 counts the record files' losses only at the end.
 
     def describe_progress(self) -> str:
         return (
@@ -35,3 +38,10 @@ async def check_no_restore(etcd: EtcdClient, revision: int = 0) -> None:
     """Raise UnavailableError if a restore is incomplete, now or at `revision`."""
     if state := await read_restore_state(etcd, revision):
         raise UnavailableError(state.describe_progress())
+
+
+async def read_restored_publication(etcd: EtcdClient) -> tuple[int, int]:
+    """Return the last offset and the `published_time_ms` of a completed restore, or zeros."""
+    if item := await etcd.get(RESTORED_KEY):
+        return item.mod_revision, msgspec.json.decode(item.value, type=RestoreState).published_time_ms or 0
+    return 0, 0

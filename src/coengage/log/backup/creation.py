@@ -38,7 +38,9 @@ from coengage.transport.files.client import FileClient, MissingFileError
 _CONCURRENT_COPIES = 4
 
 
-async def back_up_log(config: Config, destination: str, report_progress: ReportProgress) -> BackupManifest:
+async def back_up_log(
+    config: Config, destination: str, report_progress: ReportProgress, published_time_ms: int | None = None
+) -> BackupManifest:
     """Copy what `destination` lacks or has damaged. Its previous backup stays usable until the new one is complete."""
     location = Location(destination)
     async with EtcdClient(config) as etcd, FileClient(config) as files:
@@ -50,7 +52,10 @@ async def back_up_log(config: Config, destination: str, report_progress: ReportP
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
         hash_key, backup_files = await copier.copy_log(catalog)
-    write_manifest(location, BackupManifest(cluster_id, generation, catalog.revision, hash_key, backup_files))
+    manifest = BackupManifest(
+        cluster_id, generation, catalog.revision, hash_key, backup_files, published_time_ms=published_time_ms
+    )
+    write_manifest(location, manifest)
     newest = _read_own_manifest(location, cluster_id)
     if not finish_generation(location, newest) or newest.offset < catalog.revision:
         raise CoengageError(

@@ -1,19 +1,28 @@
-"""A backup's manifest, and the generations that let backups overlap without a lock.
+"""A backup's manifest, and the generations that let backups overlap.
 
 Each run takes a generation above all that it sees, and writes a marker before it reads a manifest. Its files' names
 start with that generation, so no run overwrites another's. The intact manifest of the highest generation is the backup.
 A run deletes files only if it sees no higher generation after that manifest was written. Any later run then starts
 from that manifest, and reuses only its files and those of higher generations.
+
+An NFS client's listings can be outdated. So a directory also has the newest generation in a file, whose lock a run
+holds while it takes a generation and while it deletes.
 """
 
+import contextlib
+import fcntl
+import os
 import re
 import secrets
-from typing import Literal, NamedTuple
+from collections.abc import Iterator
+from io import BytesIO
+from pathlib import Path
+from typing import BinaryIO, Literal, NamedTuple
 
 import msgspec
 
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
-from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
+from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory
 from coengage.log.legacy_directives import ACTION_NAMES
 from coengage.log.location import Location
 from coengage.log.records import RecordType
@@ -22,9 +31,10 @@ from coengage.log.segment import Segment
 SEGMENT_SUFFIX = ".coengage-segment"
 _MANIFEST_SUFFIX, _MARKER_SUFFIX = ".coengage-manifest", ".coengage-started"
 _MANIFEST_COPY_NAME = "coengage-backup.json"  # The only manifest of format version 1.
+LOCK_NAME = ".coengage-lock"
 _GENERATION_PATTERN = re.compile(r"\d{10}-[0-9a-f]{8}(?=.*\.coengage-\w+$)")
 _TEMPORARY_PATTERN = re.compile(rf"tmp\w{{8}}{re.escape(TEMPORARY_SUFFIX)}")
-_FORMAT_VERSION = 2
+_FORMAT_VERSION = 3
 
 
 class BackupFile(msgspec.Struct, frozen=True):
@@ -40,6 +50,7 @@ class BackupManifest(msgspec.Struct, frozen=True):
     hash_key: bytes  # Empty if no file holds hashes.
     files: list[BackupFile]  # Those of one record type are in offset order.
     format_version: int = _FORMAT_VERSION
+    published_time_ms: int | None = None  # The cut time of the source's version, or 0. Unknown before format version 3.
 
     @property
     def backup_id(self) -> str:
@@ -77,11 +88,32 @@ def get_generation(file_name: str) -> str:
     return match[0] if match else ""
 
 
+@contextlib.contextmanager
+def _lock_generation(location: Location) -> Iterator[BinaryIO]:
+    """Yield the file that names the newest marker. S3 needs none, because its listings are consistent."""
+    if not (directory := Path(location.directory)).is_absolute():
+        yield BytesIO()
+        return
+    create_directory(directory)
+    with os.fdopen(os.open(directory / LOCK_NAME, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        yield file
+
+
 def start_generation(location: Location) -> str:
-    number = int(_find_newest_generation(location.list_files()).partition("-")[0] or 0) + 1
-    generation = f"{number:010d}-{secrets.token_hex(4)}"
-    location.write_file(generation + _MARKER_SUFFIX, b"")
+    with _lock_generation(location) as file:
+        newest = _find_newest_generation([*location.list_files(), file.read().decode(errors="replace")])
+        generation = f"{int(newest.partition('-')[0] or 0) + 1:010d}-{secrets.token_hex(4)}"
+        location.write_file(generation + _MARKER_SUFFIX, b"")
+        file.seek(0)
+        file.write((generation + _MARKER_SUFFIX).encode())
+        file.truncate()
     return generation
+
+
+def list_missing_manifests(location: Location, manifest: BackupManifest) -> list[str]:
+    names = {_MANIFEST_COPY_NAME, manifest.generation + _MANIFEST_SUFFIX} if manifest.generation else set()
+    return sorted(names.difference(location.list_files()))
 
 
 def find_backup(location: Location) -> Backup | None:
@@ -109,15 +141,17 @@ def write_manifest(location: Location, manifest: BackupManifest) -> None:
 
 def finish_generation(location: Location, manifest: BackupManifest) -> bool:
     """Duplicate the written `manifest`, and delete the files that it doesn't name. Return False if a run is newer."""
-    # A listing can miss a generation that another run replaces meanwhile, so both of two listings count.
-    names = location.list_files()
-    if _find_newest_generation(names + location.list_files()) != manifest.generation:
-        return False
-    location.write_file(_MANIFEST_COPY_NAME, _encode_manifest(manifest))
-    kept_names = {manifest.generation + _MANIFEST_SUFFIX, *(file.name for file in manifest.files)}
-    for name in sorted(set(names) - kept_names, key=_is_manifest, reverse=True):
-        if get_generation(name) or name.endswith(SEGMENT_SUFFIX) or _TEMPORARY_PATTERN.fullmatch(name):
-            location.delete_file(name)
+    with _lock_generation(location) as lock_file:
+        # A listing can miss a generation that another run replaces meanwhile, so both of two listings count.
+        names = location.list_files()
+        marker_name = lock_file.read().decode(errors="replace")
+        if _find_newest_generation([*names, *location.list_files(), marker_name]) != manifest.generation:
+            return False
+        location.write_file(_MANIFEST_COPY_NAME, _encode_manifest(manifest))
+        kept_names = {manifest.generation + _MANIFEST_SUFFIX, *(file.name for file in manifest.files)}
+        for name in sorted(set(names) - kept_names, key=_is_manifest, reverse=True):
+            if get_generation(name) or name.endswith(SEGMENT_SUFFIX) or _TEMPORARY_PATTERN.fullmatch(name):
+                location.delete_file(name)
     return True
 
 
@@ -140,7 +174,10 @@ def _decode_manifest(content: bytes) -> BackupManifest:
     envelope = msgspec.json.decode(content, type=_Envelope)
     if compute_checksum([bytes(envelope.manifest)]) != envelope.checksum:
         raise CorruptFileError("it fails its checksum")
-    if (format_version := msgspec.json.decode(envelope.manifest, type=_Header).format_version) != _FORMAT_VERSION:
+    if (format_version := msgspec.json.decode(envelope.manifest, type=_Header).format_version) not in (
+        2,
+        _FORMAT_VERSION,
+    ):
         raise CoengageError(f"the backup has {format_version=}, which needs a later release of coengage")
     return msgspec.json.decode(envelope.manifest, type=BackupManifest)
 

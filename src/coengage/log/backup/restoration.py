@@ -7,7 +7,7 @@ commits each part once.
 import asyncio
 import contextlib
 import functools
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -19,29 +19,30 @@ from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputEr
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.log.archive.bundle import get_directory
 from coengage.log.archive.state import read_archive_state
-from coengage.log.attribute_names import register_names
+from coengage.log.attribute_names import NAMES_KEY, register_names
 from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_segments
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
 from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
 from coengage.log.catalog import BUNDLES_PREFIX, COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX, read_catalog
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
-from coengage.log.hash_key import get_hash_key
+from coengage.log.hash_key import encode_hash_key, get_hash_key
 from coengage.log.legacy_directives import convert_directives
 from coengage.log.location import Location
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
 from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, keep_last_rows, replace_column
-from coengage.log.restore_state import RESTORE_KEY, RestoreState
+from coengage.log.restore_state import RESTORE_KEY, RESTORED_KEY, RestoreState
 from coengage.log.retractions import decode_retractions, remove_retracted
 from coengage.log.segment import MERGED_DIRECTORY, encode_merged_segment
 from coengage.log.tombstones import Tombstones
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.files.client import FileClient
 
-_RESTORED_KEY = "/log/restored"  # The final RestoreState.
 _PART_BYTES = 4 << 20  # Smaller files share a commit up to this decoded size. A busy log has hundreds of them.
 _RETRY_INTERVAL = 0.25
 _STREAMED_TYPES = (RecordType.EVENT, RecordType.ATTRIBUTE)  # Restored part by part, and never read whole.
+_EVENT_FILTER_TYPES = (RecordType.DELETION, RecordType.RETRACTION)
+_MIN_BYTES_PER_SECOND = 1e4  # No client waits for a restore, and the file client detects a stall.
 _OUTAGE_TIMEOUT = 60.0
 
 
@@ -77,13 +78,13 @@ class BackupReader:
 async def restore_log(
     config: Config, reader: BackupReader, report_progress: ReportProgress, *, force: bool = False
 ) -> RestoreResult:
-    """Start or resume the restore. With `force`, it replaces an incomplete restore of another backup."""
+    """Start or resume the restore. With `force`, it discards an incomplete restore."""
     async with (
         EtcdClient(config) as etcd,
         FileClient(config) as files,
         contextlib.AsyncExitStack() as stack,
     ):
-        uploader = QuorumUploader(files)
+        uploader = QuorumUploader(files, _MIN_BYTES_PER_SECOND)
         stack.push_async_callback(uploader.close)
         parts = _plan_parts(reader.manifest)
         await _begin_restore(etcd, reader.manifest, len(parts), force)
@@ -116,31 +117,43 @@ def _plan_parts(manifest: BackupManifest) -> list[_Part]:
     return parts
 
 
+def _get_published_time(manifest: BackupManifest) -> int:
+    """Return the time before which the source had published all events. The newest ones count as unpublished."""
+    times = (file.segment.acknowledged_at for file in manifest.files if file.segment.record_type == RecordType.EVENT)
+    newest_time = max(times, default=0)
+    return newest_time if manifest.published_time_ms is None else min(newest_time, manifest.published_time_ms)
+
+
 async def _read_state(etcd: EtcdClient) -> tuple[RestoreState, KeyValue] | None:
     """Return the state of the incomplete or the completed restore, and its key."""
-    for result in (await etcd.txn([], [Range(RESTORE_KEY), Range(_RESTORED_KEY)])).ranges:
+    for result in (await etcd.txn([], [Range(RESTORE_KEY), Range(RESTORED_KEY)])).ranges:
         for item in result.items:
             return msgspec.json.decode(item.value, type=RestoreState), item
     return None
 
 
 async def _begin_restore(etcd: EtcdClient, manifest: BackupManifest, part_count: int, force: bool) -> None:
-    """Return once etcd has a state for `manifest`."""
-    initial_state = Put(RESTORE_KEY, msgspec.json.encode(RestoreState(manifest.backup_id, part_count)))
-    while not (stored := await _read_state(etcd)) or stored[0].backup_id != manifest.backup_id:
+    """Return once etcd has a state for `manifest`. With `force`, that is a new one, unless the restore is complete."""
+    while True:
+        stored = await _read_state(etcd)
+        if stored and stored[0].backup_id == manifest.backup_id and (not force or stored[1].key == RESTORED_KEY):
+            return
         if await etcd.get(COMMIT_COUNTER_KEY):
             raise InvalidInputError("the cluster's log is not empty: restore into a new cluster before it gets writes")
         if stored and not force:
             raise InvalidInputError("the restore of another backup is incomplete: repeat that one, or pass --force")
-        if manifest.hash_key and await get_hash_key(etcd, manifest.hash_key) != manifest.hash_key:
-            raise InvalidInputError("the cluster already has another key for deleted users: restore into a new cluster")
+        state = RestoreState(manifest.backup_id, part_count, published_time_ms=_get_published_time(manifest))
         is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", stored[1].mod_revision if stored else 0)
         is_empty = Compare(COMMIT_COUNTER_KEY, "version", "==", 0)
         archive_state, catalog = await read_archive_state(etcd), await read_catalog(etcd)
         archive_state.mark_directories(map(get_directory, catalog.bundles), catalog.revision)
-        deletions = [Delete(prefix, prefix=True) for prefix in (SEGMENTS_PREFIX, BUNDLES_PREFIX)]
+        operations: list[Operation] = [Delete(prefix, prefix=True) for prefix in (SEGMENTS_PREFIX, BUNDLES_PREFIX)]
+        operations += [Delete(NAMES_KEY), Put(RESTORE_KEY, msgspec.json.encode(state))]
+        if manifest.hash_key:
+            operations.append(encode_hash_key(manifest.hash_key))
         with contextlib.suppress(CommitRejectedError):
-            await archive_state.commit_changes([*deletions, initial_state], [is_unchanged, is_empty])
+            await archive_state.commit_changes(operations, [is_unchanged, is_empty])
+            return
 
 
 class _Restorer:
@@ -167,7 +180,7 @@ class _Restorer:
                 if stored is None or stored[0].backup_id != self._reader.manifest.backup_id:
                     raise CoengageError("the restore of another backup has replaced this one")
                 state, item = stored
-                if item.key == _RESTORED_KEY:
+                if item.key == RESTORED_KEY:
                     return RestoreResult(state.event_count, item.mod_revision, state.lost_counts)
                 report_progress(state.finished_count, len(parts))
                 is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", item.mod_revision)
@@ -197,6 +210,8 @@ class _Restorer:
         attribute_names: set[str] = set()
         contents = await asyncio.to_thread(self._reader.read_files, part.files)
         state = _add_losses(msgspec.structs.replace(state, finished_count=state.finished_count + 1), contents)
+        is_event_part = part.record_type == RecordType.EVENT
+        state = self._add_record_losses(state, _EVENT_FILTER_TYPES if is_event_part else [part.record_type])
         # The epoch starts after the previous part's commit, so its revision is above all earlier offsets.
         epoch = self._epoch = await start_epoch(self._etcd, self._epoch)
         name, offset = epoch.get_next_name(MERGED_DIRECTORY), epoch.revision
@@ -209,7 +224,7 @@ class _Restorer:
             segment, blocks = await asyncio.to_thread(
                 rewrite_segments, contents, convert_attributes, name, (offset, offset)
             )
-            await register_names(self._etcd, attribute_names)
+            await register_names(self._etcd, attribute_names, is_unchanged)
         elif rows := self._records[part.record_type]:
             segment, blocks = encode_merged_segment(name, part.record_type, set_offset(rows))
         else:
@@ -221,8 +236,21 @@ class _Restorer:
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
         await epoch.commit_segment(self._etcd, segment, operations, [is_unchanged])
 
+    def _add_record_losses(self, state: RestoreState, record_types: Collection[RecordType]) -> RestoreState:
+        """Count the losses of the files of `record_types` that a commit uses. A later run may find them intact."""
+        contents = [
+            content
+            for content in self._record_contents
+            if not content.is_intact
+            and content.segment.checksum not in state.counted_checksums
+            and any(map(content.segment.holds_records, record_types))
+        ]
+        checksums = state.counted_checksums.union(content.segment.checksum for content in contents)
+        return _add_losses(msgspec.structs.replace(state, counted_checksums=checksums), contents)
+
     async def _finish_restore(self, state: RestoreState, is_unchanged: Compare) -> None:
-        final_state = Put(_RESTORED_KEY, msgspec.json.encode(_add_losses(state, self._record_contents)))
+        state = self._add_record_losses(state, KEY_COLUMNS)
+        final_state = Put(RESTORED_KEY, msgspec.json.encode(state))
         operations: list[Operation] = [Delete(RESTORE_KEY), final_state, Put(COMMIT_COUNTER_KEY, b"")]
         if state.event_count:
             operations.append(Put(NEWEST_KEY, b""))  # The controller starts its first build once this key exists.

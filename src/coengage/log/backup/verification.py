@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import NamedTuple, TypeAlias
 
 from coengage.log.backup.contents import SegmentContent
-from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
+from coengage.log.backup.manifest import BackupFile, BackupManifest, list_missing_manifests, read_backup
 from coengage.log.location import Location
 
 ReportProgress: TypeAlias = Callable[[int, int], None]  # The finished and the total amount.
@@ -34,6 +34,7 @@ def add_losses(lost_counts: dict[str, int], content: SegmentContent) -> dict[str
 def verify_backup(source: str, report_progress: ReportProgress) -> Verification:
     location = Location(source)
     manifest, damaged_names = read_backup(location)
+    damaged_names += list_missing_manifests(location, manifest)
     lost_counts: dict[str, int] = {}
     finished_size, total_size = 0, manifest.byte_count
     for file in manifest.files:

@@ -10,6 +10,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient, Range
 from coengage.log.catalog import PIN_KEY, SEGMENTS_PREFIX, Catalog, read_catalog
 from coengage.log.epoch import Epoch, end_epoch, get_name_revision, list_epochs
+from coengage.log.restore_state import read_restore_state
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
 
@@ -40,7 +41,8 @@ class GarbageCollector:
             await asyncio.gather(
                 *(self._delete_files(address, list(names)) for address, names in garbage.items() if names)
             )
-        await self._end_idle_epochs(epochs, listings)
+        if not await read_restore_state(self._etcd):  # A restore uploads merged files, for as long as its link needs.
+            await self._end_idle_epochs(epochs, listings)
         return catalog
 
     async def _delete_files(self, address: str, names: Collection[str]) -> None:

@@ -19,7 +19,8 @@ _MAX_BACKLOG_BYTES = 256 << 20
 
 
 class QuorumUploader:
-    def __init__(self, files: FileClient) -> None:
+    def __init__(self, files: FileClient, min_bytes_per_second: float = _MIN_BYTES_PER_SECOND) -> None:
+        self._min_bytes_per_second = min_bytes_per_second
         self.files = files
         self._uploads: set[asyncio.Task[str | None]] = set()
         self._backlog_counts: Counter[str] = Counter()
@@ -32,7 +33,7 @@ class QuorumUploader:
             self._uploads.add(upload)
             upload.add_done_callback(self._uploads.discard)
         majority = compute_majority(len(uploads))
-        timeout = _BASE_TIMEOUT + file.size / _MIN_BYTES_PER_SECOND
+        timeout = _BASE_TIMEOUT + file.size / self._min_bytes_per_second
         copy_count, failures = 0, []
         try:
             for completion in asyncio.as_completed(uploads, timeout=timeout):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import structlog
 
+from coengage.build.export import list_user_files
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.client import Delete
@@ -32,6 +33,7 @@ class _BuildFiles(NamedTuple):
     export: dict[str, dict[str, FileReference]]
     aggregates: dict[str, dict[str, FileReference]]
     absent_names: dict[str, set[str]]  # The export files that each worker no longer has.
+    user_file_names: set[str]  # The export files that `recommend-all` reads.
 
     def get_export_names(self, worker: str) -> set[str]:
         """Return the files that `worker` holds, and that only exports read."""
@@ -90,7 +92,8 @@ class WorkerCleanup:
         listed_workers = set(compress(workers, results))
         for index, build in enumerate(self._builds.values()):
             if index >= exportable_count:
-                await self._delete_copies(build, {worker: build.get_export_names(worker) for worker in listed_workers})
+                names = {worker: build.get_export_names(worker) - build.user_file_names for worker in listed_workers}
+                await self._delete_copies(build, names)
             elif index or running_ids:
                 names = {worker: build.select_second_copies(worker, listed_workers) for worker in listed_workers}
                 await self._delete_copies(build, names)
@@ -123,7 +126,9 @@ class WorkerCleanup:
         serving, export = map(
             _group_by_worker, (manifest.serving_files + manifest.trained_files, manifest.export_files)
         )
-        return _BuildFiles(serving, export, _group_by_worker(stored.files if stored else ()), defaultdict(set))
+        aggregates = _group_by_worker(stored.files if stored else ())
+        user_file_names = {file.name for file in list_user_files(manifest)}
+        return _BuildFiles(serving, export, aggregates, defaultdict(set), user_file_names)
 
     async def _clean_worker(self, worker: str, running_ids: Collection[str]) -> bool:
         """Return whether `worker` answered."""

@@ -16,6 +16,7 @@ const numberFormat = new Intl.NumberFormat("en", { notation: "compact", maximumS
 let points = [];
 let previousSamples = new Map(); // By server name.
 let statusTime = null;
+let statusServer = null;
 let lookupCount = 0;
 
 const getElement = (id) => document.getElementById(id);
@@ -46,6 +47,14 @@ function updateChildren(parent, template) {
 }
 
 const createCode = (text) => createElement("code", {}, text);
+// An ID that could be misread is quoted, with its invisible characters escaped.
+function createId(id) {
+  const escapeCharacter = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+  const text = /[\p{C}\p{Z},"]/u.test(id) ? JSON.stringify(id).replace(/(?! )[\p{C}\p{Z}]/gu, escapeCharacter) : id;
+  return createElement("bdi", {}, text);
+}
+const createIdList = (ids) => ids.flatMap((id) => [", ", createId(id)]).slice(1);
+const createCommand = (text) => createCode(`coengage ${text} --url ${new URL(".", location).href.slice(0, -1)}`);
 const createBadge = (text, state = "") => createElement("span", { class: `badge ${state}` }, text);
 const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
 
@@ -84,8 +93,8 @@ function renderHealth(text, state) {
 function describeNextStep({ version, log, build, writes }) {
   if (version || !writes.available) return [];
   if (build.state !== "idle") return ["The first version is being built."];
-  if (log?.row_count) return ["Events are saved. Run ", createCode("coengage build"), " to serve them now."];
-  return ["No events are saved yet. Run ", createCode("coengage import FILE"), " to add some."];
+  if (log?.row_count) return ["Events are saved. Run ", createCommand("build"), " to serve them now."];
+  return ["No events are saved yet. Run ", createCommand("import FILE"), " to add some."];
 }
 
 function renderSummary(status) {
@@ -145,9 +154,12 @@ function createGraphRow(label, graph) {
   );
 }
 
-function renderGraphs({ hold, recent_graphs: graphs }) {
+function renderGraphs({ version, cut_time_ms: cutTime, build: { hold, recent_graphs: graphs } }) {
+  const served = graphs.findLast((graph) => graph.cut_time_ms === cutTime);
+  const badge = createBadge(served?.version === version ? "served" : `served as ${version}`, "up");
+  const createLabel = (graph) => createElement("span", {}, graph.version, ...(graph === served ? [" ", badge] : []));
   const heldRows = hold ? [createGraphRow(createBadge("held", "down"), hold.graph)] : [];
-  setContent("graphs", ...heldRows, ...graphs.toReversed().map((graph) => createGraphRow(graph.version, graph)));
+  setContent("graphs", ...heldRows, ...graphs.toReversed().map((graph) => createGraphRow(createLabel(graph), graph)));
 }
 
 function renderNodes(nodes) {
@@ -167,7 +179,7 @@ function computeQuantile(buckets, quantile) {
   if (!(rank > 0)) return NaN;
   const index = buckets.findIndex((bucket) => bucket.count >= rank);
   const [lower, upper] = [buckets[index - 1] ?? { bound: 0, count: 0 }, buckets[index]];
-  if (index === buckets.length - 1) return lower.bound;
+  if (index === buckets.length - 1) return Infinity;
   return lower.bound + ((upper.bound - lower.bound) * (rank - lower.count)) / (upper.count - lower.count);
 }
 
@@ -187,6 +199,7 @@ function computePoint({ servers, latency_bounds: bounds }) {
   });
   return {
     time: Date.now() / 1000,
+    latencyLimit: 1000 * bounds.at(-1), // A higher quantile is Infinity, and is drawn at this value.
     requestRate: computeRate("request_count"),
     errorRate: computeRate("error_count"),
     eventRate: computeRate("event_count"),
@@ -200,8 +213,9 @@ function createPlot({ title, series }) {
   const [left, right, top, bottom] = [36, 296, 10, 110];
   const fields = Object.keys(series);
   const latest = points.at(-1);
+  const getValue = (point, field) => (point?.[field] === Infinity ? point.latencyLimit : point?.[field]);
   const timeSpan = Math.max(30, 30 * Math.ceil((latest.time - points[0].time) / 30));
-  const peak = Math.max(1, ...points.flatMap((point) => fields.map((field) => point[field])).filter(Number.isFinite));
+  const peak = Math.max(1, ...points.flatMap((point) => fields.map((field) => getValue(point, field))).filter(Number.isFinite));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / magnitude) * magnitude;
   const getX = (time) => right - ((right - left) * (latest.time - time)) / timeSpan;
@@ -216,13 +230,14 @@ function createPlot({ title, series }) {
   addLabel(right, bottom + 14, "end", formatTime(1000 * latest.time));
   const caption = createElement("figcaption", {}, title);
   fields.forEach((field, seriesIndex) => {
-    const isDefined = (point) => Number.isFinite(point?.[field]);
+    const isDefined = (point) => Number.isFinite(getValue(point, field));
     const commands = points.map((point, index) =>
-      isDefined(point) ? `${isDefined(points[index - 1]) ? "L" : "M"}${getX(point.time)} ${getY(point[field])}h0` : "",
+      isDefined(point) ? `${isDefined(points[index - 1]) ? "L" : "M"}${getX(point.time)} ${getY(getValue(point, field))}h0` : "",
     );
     const className = `series-${seriesIndex}`;
     svg.append(createElement("path", { class: className, d: commands.join("") }));
-    caption.append(createElement("span", { class: className }, series[field] + formatNumber(latest[field])));
+    const text = (latest[field] === Infinity ? "> " : "") + formatNumber(getValue(latest, field));
+    caption.append(createElement("span", { class: className }, series[field] + text));
   });
   return createElement("figure", {}, caption, svg);
 }
@@ -244,7 +259,8 @@ async function refreshPlots() {
 
 function renderOutdated() {
   renderHealth("unknown", "down");
-  setContent("status-time", statusTime ? `The values below are from ${formatTime(statusTime)}.` : "");
+  setContent("node-summary", "states unknown");
+  setContent("status-time", statusTime ? `The values below are from ${formatTime(statusTime)}. They came from ${statusServer}.` : "");
   getElement("status").classList.add("outdated");
 }
 
@@ -252,12 +268,12 @@ async function refreshStatus() {
   const timer = setTimeout(renderOutdated, OUTDATED_AFTER_MS);
   try {
     const status = await fetchJson("v1/status");
-    statusTime = Date.now();
+    [statusTime, statusServer] = [Date.now(), status.server];
     for (const id of ["error", "status-time"]) setContent(id);
     getElement("status").classList.remove("outdated");
     renderSummary(status);
     renderBuild(status);
-    renderGraphs(status.build);
+    renderGraphs(status);
     renderNodes(status.nodes);
   } catch (error) {
     setContent("error", error.message);
@@ -273,22 +289,24 @@ async function pollForever(refresh) {
 
 function describeSources(sources, reasons, cluster) {
   const descriptions = [
-    sources & 1 && `Similar to ${reasons.join(", ") || "an item in the user's history"}`,
+    sources & 1 && ["Similar to ", ...(reasons.length ? createIdList(reasons) : ["an item in the user's history"])],
     sources & 2 && `Engaged with by similar users (cluster ${cluster})`,
     sources & 4 && "Trending or popular among all users",
   ];
-  return descriptions.filter(Boolean).map((text) => createElement("div", {}, text));
+  return descriptions.filter(Boolean).map((parts) => createElement("div", {}, ...[parts].flat()));
 }
 
 function renderCandidates(userId, { version, items, scores, sources, reasons, cluster, seeds }) {
-  const seedText = seeds.slice(0, 10).join(", ") + (seeds.length > 10 ? ` and ${seeds.length - 10} more` : "");
-  const history = seeds.length ? `Based on the user's items ${seedText}.` : "There is no history for this user.";
-  setContent("lookup-summary", `${items.length} candidates for `, createCode(userId), ` from version ${version}. ${history}`);
+  const history = seeds.length
+    ? ["Based on the user's items ", ...createIdList(seeds.slice(0, 10)), seeds.length > 10 ? ` and ${seeds.length - 10} more.` : "."]
+    : ["They are based on no item of this user. Imported events and new items may need a build, and hidden items don't count."];
+  setContent("lookup-summary", `${items.length} candidates for `, createId(userId), ` from version ${version}. `, ...history);
   const rows = items.map((item, index) =>
-    createRow(index + 1, item, scores[index].toPrecision(3), describeSources(sources[index], reasons[index], cluster)),
+    createRow(index + 1, createId(item), scores[index].toPrecision(3), describeSources(sources[index], reasons[index], cluster)),
   );
   setContent("candidates", ...rows);
   getElement("lookup-result").hidden = false;
+  getElement("lookup-result").scrollTop = 0;
 }
 
 // A reply is ignored if a later lookup has started.
@@ -299,6 +317,7 @@ async function lookUpUser(getUserId) {
   try {
     const userId = await getUserId();
     if (userId === null) throw new Error("No user has saved events.");
+    if (lookupNumber === lookupCount) getElement("user-id").value = userId;
     const byteCount = new TextEncoder().encode(userId).length;
     if (byteCount > MAX_ID_BYTES) throw new Error(`An ID has at most ${MAX_ID_BYTES} bytes, and this one has ${byteCount}.`);
     const explanation = await fetchJson(`v1/explain?${new URLSearchParams({ user_id: userId })}`);
