@@ -13,10 +13,13 @@ from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, format_cell, print_json
 from coengage.config import Config, load_config
 from coengage.core.directory_owner import is_locked_by_other_process
-from coengage.core.errors import CorruptFileError
+from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.etcd.client import EtcdClient
 from coengage.log.archive.store import has_stalled_calls
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
+from coengage.log.restore_state import read_restored_publication
+from coengage.publication.commands import read_status
 
 _EXIT_TIMEOUT = 5.0
 
@@ -37,6 +40,16 @@ def load_cluster_config(data_directory: Path | None, config_path: Path | None) -
     if data_directory:
         return load_config(data_directory / "config" / "controller-0.toml")
     return load_config(config_path, os.environ)
+
+
+async def _read_published_time(config: Config) -> int | None:
+    """Return None if the publication is unreadable, which must not prevent a backup."""
+    with contextlib.suppress(UnavailableError):
+        async with EtcdClient(config) as etcd:
+            status = await read_status(etcd)
+            times = [record.graph.cut_time_ms for record in (status.current, status.previous) if record]
+            return max(times) if times else (await read_restored_publication(etcd))[1]
+    return None
 
 
 @contextlib.contextmanager
@@ -84,7 +97,8 @@ def command(
     config = load_cluster_config(data_directory, config_path)
     with show_progress("Copying the log") as report_progress:
         try:
-            manifest = asyncio.run(back_up_log(config, destination, report_progress))
+            published_time_ms = asyncio.run(_read_published_time(config))
+            manifest = asyncio.run(back_up_log(config, destination, report_progress, published_time_ms))
         finally:
             if has_stalled_calls():  # After a failure, an orderly exit would wait for a stalled archive.
                 forced_exit = threading.Timer(_EXIT_TIMEOUT, os._exit, [1])
