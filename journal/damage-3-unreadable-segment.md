@@ -1,0 +1,17 @@
+# One unreadable segment stopped builds, backups and restarts
+
+**Found by.** An independent model-run test of damaged disks (damage-3), from journal-10.
+
+**Symptom.** With 10 events unreadable, all builds, backups, exports and merges failed, a restarted server answered 503,
+and `recover` refused.
+
+**Cause.** Only the recovery of a lost quorum could drop a segment.
+
+**Fix.** The controller suspects the segments that a storage node can't restore or a failed merge names, has every
+answering node verify them, and reports those without an intact copy. Merges and erasure continue around them. `coengage
+recover --without-segment` has such a segment merged from the blocks that any copy has intact, and records the rest as a
+loss. A block is dropped only if every storage node answers that it lacks it.
+
+**Cost.** Readers of the segment still fail until the operator decides. The log's status has format version 2.
+
+**Test.** tests/log/test_unreadable_segments.py, and tests/api/test_segment_give_up.py on a whole cluster.

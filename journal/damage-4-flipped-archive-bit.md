@@ -1,0 +1,18 @@
+# One flipped bit in the archive removed all history
+
+**Found by.** An independent model-run test of damaged disks (damage-4), from journal-3.
+
+**Symptom.** The status had no problem. Later, versions had 50 of 12,000 events, backups failed, and a deleted user
+stayed in an intact bundle.
+
+**Cause.** The listing compared only sizes. A reread dropped a failed round and all older ones, and the erasure cursor
+never passed a failing bundle.
+
+**Fix.** Storage nodes verify the archive's segments in the background. An overdue reread repeats a failed round without
+the damaged blocks, continues with older rounds, and still says `history_complete: false`. An erasure pass skips a
+damaged segment and is then repeated instead of completed. The segment can be given up as in damage-3.
+
+**Cost.** The archive is read once a day at 2 MB/s, or faster if a pass would exceed 30 days. The erasure state has
+format version 2.
+
+**Test.** tests/archive/test_archive_damage.py and tests/controller/test_lost_segments.py.

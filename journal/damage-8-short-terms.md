@@ -1,0 +1,16 @@
+# Nothing was merged or erased with short leader terms
+
+**Found by.** An independent model-run test of damaged disks (damage-8).
+
+**Symptom.** With a new leader every 45 s, 0 merges ran in 315 s.
+
+**Cause.** A segment's age was counted in one leader's passes. The first build's delay and an idle epoch's timeout had
+the same fault.
+
+**Fix.** Merges and the first build are also due by the segments' acknowledgement times. An epoch whose uncommitted file
+has been listed for 15 s is ended, instead of after 180 s.
+
+**Cost.** A commit that is over 15 s late is rejected. With terms under about 25 s, a killed writer's file still delays
+erasure.
+
+**Test.** tests/log/test_maintenance_progress.py.
