@@ -188,6 +188,15 @@ def test_latency_beyond_the_histogram_is_shown_as_a_lower_bound(built_page):
     built_page.unroute_all(behavior="ignoreErrors")
 
 
+def test_row_of_the_served_graph_is_marked_after_a_rollback(client, built_page):
+    version = client.get_status()["version"]
+    client.send_events([{"user_id": "user-0-0", "item_id": "sku-1-0"}])
+    client.build()
+    client.send_request("POST", "/v1/rollback")
+    label = f"{version} served as {client.get_status()['version']}"
+    expect(built_page.locator("#graphs tr", has_text="served")).to_contain_text(label)
+
+
 def test_outage_dates_the_values_and_names_the_cause(cluster, built_page):
     page = built_page
     cluster.signal_node("storage-0", signal.SIGSTOP)

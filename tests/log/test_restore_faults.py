@@ -1,17 +1,25 @@
 """Restores that are resumed, forced or disturbed, and backups with outdated listings."""
 
+import asyncio
+from pathlib import Path
+
 import msgspec
 import pyarrow as pa
 import pytest
 
+from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.log.attribute_names import count_names, register_names
 from coengage.log.backup import manifest as manifests
+from coengage.log.backup.creation import back_up_log
+from coengage.log.catalog import read_catalog
+from coengage.log.cut import open_cut
 from coengage.log.location import Location
 from coengage.log.restore_state import RESTORE_KEY
 from coengage.log.write.quorum import QuorumUploader
 from tests.log.test_restore import get_expected_events, manifest, read_events, stop_after  # noqa: F401
 from tests.support.backups import back_up, check_backup, empty_log, restore
+from tests.support.event_log import read_cut
 
 
 @pytest.fixture
@@ -96,3 +104,27 @@ async def test_backup_with_an_outdated_listing_deletes_no_file_of_a_later_one(lo
     assert manifests.finish_generation(location, later)
     assert not manifests.finish_generation(slow_location, slow)
     assert check_backup(tmp_path).damaged_names == []
+
+
+@pytest.mark.parametrize(("published_count", "expected_count"), [(0, 3), (1, 2), (None, 1)])
+async def test_first_cut_after_a_restore_omits_expired_published_events(log, tmp_path, published_count, expected_count):
+    for _ in range(3):
+        await log.append_events(1)
+        await asyncio.sleep(0.5)
+    times = [segment.acknowledged_at for segment in (await read_catalog(log.etcd)).event_segments]
+    await back_up_log(log.config, str(tmp_path), lambda *_: None, published_count and times[published_count])
+    await empty_log(log)
+    await restore(log, tmp_path)
+    config = override_config(log.config, build={"history_window": "32ms"})
+    async with open_cut(config, log.etcd, log.leader_condition, 0) as cut:
+        assert len(await read_cut(cut)) == expected_count
+
+
+async def test_backup_of_release_0_5_0_restores(log):
+    directory = Path(__file__).with_name("backup_0_5_0")
+    assert check_backup(directory).damaged_names == []
+    await restore(log, directory)
+    await log.append_events(1, user_id="deleted", timestamp=1)  # A late retry.
+    assert await read_events(log) == [("kept", "a", "click", 1_700_000_000_000)]
+    assert await log.read_hides() == {"b": True}
+    assert await count_names(log.etcd) == 1

@@ -22,7 +22,7 @@ from coengage.log.intact_reader import IntactBlockReader
 from coengage.log.losses import Loss, read_losses
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import RecordType
-from coengage.log.restore_state import check_no_restore
+from coengage.log.restore_state import check_no_restore, read_restored_publication
 from coengage.log.retractions import Retraction, read_retractions, remove_retracted
 from coengage.log.segment import Segment
 from coengage.log.tombstones import Tombstones
@@ -169,7 +169,13 @@ async def open_cut(
             now = await ClusterClock(config, files).read_time()
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
-        window, event_segments = select_window(config, catalog.history_segments, published_log_offset, now.expiry_ms)
+        expiry_ms = now.expiry_ms
+        if not published_log_offset and (seconds := config.build.history_window):
+            # Restored events expire only if their source had published them.
+            published_log_offset, source_time_ms = await read_restored_publication(etcd)
+            if published_log_offset:
+                expiry_ms = min(expiry_ms, source_time_ms + int(1000 * seconds))
+        window, event_segments = select_window(config, catalog.history_segments, published_log_offset, expiry_ms)
         time_ms, is_backdated = now.earliest_ms, False
         if published_time_ms is not None and config.build.history_window and not event_segments:
             time_ms, is_backdated = published_time_ms, True

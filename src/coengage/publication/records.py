@@ -150,6 +150,7 @@ class BuildStatus:
     last_error: BuildFailure | None = None
     recent_graphs: list[GraphFigures] = field(default_factory=list)  # Oldest first.
     hold: Hold | None = None
+    shard_count: int | None = None  # The leader's `serving.shards`.
 
 
 @dataclass(frozen=True)

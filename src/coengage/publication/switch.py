@@ -51,7 +51,8 @@ class SwitchStateMachine:
     """The decisions of one term of leadership."""
 
     def __init__(self) -> None:
-        self.is_shard_lost = False  # Servers fail to load a shard of the current graph, so only a build helps.
+        self.is_shard_lost = False  # The servers can't serve a shard of the current graph, so only a build helps.
+        self.next_shard_count = 0  # Of the next build, if it is known.
         self.retraction_offset = 0  # The newest in the log. A version that predates it is published again.
         self._snapshot = Snapshot()
         self._servers: dict[str, ServerReport] = {}
@@ -76,7 +77,7 @@ class SwitchStateMachine:
             current=self._assign_new_servers(publication.current),
             pending=self._assign_new_servers(publication.pending),
         )
-        self.is_shard_lost = self._detect_lost_shard(extended)
+        self.is_shard_lost = self._needs_fewer_shards(extended.current) or self._detect_lost_shard(extended)
         advanced = self._advance_publication(extended, proposal)
         if evicted:
             advanced = replace(advanced, eviction_count=publication.eviction_count + 1)
@@ -125,6 +126,13 @@ class SwitchStateMachine:
             for record in (current, publication.pending)
             if record and record.graph == current.graph
             for group in self._group_load_states(record)
+        )
+
+    def _needs_fewer_shards(self, record: VersionRecord | None) -> bool:
+        return (
+            record is not None
+            and 0 < self.next_shard_count <= len(self._servers) < record.graph.shard_count
+            and self._measure_duration("too few servers", record.version) >= REASSIGNMENT_TIMEOUT
         )
 
     def _needs_reassignment(self, record: VersionRecord) -> bool:

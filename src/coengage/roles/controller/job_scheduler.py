@@ -49,6 +49,7 @@ class JobScheduler:
         self._leadership = leadership
         self._switch_driver = switch_driver
         self._runner = runner
+        self._shard_count = switch_driver.switch.next_shard_count = config.serving.shards
         self._get_cut_interval = partial(
             get_cut_interval, config.build.refresh_interval, config.build.freshness_deadline
         )
@@ -92,7 +93,7 @@ class JobScheduler:
         return decode_record(stored.value, BuildStatus) if stored else BuildStatus()
 
     async def _write_status(self) -> None:
-        status = replace(self._runner.status, hold=self._switch_driver.hold)
+        status = replace(self._runner.status, hold=self._switch_driver.hold, shard_count=self._shard_count)
         stored, value = self._keys.get(BUILD_STATUS_KEY), encode_record(status)
         if stored is None or stored.value != value:
             is_unchanged = Compare(BUILD_STATUS_KEY, "mod_revision", "==", stored.mod_revision if stored else 0)

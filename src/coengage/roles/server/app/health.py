@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from coengage.config import Config
 from coengage.config.cluster import Role
-from coengage.etcd.membership import Members, NodeInfo
+from coengage.etcd.membership import Members, NodeInfo, group_by_setting
 from coengage.log.catalog import MAX_SEGMENT_COUNT
 from coengage.log.restore_state import RestoreState
 from coengage.log.status import MERGED_DISK_FAULT, LogStatus, StorageHealth
@@ -49,6 +49,7 @@ class ClusterState:
     degradation_cause: str | None = None  # On the server that answers.
     graph_age_seconds: float | None = None
     newest_offset: int = 0
+    silent_shards: tuple[int, ...] = ()  # Their ready servers still have leases.
 
     @cached_property
     def nodes(self) -> list[NodeStatus]:
@@ -149,6 +150,8 @@ def _check_serving(state: ClusterState) -> Iterator[Problem]:
     reports = [report for report in state.controller.servers if report.name in up_names]
     for text in describe_unserved_shards(state.controller.current, reports):
         yield Problem(text, ("reads",))
+    for shard in state.silent_shards:
+        yield Problem(f"no server of shard {shard} answers {state.config.node.name}", ("reads",))
     if state.is_stale:
         yield Problem("graph is stale", ("reads",) if state.config.serving.stale_policy == "refuse" else ())
     if state.is_pool_degraded or state.degradation_cause:
@@ -164,12 +167,13 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
         yield Problem("no controller", ("builds",))
     if not state.list_names("worker", "up"):
         yield Problem("no worker", ("builds",))
-    server_count, current = len(state.list_names("server", "up", "loading", "failing")), state.controller.current
-    shard_count = current.graph.shard_count if current else state.config.serving.shards
+    server_count = len(state.list_names("server", "up", "loading", "failing"))
+    shard_count = state.controller.build.shard_count or state.config.serving.shards
     if server_count < shard_count:
         yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
     if error := state.controller.build.last_error:
-        yield Problem(error.cause if error.stage == INPUT_STAGE else "build failed", ("builds",))
+        text = error.cause if error.stage == INPUT_STAGE else "build failed"
+        yield Problem(text, ("builds",) if state.controller.build.state == "idle" else ())
     for node in state.nodes:
         if node.state == "up" and node.address in state.controller.build.isolated_workers:
             yield Problem(f"the last build left out {node.name}, which was cut off from other workers")
@@ -213,8 +217,16 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
             yield Problem(f"{member.name} {member.warning}")
 
 
+def _check_settings(state: ClusterState) -> Iterator[Problem]:
+    for name, groups in group_by_setting(state.members.live).items():
+        if len(groups) > 1:
+            *others, majority = sorted(groups.values(), key=len)
+            node_names = ", ".join(node_name for group in others for node_name in group)
+            yield Problem(f"{name} on {node_names} differs from that on {majority[0]}")
+
+
 def list_problems(state: ClusterState) -> list[Problem]:
     """Return the problems that stop an operation first."""
-    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_nodes
+    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_nodes, _check_settings
     problems = (problem for check in checks for problem in check(state))
     return sorted(problems, key=lambda problem: not problem.stopped_operations)

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import time
 from typing import Annotated
 
@@ -16,7 +17,9 @@ from coengage.log.status import LogStatus, combine_log_status, read_log_status, 
 from coengage.publication.commands import read_status
 from coengage.publication.records import BuildStatus, VersionRecord
 from coengage.roles.server.app.health import ClusterState, NodeStatus, list_problems
+from coengage.roles.server.app.shard_probe import find_silent_shards
 from coengage.roles.server.context import ServerContext
+from coengage.transport.peer_transport import PeerTransport
 
 _LIVE_NODE_TIMEOUT, _DOWN_NODE_TIMEOUT = 1.0, 0.1
 
@@ -31,6 +34,7 @@ class Status(Struct, kw_only=True):
 
     version: int | None = None
     log_offset: int | None = None
+    cut_time_ms: Annotated[int | None, Meta(description="Identifies the graph in build.recent_graphs.")] = None
     event_count: Annotated[int | None, Meta(description="Distinct events in the version.")] = None
     event_checksum: str | None = None
     ignored_event_counts: Annotated[
@@ -94,6 +98,11 @@ def set_health_fields(status: Status, state: ClusterState) -> None:
             setattr(status, operation, Availability(False, problem.text))
 
 
+@functools.cache
+def _get_transport(context: ServerContext) -> PeerTransport:
+    return PeerTransport(context.config)
+
+
 async def read_cluster_status(context: ServerContext) -> Status:
     etcd, config = context.etcd, context.config
     try:
@@ -114,7 +123,10 @@ async def read_cluster_status(context: ServerContext) -> Status:
     timeouts = {
         address: _LIVE_NODE_TIMEOUT if address in live_addresses else _DOWN_NODE_TIMEOUT for address in addresses
     }
-    storage_health = await read_storage_health(context.files, timeouts)
+    storage_health, silent_shards = await asyncio.gather(
+        read_storage_health(context.files, timeouts),
+        find_silent_shards(config, _get_transport(context), controller, live_addresses),
+    )
     if log and controller.leader is None:  # Nothing measures the erasure.
         log = dataclasses.replace(log, erasure=None)
     log = combine_log_status(storage_health, log)
@@ -131,7 +143,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
     if controller.current:
         set_version_fields(status, controller.current, context)
     state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded, storage_health)
-    state = dataclasses.replace(state, degradation_cause=context.get_degradation_cause())
+    state = dataclasses.replace(state, degradation_cause=context.get_degradation_cause(), silent_shards=silent_shards)
     state = dataclasses.replace(state, graph_age_seconds=status.graph_age_seconds, newest_offset=newest_offset)
     set_health_fields(status, state)
     return status
