@@ -11,3 +11,4 @@
 - **Test:** `tests/cli/test_added_nodes.py` and `tests/cluster/test_setting_differences.py`.
 - **Alternatives and limits:** Checking every first start would refuse a rolling change of servers without persistent
   disks. `init` often runs where it can't reach the cluster, so it can't make that check itself.
+- **Wrong first version:** it also compared other roles' settings, which the original script showed with `serving.shards`.

@@ -10,7 +10,7 @@ from coengage.publication.records import BuildStatus, ControllerStatus, ServerRe
 from coengage.roles.server.app.health import ClusterState, list_problems
 from coengage.roles.server.app.monitoring_routes import ReadinessCheck
 
-CURRENT = VersionRecord(1, Mock(shard_count=2), {})
+CURRENT = VersionRecord(1, Mock(shard_count=2, log_offset=0, cut_time_ms=0), {})
 NAMES = "storage-0", "storage-1", "storage-2", "server-0", "server-1", "server-2", "controller-0", "worker-0"
 NO_MAJORITY = {"1 of 3 storage nodes can save events, 2 needed": ("writes",)}
 

@@ -15,9 +15,9 @@ async def test_added_server_with_a_revoked_key_exits_before_it_joins(etcd, etcd_
     def create_config(key, **node):
         return override_config(etcd_config, security={"api_keys": {"admin": [key]}}, node=node)
 
-    async def join_cluster(key):
-        config = create_config(key, name="added", data_directory=tmp_path, check_settings=True)
-        await run_member(config, "server", lambda _: process_membership.wait_until_joined())
+    async def join_cluster(key, role="server"):
+        config = create_config(key, name="added", data_directory=tmp_path / role, check_settings=True)
+        await run_member(config, role, lambda _: process_membership.wait_until_joined())
 
     registration = Registration(etcd, create_config("revoked"), "server")
     registration.set_config(create_config("current"))
@@ -27,4 +27,5 @@ async def test_added_server_with_a_revoked_key_exits_before_it_joins(etcd, etcd_
             await join_cluster("revoked")
         assert raised.group_contains(InvalidInputError, match=r"differs .* in security\.api_keys:")
         await join_cluster("current")
+        await join_cluster("unused", "worker")
         await join_cluster("changed by a rolling restart")

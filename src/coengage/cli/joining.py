@@ -21,7 +21,7 @@ from coengage.cli.node_directories import (
 )
 from coengage.config import Config
 from coengage.config.cluster import Role
-from coengage.config.usage import compute_setting_digests
+from coengage.config.usage import compute_setting_digests, get_sharing_roles
 from coengage.core.directory_owner import (
     DirectoryOwner,
     exclude_earlier_releases,
@@ -222,7 +222,8 @@ async def _check_added_node(etcd: EtcdClient, config: Config, role: Role) -> Non
         await asyncio.sleep(_RETRY_INTERVAL)
     own_digests = compute_setting_digests(config, role)
     groups = group_by_setting(members.down, own_digests) | group_by_setting(members.live, own_digests)
-    if names := [name for name, group in groups.items() if own_digests.get(name) not in group]:
+    shared_names = (name for name in groups if role in get_sharing_roles(name))
+    if names := [name for name in shared_names if own_digests.get(name) not in groups[name]]:
         raise InvalidInputError(
             f"this added node differs from the cluster's nodes in {', '.join(names)}: copy their values to its file "
             "and to the files of `init`, or remove node.check_settings if the difference is intended"
