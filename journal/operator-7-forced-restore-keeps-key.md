@@ -6,3 +6,5 @@
 - **Fix:** The transaction that begins a restore replaces both.
 - **Cost:** `--force` no longer resumes the same backup.
 - **Test:** `tests/log/test_restore_faults.py`.
+- **Related:** a forced restore reported its deletions as erased at once, although a stopped node could hold the discarded
+  restore's events. It now leaves that to the erasure monitor.

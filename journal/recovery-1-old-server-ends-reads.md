@@ -13,6 +13,6 @@
   report for it.
 - **Test:** `tests/cluster/test_other_releases.py`.
 - **Alternatives and limits:** Raising the revision from which checksums are required repairs a cluster only once, and
-  weakens all older checksums. A sole member has no second vote, so it does just that, and a 0.4.0 node that starts
-  beside it later can still store an unreadable value. A separate certificate for etcd's client port would refuse 0.4.0
+  weakens all older checksums. A sole member has no second vote, so it does just that, and its own vote
+  counts for the keys that an old node can still write. A separate certificate for etcd's client port would refuse 0.4.0
   outright, but also every tool that uses the cluster's secrets. It was not built.

@@ -56,6 +56,11 @@ async def test_upgrade_fences_release_0_5_0_and_keeps_a_sole_members_values_of_0
         assert (await client.get("/key")).value == b"without a checksum"
 
 
+async def test_sole_member_returns_a_report_of_release_0_4_0(etcd):
+    await store_bytes(etcd, key := "/publication/reports/1", value := b'[1,{"name":"server-1"}]')
+    assert (await etcd.get(key)).value == value
+
+
 async def test_minority_of_storage_nodes_does_not_upgrade_the_cluster(etcd_config, first_port):
     addresses = [f"127.0.0.1:{first_port + 4 * index}" for index in range(3)]
     config = override_config(etcd_config, cluster={"storage_nodes": addresses}, node={"port": first_port})

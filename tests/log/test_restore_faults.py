@@ -15,6 +15,7 @@ from coengage.log.backup.creation import back_up_log
 from coengage.log.catalog import read_catalog
 from coengage.log.cut import open_cut
 from coengage.log.location import Location
+from coengage.log.maintenance.erasure_monitor import encode_erased_offset
 from coengage.log.restore_state import RESTORE_KEY
 from coengage.log.write.quorum import QuorumUploader
 from tests.log.test_restore import get_expected_events, manifest, read_events, stop_after  # noqa: F401
@@ -128,3 +129,10 @@ async def test_backup_of_release_0_5_0_restores(log):
     assert await read_events(log) == [("kept", "a", "click", 1_700_000_000_000)]
     assert await log.read_hides() == {"b": True}
     assert await count_names(log.etcd) == 1
+
+
+async def test_forced_restore_does_not_report_its_deletions_as_erased(log, tmp_path, files):
+    await restore_partly(log, tmp_path, 3)
+    erased_offset = await log.etcd.get(key := encode_erased_offset(0).key)
+    await restore(log, tmp_path, force=True)
+    assert await log.etcd.get(key) == erased_offset

@@ -12,10 +12,13 @@ import xxhash
 from coengage.etcd.checksums import ENCODED_MARKER_PREFIX, add_checksum, has_damaged_header
 from coengage.etcd.messages import Message
 
+# What such a node can write without reaching a file service. For these keys, a sole member's vote suffices.
+_UNCONFIRMED_PREFIXES = (b"/controller/", b"/log/epochs/", b"/log/pin", b"/log/status", b"/nodes/", b"/publication/")
+
 
 class LegacyValueVotes:
     def __init__(self, majority: int) -> None:
-        self._required_count = max(majority, 2)
+        self._majority = majority
         self._member_ids: dict[tuple[bytes, bytes], set[str]] = defaultdict(set)  # By key and hash of the value.
 
     def add_response(self, response: Message) -> None:
@@ -27,5 +30,6 @@ class LegacyValueVotes:
                 key, value = (base64.b64decode(item.get(name, "")) for name in ("key", "value"))
                 member_ids = self._member_ids[key, xxhash.xxh3_128_digest(value, int(item.get("mod_revision", 0)))]
                 member_ids.add(response["header"]["member_id"])
-                if len(member_ids) >= self._required_count and not has_damaged_header(key, value):
+                required_count = max(self._majority, 1 if key.startswith(_UNCONFIRMED_PREFIXES) else 2)
+                if len(member_ids) >= required_count and not has_damaged_header(key, value):
                     item["value"] = base64.b64encode(add_checksum(key, value)).decode()

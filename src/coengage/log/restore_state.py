@@ -20,6 +20,7 @@ class RestoreState(msgspec.Struct, frozen=True):
     lost_counts: dict[str, int] = {}  # Records in damaged blocks, by record type.
     counted_checksums: frozenset[str] = frozenset()  # Of the record files that `lost_counts` includes.
     published_time_ms: int | None = None  # The source had published the events that it acknowledged before this.
+    has_discarded_restore: bool = False  # Disks may still hold the files of a restore that this one replaced.
     format_version: Literal[1, 2] = 2  # Version 1 counts the record files' losses only at the end.
 
     def describe_progress(self) -> str:

@@ -142,7 +142,12 @@ async def _begin_restore(etcd: EtcdClient, manifest: BackupManifest, part_count:
             raise InvalidInputError("the cluster's log is not empty: restore into a new cluster before it gets writes")
         if stored and not force:
             raise InvalidInputError("the restore of another backup is incomplete: repeat that one, or pass --force")
-        state = RestoreState(manifest.backup_id, part_count, published_time_ms=_get_published_time(manifest))
+        state = RestoreState(
+            manifest.backup_id,
+            part_count,
+            published_time_ms=_get_published_time(manifest),
+            has_discarded_restore=bool(stored),
+        )
         is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", stored[1].mod_revision if stored else 0)
         is_empty = Compare(COMMIT_COUNTER_KEY, "version", "==", 0)
         archive_state, catalog = await read_archive_state(etcd), await read_catalog(etcd)
@@ -231,8 +236,10 @@ class _Restorer:
             await self._etcd.txn([is_unchanged], [Put(RESTORE_KEY, msgspec.json.encode(state))], idempotent=True)
             return
         operations = [Put(RESTORE_KEY, msgspec.json.encode(state))]
-        if part.record_type == RecordType.DELETION:  # No ID or event of these users reaches this cluster's disks.
-            operations += [encode_erasure_state(ErasureState(purged_offset=offset)), encode_erased_offset(offset)]
+        if part.record_type == RecordType.DELETION:  # No ID or event of these users is restored.
+            operations.append(encode_erasure_state(ErasureState(purged_offset=offset)))
+            if not state.has_discarded_restore:
+                operations.append(encode_erased_offset(offset))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
         await epoch.commit_segment(self._etcd, segment, operations, [is_unchanged])
 
