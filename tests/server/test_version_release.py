@@ -96,13 +96,15 @@ async def test_version_that_does_not_fit_is_refused_unless_it_is_the_only_one(tm
     manifests = {version: write_graph(GRAPH, tmp_path / str(version)) for version in (1, 2)}
     pacer, clock, memory = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: NOW_MS), available_memory.AvailableMemory()
     resources = FeedResources(manifests[1].event_weights, clock, pacer, None, ActivityService(), None, asyncio, memory)
-    allocator = SharedFileAllocator(pacer, 3600)
+    allocator, feed_references = SharedFileAllocator(pacer, 3600), []
     tailer = Mock(subscribe=RepeatedLog, synchronize_clock=AsyncMock(return_value=resources.clock))
     host = VersionLoader(ServingConfig(), AsyncMock(), tailer, resources, allocator)
 
     @contextlib.asynccontextmanager
     async def load_version(version):
         await host.load(version, manifests[version], 0, tmp_path / str(version))
+        host.get_feed(version).cycle = host.get_feed(version)  # As its streams form with several shards.
+        feed_references.append(weakref.ref(host.get_feed(version)))
         try:
             await host.replay(version)
             yield host.get_feed(version)
@@ -114,15 +116,15 @@ async def test_version_that_does_not_fit_is_refused_unless_it_is_the_only_one(tm
         with pytest.raises(UnavailableError, match="does not fit beside the served version: only 100 of 20480 MiB"):
             async with load_version(2):
                 pass
-        assert not served_feed.has_dropped_rows()
+        assert not served_feed.has_dropped_rows() and feed_references[1]() is None
     async with load_version(2) as feed:
         assert not feed.has_dropped_rows()
     await allocator.finish_releases()
 
 
-def test_live_state_whose_fixed_regions_do_not_fit_is_refused(tmp_path, monkeypatch):
+def test_live_state_whose_fixed_regions_leave_no_margin_is_refused(tmp_path, monkeypatch):
     manifest, live_path = write_graph(GRAPH, tmp_path), tmp_path / "live"
     live_path.touch()
-    monkeypatch.setattr("coengage.core.resources.read_memory", lambda: Memory(1 << 30, 1000))
+    monkeypatch.setattr("coengage.core.resources.read_memory", lambda: Memory(1 << 30, 100 << 20))
     with pytest.raises(UnavailableError, match="the live state needs"):
         Shard(manifest, 0, tmp_path, live_path)

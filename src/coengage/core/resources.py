@@ -13,6 +13,8 @@ from coengage.core.errors import UnavailableError
 
 _ROOT = Path("/")
 _USABLE_SHARE = 0.95
+SERVING_MARGIN = 64 << 20  # Stays available for requests, hides and deletions.
+LOADING_MARGIN = 2 * SERVING_MARGIN  # So the next version is refused before the served one drops anything.
 _PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
 # For cgroup v2 and v1: the files of the limit and of the usage, and the prefix of the keys in memory.stat.
 _MEMORY_FILES = [("memory.max", "memory.current", ""), ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_")]
@@ -49,7 +51,7 @@ def read_memory(root: Path = _ROOT) -> Memory:
 
 def check_available_memory(size: int, purpose: str) -> None:
     """Raise UnavailableError unless a server can take `size` bytes for `purpose`."""
-    if size > (available_size := read_memory().available_bytes):
+    if size > (available_size := max(read_memory().available_bytes - LOADING_MARGIN, 0)):
         raise UnavailableError(
             f"{purpose} needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
             ": lower serving.replicated_memory or raise serving.shards"

@@ -29,6 +29,7 @@ from coengage.retrieval.live.activities import (
     apply_activities,
 )
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
+from coengage.retrieval.live.activity_order import take_ordered_blocks
 from coengage.retrieval.live.counters import load_item_counts, refill_leaders, update_leader
 from coengage.retrieval.live.item_queues import RemovedOwner
 from coengage.retrieval.live.items import find_new_key, intern_new_item, set_blocking_bit, write_new_ids
@@ -170,15 +171,8 @@ class LiveWriter:
 
     def complete_offset(self, offset: int) -> None:
         """Record that all events and deletions up to `offset` are applied, and append their activities to the log."""
-        if blocks := self._pending_blocks:
-            block = blocks[0] if len(blocks) == 1 else ActivityBlock(*map(np.concatenate, zip(*blocks, strict=True)))
-            if (block.offsets[1:] < block.offsets[:-1]).any():
-                block = block.select_rows(np.argsort(block.offsets, kind="stable"))
-            complete_count = block.offsets.searchsorted(offset, "right")
-            if complete_count:
-                self.activity_log.append_block(block.select_rows(slice(complete_count)))
-            later_block = block.select_rows(slice(complete_count, None))
-            self._pending_blocks = [later_block] if len(later_block.keys) else []
+        for block in take_ordered_blocks(self._pending_blocks, offset):
+            self.activity_log.append_block(block)
         self.activity_log.complete_offset = offset
 
     def apply_frame(self, frame: ActivityFrame, now_ms: int) -> None:

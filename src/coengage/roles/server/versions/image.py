@@ -10,7 +10,7 @@ from pathlib import Path
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
-from coengage.core.resources import check_available_memory, read_memory
+from coengage.core.resources import LOADING_MARGIN, check_available_memory, read_memory
 from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
 from coengage.roles.server.pacing import Pacer
@@ -27,7 +27,7 @@ async def create_image(
 ) -> AsyncIterator[Path]:
     """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
     size = compute_image_offsets(files)[-1]
-    if size > read_memory().available_bytes:
+    if size + LOADING_MARGIN > read_memory().available_bytes:
         await allocator.finish_releases()
     check_available_memory(size, "the shard")
     image = allocator.create_file(Path(files[0].name).parts[0], size)

@@ -144,6 +144,9 @@ class LiveFeed:
             await self._apply_in_background(lambda: self._apply_events(chunk, is_inline=False))
         elif chunk.events.num_rows:
             await self._apply_events(chunk, is_inline=True)
+        elif chunk.offset and chunk.read_at is None:  # Its events were dropped.
+            await self._wait_for_pending_chunks(0)
+            await self._write(lambda: self._writer.complete_offset(chunk.offset))
         if chunk.read_at is not None:
             await self._wait_for_pending_chunks(0)
             self._is_obsolete = chunk.is_obsolete

@@ -9,16 +9,18 @@ import structlog
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.resources import LOADING_MARGIN
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.publication.commands import read_status
 from coengage.publication.store import SERVER_BUILD_REQUEST_KEY, encode_record
 from coengage.roles.server.versions.available_memory import AvailableMemory, trim_heap
 from coengage.roles.server.versions.live_feed import LiveFeed
-from coengage.roles.server.versions.memory_account import LOADING_MARGIN, compute_limit_floor
+from coengage.roles.server.versions.memory_account import compute_limit_floor
 from coengage.roles.server.versions.version_loader import VersionLoader
 
 _CHECK_INTERVAL = 5.0
 _MIN_REPAIR_INTERVAL, _MAX_REPAIR_INTERVAL = 10.0, 600.0  # It doubles while repaired versions are incomplete again.
+_MAX_REPLAYED_SHARE = 0.8  # Of the limit. Beyond it, a replay would soon drop events again.
 _logger = structlog.get_logger(__name__)
 
 
@@ -67,7 +69,7 @@ class LiveMemoryMonitor:
             limit = min(limit, compute_limit_floor(memory.total_bytes))
         if 2 * account.get_event_bytes() >= limit or feed.has_inexact_removal():
             await request_successor(self._etcd, version)
-        elif self._is_repair_due(feed):
+        if self._is_repair_due(feed) and account.get_event_bytes() < _MAX_REPLAYED_SHARE * limit:
             if spare_bytes >= account.dropped_bytes:
                 self._record_repair(version, "replay")
                 self._request_replay(version)

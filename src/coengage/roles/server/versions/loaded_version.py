@@ -93,12 +93,16 @@ async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedV
     return loaded
 
 
-async def release_version(versions: dict[Key, Any], key: Key) -> None:
+async def release_version(versions: dict[Key, Any], key: Key, has_cycles: bool = False) -> None:
     """Remove the entry of `key`, and unmap it off the event loop unless a request still uses it."""
     if key in versions:
         references = [versions.pop(key)]
-        asyncio.get_running_loop().call_later(_COLLECTION_DELAY, _collect_if_alive, weakref.ref(references[0]))
+        asyncio.get_running_loop().call_later(
+            _COLLECTION_DELAY, _collect_if_alive, reference := weakref.ref(references[0])
+        )
         await asyncio.to_thread(references.clear)
+        if has_cycles:
+            await asyncio.to_thread(_collect_if_alive, reference)
 
 
 def _collect_if_alive(reference: weakref.ref[Any]) -> None:

@@ -5,14 +5,12 @@ from collections.abc import Callable
 import pyarrow as pa
 
 from coengage.core.clock import read_clock
-from coengage.core.resources import compute_version_memory
+from coengage.core.resources import LOADING_MARGIN, SERVING_MARGIN, compute_version_memory
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live.activity_log import ActivityLog
 from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
-SERVING_MARGIN = 64 << 20  # Stays available for requests, hides and deletions.
-LOADING_MARGIN = 2 * SERVING_MARGIN  # So the next version is refused before the served one drops anything.
 _MAX_LIMIT_FLOOR, _LIMIT_FLOOR_SHARE = 512 << 20, 1 / 8
 _SERVED_SHARE = 0.7  # Of two versions' memory for events. The next version gets the events that follow its log cut.
 _COMPLETE_ACTIVITY_SHARE = 1 / 16  # Of the server's memory.
@@ -44,6 +42,7 @@ class MemoryAccount:
         self._arenas = self._live.users.arena.usage, self._live.items.new_keys.arena.usage
         self._image_bytes = sum(file.size for file in loaded.manifest.get_serving_files(loaded.shard))
         self._unread_bytes = 0
+        self._max_chunk_size = 0  # In this read of the log. The tailer decodes the next chunk before it is admitted.
         self._drop_cause: str | None = None
         activity_log.limit_complete_size(int(_COMPLETE_ACTIVITY_SHARE * memory.total_bytes))
 
@@ -79,9 +78,11 @@ class MemoryAccount:
         """Return `chunk` without the events and attributes that don't fit. Hides and deletions always apply."""
         size, can_refuse = _estimate_size(chunk.events) + _estimate_size(chunk.attributes), self.can_refuse()
         cause, tables = None, {"events": chunk.events, "attributes": chunk.attributes}
+        self._max_chunk_size = max(self._max_chunk_size, size) if chunk.read_at is None else size
+        margin = (LOADING_MARGIN if can_refuse else SERVING_MARGIN) + self._max_chunk_size - size
         if self.refusal:
             cause = self.refusal
-        elif not await self._memory.reserve_bytes(size, LOADING_MARGIN if can_refuse else SERVING_MARGIN):
+        elif not await self._memory.reserve_bytes(size, margin):
             self.shortage_time = read_clock()
             cause = (
                 f"only {self._memory.available_bytes >> 20} of {self._memory.total_bytes >> 20} MiB of memory "
