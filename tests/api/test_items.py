@@ -10,6 +10,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.results import Item
 from coengage.roles.server.app.item_routes import PAGE_ID_COUNT
 from tests.support.cluster import LocalCluster, run_cli
+from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
 
@@ -114,3 +115,24 @@ def test_saved_recommender_keeps_attributes_and_hides(tmp_path):
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(CorruptFileError, match="attributes-"):
         Recommender.load(tmp_path)
+
+
+def test_only_the_request_with_a_misspelled_attribute_is_refused(cluster):
+    client = Client(cluster.url, timeout=60)
+    client.upsert_items({"item_id": "sku-4-1", "country": "SE"})
+    wait_until(lambda: client.recommend(seed_items=["sku-1-1"], filter={"country": "SE"}).items, "the upsert")
+    targets = [
+        f"/v1/recommendations?user_id={user_id}&exclude_filter={name}:SE"
+        for user_id in range(8)
+        for name in ("country", "Country", "other")
+    ]
+    with HttpSocket(httpx.URL(cluster.url).port) as connection:
+
+        def get_statuses(depth):
+            statuses = []
+            for start in range(0, len(targets), depth):
+                connection.send_bytes(b"".join(map(encode_request, targets[start : start + depth])))
+                statuses += [connection.read_response().status for _ in range(depth)]
+            return statuses
+
+        assert get_statuses(1) == get_statuses(len(targets)) == [200, 400, 200] * 8

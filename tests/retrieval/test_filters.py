@@ -26,7 +26,7 @@ def test_narrow_filter_reads_deeper_then_fills_with_trending_popular_and_other_i
     expected = ["item-499", "popular-1400", "popular-1200", "popular-1300", "registered"]
     deployment.set_attributes({item_id: {"category": ["rare"]} for item_id in ["seed", "hidden", *expected[::-1]]})
     deployment.hide_items(["hidden"])
-    deployment.send_events([("outsider", "popular-1400")])
+    deployment.send_events([(user_id, "popular-1400") for user_id in ("outsider", "visitor")])
     fields = create_fields(filter={"category": "rare"})
     assert deployment.get_items("reader", sources=1, **fields) == expected[:1]
     assert [item for item in deployment.get_items("reader", **fields) if item != "item-499"] == expected[1:]

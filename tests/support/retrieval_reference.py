@@ -4,6 +4,7 @@ import bisect
 import functools
 import itertools
 import math
+import operator
 import zlib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -226,12 +227,12 @@ class ReferenceEngine:
             if cell not in self.queue_cells or stamp >= self.queue_cells[cell][0]:
                 self.queue_cells[cell] = stamp, source, target, math.ceil(level * (1, 13 / 16, 1 / 2)[role])
 
-    def _read_item_queues(self, seeds):
+    def _read_item_queues(self, seeds, min_total=32 * 255**2):
         total_weight = sum(weight for _, weight in seeds)
         for seed_id, seed_weight in seeds:
             cells = filter(None, map(self.queue_cells.get, itertools.product([self._get_queue(seed_id)], range(128))))
             entries = [(target, level**2) for _, source, target, level in cells if source == seed_id]
-            total = max(sum(weight for _, weight in entries), 32 * 255**2)
+            total = max(sum(weight for _, weight in entries), min_total)
             yield from ((item_id, seed_weight / total_weight * weight / total) for item_id, weight in entries)
 
     def _add_event(self, user, event, weight, time_ms):
@@ -335,6 +336,10 @@ class ReferenceEngine:
             self.user_counts[item_id], now - self.first_times.get(item_id, 0), counts, not self.graph.is_known(item_id)
         )
 
+    def _list_trending_counts(self, item_id, now):
+        has_users = max(self.user_counts[item_id], 1) >= self.ranking.trending_min_users
+        return [count if has_users and count >= 0.5 else 0 for count in self._describe_item(item_id, now).counts]
+
     def _list_popular(self, length):
         item_ids = (
             self.graph.read_id(formats.ITEM_IDS, int(index)) for index in self.graph.files.common["popular_items"]
@@ -350,7 +355,7 @@ class ReferenceEngine:
         entries = scale_entries(trending, 1 - share)
         for members in member_sets:
             counts = {
-                item: np.average(self._describe_item(item, now).counts, weights=self.ranking.trending_shares)
+                item: np.average(self._list_trending_counts(item, now), weights=self.ranking.trending_shares)
                 + 2**-20 / (1 + ranks.get(item, len(ranks)))
                 for item in members - self.hidden_items
             }
@@ -408,7 +413,11 @@ class ReferenceEngine:
             excluded |= {*seed_items, *engagements, *(entry.item_id for entry in history)}
         ordered = self._order_engagements(engagements, history)
         known_items = list(filter(self.graph.is_known, dict.fromkeys(seed_items)))
-        seeds = combine_seeds(known_items, self._select_seeds(ordered, now_ms))
+        new_items = [item for item in set(seed_items) - set(known_items) if any(self._read_item_queues([(item, 1)]))]
+        seeds = combine_seeds(new_items + known_items, self._select_seeds(ordered, now_ms))
+        new_share = len(new_items) / max(sum(weight for _, weight in seeds), 1)
+        new_entries = scale_entries(self._read_item_queues(seeds[: len(new_items)], 0), new_share)
+        seeds = seeds[len(new_items) :]
         newest = [entry for entry in ordered if entry.strength][:3]
         listed = [
             item for item in dict.fromkeys(seed_items[:3]) if self.graph.is_known(item) or item in self.live_items
@@ -426,6 +435,7 @@ class ReferenceEngine:
         while is_truncated:
             lists, is_truncated = self._read_seed_lists(seeds if request.sources & U2I2I else [], budget)
             entries = normalize_entries([entry for prefix in lists for entry in prefix], 1e-300)
+            entries = scale_entries(entries, 1 - new_share) + new_entries
             has_enough = len({item_id for item_id, _ in entries} - excluded) >= min(200, self.ranking.entry_budget // 4)
             if has_enough or is_narrow or not is_truncated or not is_first_tier:
                 candidates, source_sums = self._sum_sources(request, [entries, *other_sources])
@@ -453,15 +463,54 @@ class ReferenceEngine:
         self._demote_head_items(candidates, returned_items)
         return {item_id: candidates[item_id] for item_id in order_items(candidates, candidates, returned_items)[:256]}
 
-    def _demote_head_items(self, candidates, returned_items):
+    def _demote_head_items(self, candidates, returned_items, earlier_items=()):
         """Give the head items past the limit a score of zero. Ties are broken in favor of `returned_items`."""
         if self.ranking.head_limit == 1:
             return
-        indexes = self.graph.files.common["popular_items"][: min(self.manifest.item_count // 100, 8192)].tolist()
-        head_items = {self.graph.read_id(formats.ITEM_IDS, index) for index in indexes} & candidates.keys()
-        ordered = order_items(head_items, candidates, returned_items)
-        for item_id in ordered[math.ceil(self.ranking.head_limit * 200 - 1e-9) :]:
+        ordered = order_items(self._list_head_items() & candidates.keys(), candidates, returned_items)
+        limit = math.ceil(self.ranking.head_limit * 200 - 1e-9) - len(self._list_head_items() & set(earlier_items))
+        for item_id in ordered[max(limit, 0) :]:
             candidates[item_id] = 0, candidates[item_id][1]
+
+    def _list_head_items(self):
+        indexes = self.graph.files.common["popular_items"][: min(self.manifest.item_count // 100, 8192)].tolist()
+        return {self.graph.read_id(formats.ITEM_IDS, index) for index in indexes}
+
+    def _check_spread_response(self, request, response, now_ms):
+        """Among the first 200 results, a head item waits until the quota of its rank admits it."""
+        head_items, items, rows = self._list_head_items(), response["items"], {}
+        for tier, (candidates, is_rescored) in enumerate(
+            self.score_tiers(request._replace(count=max(request.count, 200)), now_ms, items)
+        ):
+            if not is_rescored:
+                returned_heads = [item for item in items if item in head_items]
+                self._demote_head_items(
+                    candidates, returned_heads[: math.ceil(self.ranking.head_limit * 200 - 1e-9)], rows
+                )
+            for item in order_items(candidates, candidates, items):
+                score, sources = candidates[item]
+                rows[item] = (
+                    score if tier == next(iter(rows.values()), [0, 0, tier])[2] else 0,
+                    sources,
+                    tier,
+                    is_rescored,
+                )
+            if len(rows) >= max(request.count, 200):
+                break
+        waiting, expected = list(rows)[:200], []
+        while waiting:
+            is_full = len(head_items.intersection(expected)) >= self.ranking.head_limit * (len(expected) + 1) - 1e-9
+            expected.append(next((item for item in waiting if not (is_full and item in head_items)), waiting[0]))
+            waiting.remove(expected[-1])
+        expected = [*expected, *list(rows)[200:]][: request.count]
+        assert len(set(items)) == len(items) == len(expected) and set(items) <= rows.keys(), request
+        assert response["sources"] == [rows[item][1] for item in items], request
+        tiers = [[rows[item][2] for item in order if item not in head_items] for order in (items, expected)]
+        assert all(map(operator.eq, *tiers)), request
+        tolerance = 1e-2 if any(row[3] for row in rows.values()) else 1e-3
+        for order in items, expected:
+            scores = list(itertools.accumulate((rows[item][0] for item in order), min))
+            np.testing.assert_allclose(response["scores"], scores, rtol=tolerance, atol=2e-6, err_msg=str(request))
 
     def check_response(self, request, body, now_ms):
         """Raise AssertionError unless `body` is a correct response, up to rounding and the order of ties."""
@@ -471,6 +520,9 @@ class ReferenceEngine:
             0,
         )
         assert response["scores"] == sorted(response["scores"], reverse=True), request
+        if self.ranking.head_limit < 1:
+            self._check_spread_response(request, response, now_ms)
+            return
         for expected, is_rescored in self.score_tiers(request, now_ms, response["items"]):
             end = min(request.count, start + len(expected))
             items, scores, sources = (response[name][start:end] for name in ("items", "scores", "sources"))

@@ -1,5 +1,7 @@
 """The schema and the limits of item attributes."""
 
+import re
+
 import pyarrow as pa
 
 MAX_ATTRIBUTE_COUNT = 32
@@ -9,3 +11,8 @@ NO_ATTRIBUTE = ""  # The name in a row that only registers its item.
 
 # A row replaces the item's values of one attribute, and an empty list removes them. A row's values are distinct.
 ATTRIBUTE_SCHEMA = pa.schema({"item_id": pa.string(), "attribute": pa.string(), "values": pa.list_(pa.string())})
+
+
+def normalize_name(name: str) -> str:
+    """Names that differ only in case or separators have the same result."""
+    return re.sub("[ _-]", "", name.casefold())

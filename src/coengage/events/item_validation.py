@@ -3,7 +3,6 @@
 An item table has `item_id`, and a list of texts per attribute. Null keeps the saved values, and [] removes them.
 """
 
-import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
@@ -20,6 +19,7 @@ from coengage.events.attributes import (
     MAX_NAME_BYTES,
     MAX_VALUE_COUNT,
     NO_ATTRIBUTE,
+    normalize_name,
 )
 from coengage.events.id_text import format_value, is_list
 from coengage.events.invalid_rows import InvalidRowsError, reject_rows
@@ -46,7 +46,7 @@ def check_names(names: Collection[Any]) -> None:
             cause = f"an attribute's name must be 1 to {MAX_NAME_BYTES} bytes of printable text without ':'"
             raise InvalidInputError(f"{cause}, got {name!r:.100}")
         # Otherwise a file with the header Country would silently leave the attribute country unchanged.
-        if (other_name := spellings.setdefault(re.sub("[ _-]", "", name.casefold()), name)) != name:
+        if (other_name := spellings.setdefault(normalize_name(name), name)) != name:
             cause = f"the attribute names {other_name!r} and {name!r} differ only in case or separators"
             raise InvalidInputError(f"{cause}; use the spelling that was saved first")
 

@@ -121,6 +121,7 @@ class RequestState(Struct):
     listed_ids: Bytes
     listed_keys: Array[UInt32]
     listed_seed_count: int
+    new_seed_count: int  # Of the distinct seed items that the version lacks, and whose queues have entries.
     # Encoded terms.
     filter: Bytes
     exclude_filter: Bytes
@@ -137,6 +138,7 @@ class RequestState(Struct):
     result_keys: Array[UInt32]
     result_values: Array[Int32]
     result_count: int
+    target_count: int  # The results to select. `head_limit` needs more than `options.count`.
 
 
 class Batch(Struct):

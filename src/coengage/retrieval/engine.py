@@ -15,6 +15,7 @@ from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.attributes.conditions import create_conditions
+from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
 from coengage.retrieval.graph_reads import Span
@@ -103,6 +104,7 @@ class Engine:
             outbox=self._messages.outbox,
             shards=allocate_array(UInt8, MAX_BATCH_SIZE),
             encoded_user_id=allocate_array(UInt8, MAX_ENCODED_SIZE + COPY_SIZE),
+            conditions=create_conditions(shard.live.attributes),
         )
         self._request_shards = self._router.shards.values.data
         self._context = Context(
@@ -112,7 +114,7 @@ class Engine:
             trending=_create_shared_list(trending.MAX_LENGTH),
             popular=SharedList(keys=allocate_array(UInt32, popular.MAX_LENGTH), weights=shard.graph.popular_weights),
             value_lists=create_value_lists(),
-            conditions=create_conditions(shard.live.attributes),
+            conditions=self._router.conditions,
             blocked_change_count=-1,
             lookups=shard.reader.lookups,
             user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
@@ -168,6 +170,7 @@ class Engine:
     def group_requests(self, records: NDArray[np.void]) -> list[RequestGroup]:
         """Split contiguous `records`, each of which starts with a PACKED_REQUEST, by the shard of their users."""
         groups, start, record_bytes = [], 0, Array[int](UInt8, records.view(np.uint8).data)
+        self._router.has_unknown_name = False
         while start < len(records):
             count = route_requests(self._router, record_bytes, records.itemsize, start)
             messages = self._messages.copy_messages()
@@ -176,6 +179,19 @@ class Engine:
                 rows[shard].append(row)
             groups += [RequestGroup(shard, rows[shard], message) for shard, message in messages.items()]
             start += count
+        return groups
+
+    def has_unknown_name(self) -> bool:
+        """Return whether any request of the last `group_requests` call needs `check_attribute_names`."""
+        return self._router.has_unknown_name
+
+    def group_valid_requests(self, requests: Sequence[bytes | Request]) -> list[RequestGroup]:
+        """Raise InvalidInputError for an invalid request. A `bytes` request is a user ID with default options."""
+        buffers: list[Bytes] = []
+        groups = self.group_requests(pack_requests(requests, buffers))
+        for request in requests if self.has_unknown_name() else ():
+            if isinstance(request, Request):
+                check_attribute_names(self.shard.live.attributes, request)
         return groups
 
     def respond(self, group: RequestGroup, get_envelope: Callable[[], Envelope]) -> Exchange[int]:
@@ -214,9 +230,8 @@ class Engine:
         self, requests: Sequence[bytes | Request], get_envelope: Callable[[], Envelope]
     ) -> Exchange[Responses]:
         """Return one response per request. A `bytes` request is a user ID with default options."""
-        buffers: list[Bytes] = []
         bodies, degraded_count, output_address = [b""] * len(requests), 0, self.shard.reader.output.span[0]
-        groups = self.group_requests(pack_requests(requests, buffers))
+        groups = self.group_valid_requests(requests)
         # One round ranks a group on each other shard. Only a very large batch has further groups for a shard.
         messages = {group.shard: group.message for group in groups if group.shard != self.shard.number}
         replies = yield from exchange_with_peers(messages)

@@ -14,14 +14,12 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
-from coengage.jit.types import Bytes
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import explain
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Finished, Result, advance_exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request
-from coengage.retrieval.routing import pack_requests
 from coengage.retrieval.shard import Shard
 
 
@@ -65,11 +63,9 @@ class LocalEngine:
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Candidates:
         """Return what `recommend` would, as item keys. The graph must have one shard, and `requests` an element."""
         self.set_clock(now_ms)
-        (engine,), buffers = self.engines, list[Bytes]()
+        (engine,) = self.engines
         with self._lock:
-            results = [
-                self.run(engine.rank(group)) for group in engine.group_requests(pack_requests(requests, buffers))
-            ]
+            results = [self.run(engine.rank(group)) for group in engine.group_valid_requests(requests)]
         offsets, *columns = zip(*results, strict=True)
         return Candidates(
             compute_offsets(np.concatenate([np.diff(part) for part in offsets])), *map(np.concatenate, columns)

@@ -23,9 +23,10 @@ class LocalSteps(Struct):
 
 @compile_entry
 def respond_locally(steps: LocalSteps, records: Bytes, record_size: int) -> int:
-    """Write the responses and return how many are degraded, or return NOT_LOCAL if a user is another shard's."""
+    """Write the responses and return how many are degraded, or return NOT_LOCAL if Python must route or check them."""
+    steps.router.has_unknown_name = False
     route_requests(steps.router, records, record_size, 0)
-    if steps.router.own_count * record_size < len(records):
+    if steps.router.own_count * record_size < len(records) or steps.router.has_unknown_name:
         return NOT_LOCAL
     open_batch(steps.context, steps.batch, steps.message)
     plan_list_reads(steps.context, steps.batch)

@@ -11,6 +11,7 @@ from coengage.core.rows import Rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.attributes.matching import find_permitted_rows
+from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import Exchange
@@ -55,6 +56,7 @@ def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT,
 
     A hidden item's page needs alternatives. An orphaned item gets none, as they are deleted users' items.
     """
+    check_attribute_names(shard.live.attributes, Request(**options))
     index, live = (yield from _find_index(shard, ITEM_IDS, item_id, count)), shard.live
     keys, weights = index[:0], np.zeros(0)
     if index[0] != NO_INDEX:

@@ -5,7 +5,7 @@ from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, ITEM_LISTS, NO_IN
 from coengage.index.lists import get_entry_offset, view_list_header
 from coengage.index.strengths import STRENGTHS
 from coengage.index.tables import LOCAL, Lookup, find_nodes, find_part, get_code, get_hot_row, get_row, prefetch_offset
-from coengage.jit.arrays import as_uint16, as_uint32, prefetch_element
+from coengage.jit.arrays import as_uint16, as_uint32, order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32, get_size
 from coengage.retrieval.context import Batch, Context, RequestState
@@ -34,6 +34,7 @@ from coengage.retrieval.requests import (
 )
 from coengage.retrieval.routing import OPTIONS_SIZE, REQUEST_HEADER_SIZE, view_options
 from coengage.retrieval.seeds import MAX_QUEUE_SEEDS, QueueSeed, Seed, get_age_weight, select_seeds
+from coengage.retrieval.sources.item_queues import has_queue_entries
 
 _USER_SEED_RATIO = 0.25  # The summed weight of a user's own seeds, relative to that of a request's seed items.
 _NODE_SIZE = get_size(Node)
@@ -129,6 +130,28 @@ def _is_first_occurrence(keys: Array[UInt32], row: int) -> bool:
 
 
 @compile_helper
+def is_new_seed(context: Context, keys: Array[UInt32], row: int) -> bool:
+    """Return whether the seed item at `row` counts toward `new_seed_count`."""
+    live = context.live
+    if not (live.items.known_count <= keys[row] < NO_INDEX and _is_first_occurrence(keys, row)):
+        return False
+    return has_queue_entries(live.item_queues, get_queue_id(live.items, keys[row]))
+
+
+@compile_helper
+def resolve_added_items(context: Context, request: RequestState) -> bool:
+    """Fill the `listed_keys` of items that have got a key since the last attempt, and return whether there are any."""
+    item_ids, keys, has_added_items = request.listed_ids, request.listed_keys, False
+    order_memory()
+    for row in range(len(keys)):
+        if keys[row] == NO_INDEX:
+            keys[row] = find_new_key(context.live.items, item_ids)
+            has_added_items |= keys[row] != NO_INDEX
+        item_ids = item_ids[get_encoded_size(item_ids) :]
+    return has_added_items
+
+
+@compile_helper
 def _resolve_listed_items(context: Context, batch: Batch, request: RequestState, seeds: Array[Seed]) -> int:
     """Fill `listed_keys`. Write the distinct seed items that the version knows to `seeds`, and return their number."""
     item_ids, keys, seed_count = request.listed_ids, request.listed_keys, 0
@@ -142,6 +165,9 @@ def _resolve_listed_items(context: Context, batch: Batch, request: RequestState,
                 seed, seed_count = seeds[seed_count], seed_count + 1
                 seed.key, seed.weight = keys[row], 1.0
                 request.cluster = code if request.cluster == NO_INDEX else request.cluster
+    request.new_seed_count = 0
+    for row in range(request.listed_seed_count):
+        request.new_seed_count += is_new_seed(context, keys, row)
     return seed_count
 
 
@@ -171,12 +197,12 @@ def _choose_queue_seeds(context: Context, request: RequestState, seeds: Array[Qu
 def _append_user_seeds(context: Context, request: RequestState, seeds: Array[Seed], listed_count: int) -> int:
     """Append the user's seeds to the first `listed_count` of `seeds`, and return the number of all."""
     end = listed_count + select_seeds(context.seed_selector, context.live, request.profile, seeds[listed_count:])
-    if listed_count != 0:
+    if listed_count + request.new_seed_count != 0:
         user_weight = 0.0
         for row in range(listed_count, end):
             user_weight += seeds[row].weight
         for row in range(listed_count, end):
-            seeds[row].weight *= _USER_SEED_RATIO * listed_count / user_weight
+            seeds[row].weight *= _USER_SEED_RATIO * (listed_count + request.new_seed_count) / user_weight
     return end
 
 

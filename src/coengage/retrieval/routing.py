@@ -15,6 +15,7 @@ from coengage.index.formats import ROW_PADDING
 from coengage.jit.arrays import as_uint16, copy_elements, define_cast, define_view
 from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, get_dtype, get_size
+from coengage.retrieval.attributes.conditions import Conditions, has_unknown_name
 from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.messages import MAX_MESSAGE_SIZE, RANK_REQUESTS, Outbox, append_query, get_shard, reset_outbox
 from coengage.retrieval.requests import MAX_LISTED_ITEMS, MAX_TERM_BYTES, MAX_TERM_COUNT, Request
@@ -49,6 +50,8 @@ class Router(Struct):
     outbox: Outbox
     shards: Array[UInt8]  # Of each routed request.
     encoded_user_id: Bytes
+    conditions: Conditions
+    has_unknown_name: bool  # Set if a routed request names an attribute that no item has. The caller clears it.
 
 
 OPTIONS_SIZE = get_size(RequestOptions)
@@ -115,6 +118,8 @@ def route_requests(router: Router, records: Bytes, record_size: int, start: int)
         lists, total_size, router.shards[row] = as_spans(record[OPTIONS_SIZE:]), size, shard
         for index in range(LIST_COUNT):
             total_size += len(lists[index].data)
+        for terms in (ids.filter, ids.exclude_filter, ids.max_per_value):
+            router.has_unknown_name |= len(terms) != 0 and has_unknown_name(router.conditions, terms)
         target = append_query(outbox, shard, RANK_REQUESTS, 0, total_size)
         router.own_count += shard == router.own_shard
         copy_elements(target, record, OPTIONS_SIZE)

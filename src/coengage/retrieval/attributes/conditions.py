@@ -94,6 +94,13 @@ def _split_term(conditions: Conditions, encoded_term: Bytes) -> tuple[int, Bytes
 
 
 @compile_helper
+def has_unknown_name(conditions: Conditions, terms: Bytes) -> bool:
+    while len(terms) and _split_term(conditions, terms)[0] != NO_INDEX:
+        terms = terms[get_encoded_size(terms) :]
+    return len(terms) != 0
+
+
+@compile_helper
 def _open_clause(conditions: Conditions, attribute: int, is_excluded: bool) -> Clause:
     for index in range(conditions.clause_count):
         if conditions.clauses[index].attribute == attribute and conditions.clauses[index].is_excluded == is_excluded:

@@ -18,6 +18,7 @@ from coengage.jit.vectors import (
     count_lanes,
     find_first_lane,
     load_vector,
+    replace_lanes,
     store_vector,
 )
 from coengage.retrieval.attributes.conditions import (
@@ -60,9 +61,11 @@ def _match_sets(conditions: Conditions, clause: Clause, lanes: int) -> int:
 
 
 @compile_inline
-def _match_clause(conditions: Conditions, clause: Clause, keys: Any, lanes: int) -> int:
+def _match_clause(conditions: Conditions, clause: Clause, keys: Any, lanes: int, changed_lanes: int) -> int:
     """Return those `lanes` of the vector `keys` that satisfy `clause`. As signed integers, only masks are positive."""
     cells = gather_lanes(clause.cells, 0, keys, lanes)
+    if changed_lanes != 0 and conditions.attributes.totals.changed_attributes >> clause.attribute & 1:
+        cells = replace_lanes(cells, changed_lanes, conditions.attributes.previous_cells[clause.attribute])
     mask_lanes = cells >= 0
     found_lanes = mask_lanes & (cells & clause.bitmap[0] != 0)
     if mask_lanes != ALL_LANES:
@@ -78,14 +81,14 @@ def _match_clause(conditions: Conditions, clause: Clause, keys: Any, lanes: int)
 
 @compile_inline
 def _match_lanes(conditions: Conditions, keys: Any, lanes: int) -> int:
-    """Several clauses must see one state of an item. They omit the item that is being changed, and never wait."""
+    """Several clauses must see one state of an item. During a change, that is the previous one, so they never wait."""
     totals, clauses = conditions.attributes.totals, conditions.clauses[: conditions.clause_count]
     while True:
         change = totals.change if len(clauses) > 1 else -1
         order_memory()
-        found_lanes = lanes & (keys != change)
+        found_lanes, changed_lanes = lanes, lanes & (keys == change)
         for index in range(len(clauses)):
-            found_lanes = _match_clause(conditions, clauses[index], keys, found_lanes)
+            found_lanes = _match_clause(conditions, clauses[index], keys, found_lanes, changed_lanes)
         order_memory()
         if len(clauses) <= 1 or totals.change == change:
             return found_lanes

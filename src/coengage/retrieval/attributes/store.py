@@ -30,11 +30,13 @@ BITMAP_VALUE_COUNT = 32 * BITMAP_WORD_COUNT
 _MAX_ARENA_SIZE = 30 << 30  # A cell can hold any position.
 _ARENA_BYTES_PER_ITEM = 16
 _MAX_RANK_COUNT = 1 << 24
+_PER_ATTRIBUTE_NAMES = "value_counts", "name_positions", "previous_cells"
 
 
 class AttributeTotals(Struct):
-    # A count of changed items, above 32 bits with the key of the item that is being changed, or with NO_INDEX.
+    # A count of changes, above 32 bits with the key of the item that is being changed, or with NO_INDEX.
     change: int
+    changed_attributes: int  # A bit for each attribute of that item whose cell `previous_cells` holds.
     attribute_count: int
     incomplete_attributes: int  # A bit for each attribute with an UNKNOWN_CELL.
     has_dropped_names: bool  # Any item may then have an attribute that `terms` lacks.
@@ -46,7 +48,10 @@ class Attributes(Struct):
     cells: Array[UInt32]
     terms: IdMap  # From an attribute's name to its number, and from "name:value" to the value's code.
     sets: IdMap
-    value_counts: Array[UInt32]  # By attribute.
+    # By attribute.
+    value_counts: Array[UInt32]
+    name_positions: Array[UInt32]  # Of the names' nodes in `terms`.
+    previous_cells: Array[UInt32]
     member_positions: Array[UInt32]  # By code: the position of the value's members (members.py).
     popular_ranks: Array[UInt32]  # By the low bits of a key: the best rank in the popular list, from 1, or 0.
 
@@ -57,7 +62,7 @@ def describe_layout(item_count: int, key_count: int, live_bytes: int) -> dict[st
     arena_size = min(live_bytes + _ARENA_BYTES_PER_ITEM * item_count, _MAX_ARENA_SIZE)
     lengths = {
         "cells": (UInt32, MAX_ATTRIBUTE_COUNT * column_length),
-        "value_counts": (UInt32, MAX_ATTRIBUTE_COUNT),
+        **dict.fromkeys(_PER_ATTRIBUTE_NAMES, (UInt32, MAX_ATTRIBUTE_COUNT)),
         "member_positions": (UInt32, MAX_ATTRIBUTE_COUNT * MAX_DISTINCT_VALUES),
         "popular_ranks": (UInt32, min(1 << item_count.bit_length(), _MAX_RANK_COUNT)),
         **dict.fromkeys(("terms", "sets"), (UInt32, 1 << (arena_size >> 12).bit_length())),
@@ -74,7 +79,7 @@ def create_attributes(arrays: dict[str, Array[Any]]) -> Attributes:
         totals=AttributeTotals(arrays["attribute_totals"].values.view("u1")),
         column_length=len(arrays["cells"]) // MAX_ATTRIBUTE_COUNT,
         **{name: IdMap(arena=arena, buckets=arrays[name]) for name in ("terms", "sets")},
-        **{name: arrays[name] for name in ("cells", "value_counts", "member_positions", "popular_ranks")},
+        **{name: arrays[name] for name in ("cells", *_PER_ATTRIBUTE_NAMES, "member_positions", "popular_ranks")},
     )
 
 

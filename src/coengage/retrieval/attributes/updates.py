@@ -73,6 +73,8 @@ def _intern_name(attributes: Attributes, name: Bytes) -> int:
     if position == NO_POSITION and get_encoded_size(name) > ID_HEADER_SIZE:
         if number < MAX_ATTRIBUTE_COUNT:
             position = add_node(attributes.terms, name, hash_id(name), number)
+            attributes.name_positions[number] = position
+            order_memory()
         attributes.totals.attribute_count += position != NO_POSITION
         attributes.totals.has_dropped_names |= position == NO_POSITION
     return NO_INDEX if position == NO_POSITION else get_node(attributes.terms, position).value
@@ -144,6 +146,20 @@ def _announce_change(attributes: Attributes, key: int) -> None:
     order_memory()
 
 
+@compile_helper
+def _begin_change(attributes: Attributes, key: int, attribute: int, previous_cell: int) -> None:
+    """Filters with several clauses see the item's previous cells until another key is announced."""
+    totals = attributes.totals
+    if totals.change & NO_INDEX != key:
+        _announce_change(attributes, NO_INDEX)
+        totals.changed_attributes = 0
+    if totals.changed_attributes >> attribute & 1 == 0:
+        attributes.previous_cells[attribute] = previous_cell
+        order_memory()
+        totals.changed_attributes |= 1 << attribute
+    _announce_change(attributes, key)
+
+
 @compile_inline
 def _get_number(column: DictionaryColumn, row: int) -> int:
     return column.numbers[column.indexes[min(row, len(column.indexes) - 1)]]
@@ -168,7 +184,7 @@ def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
             attributes.totals.incomplete_attributes |= 1 << attribute
         previous_cell = cells[key]
         if cell != previous_cell:
-            _announce_change(attributes, key)
+            _begin_change(attributes, key, attribute, previous_cell)
             cells[key] = cell
             _update_members(live, rows, attribute, key, previous_cell)
     _announce_change(attributes, NO_INDEX)

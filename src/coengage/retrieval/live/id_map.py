@@ -1,6 +1,6 @@
 """An append-only arena, and exact maps from external IDs to 32-bit values whose nodes are in that arena."""
 
-from coengage.index.encoded_ids import are_ids_equal, get_encoded_size
+from coengage.index.encoded_ids import are_ids_equal, decode_ids, get_encoded_size
 from coengage.jit.arrays import copy_elements, define_view, order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
@@ -65,6 +65,10 @@ def get_node(id_map: IdMap, position: int) -> MapNode:
 @compile_inline
 def get_node_id(id_map: IdMap, position: int) -> Bytes:
     return get_bytes(id_map.arena, position)[_NODE_SIZE:]
+
+
+def read_node_id(id_map: IdMap, position: int) -> str:
+    return next(decode_ids(id_map.arena.data.values[_ALIGNMENT * position + _NODE_SIZE :].data, 1))
 
 
 @compile_inline

@@ -50,6 +50,7 @@ class Accumulator(Struct):
     collision_buckets: Array[UInt16]
     used_buckets: Array[UInt16]
     selected: Array[UInt32]
+    order_words: Array[int]  # Scratch for `sort_by_item`.
     sort_keys: Array[Int32]
 
 

@@ -8,7 +8,7 @@ import math
 import numpy as np
 
 from coengage.jit.arrays import as_uint32
-from coengage.jit.intrinsics import compile_helper
+from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
 from coengage.jit.vectors import LANE_COUNT, load_vector, number_lanes, replace_lanes, store_vector
@@ -16,7 +16,7 @@ from coengage.retrieval.attributes.matching import filter_entries
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.live.items import LiveItems, is_bit_set
-from coengage.retrieval.requests import DEFAULT_COUNT
+from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT
 from coengage.retrieval.scoring.accumulator import Accumulator
 from coengage.retrieval.scoring.selection import SCORE_SHIFT, get_result_position, select_results
 
@@ -74,15 +74,45 @@ def _demote_head_items(accumulator: Accumulator, head_items: Bytes, first_positi
         store_vector(scores, block, replace_lanes(values, demoted_lanes, 0))
 
 
+@compile_inline
+def _get_head_quota(context: Context, result_count: int) -> int:
+    return math.ceil(context.ranking.head_limit * result_count - 1e-9)
+
+
 @compile_helper
-def select_filtered(context: Context, max_count: int, keys: Array[UInt32], values: Array[Int32]) -> int:
-    """Write up to `max_count` results, and return their number. They are a prefix of those for any larger count."""
+def spread_head_items(context: Context, request: RequestState) -> None:
+    """Defer head items so that each prefix of the first DEFAULT_COUNT results keeps `head_limit`, while others remain.
+
+    A deferred item gets the score of its predecessor.
+    """
+    keys, values, end = request.result_keys, request.result_values, min(request.result_count, DEFAULT_COUNT)
+    head_count = 0
+    for rank in range(end):
+        if head_count == _get_head_quota(context, rank + 1):
+            other_rank = rank
+            while other_rank < end and is_bit_set(context.head_items, keys[other_rank]):
+                other_rank += 1
+            for row in range(other_rank if other_rank < end else rank, rank, -1):
+                keys[row], keys[row - 1] = keys[row - 1], keys[row]
+                values[row], values[row - 1] = values[row - 1], values[row]
+        head_count += is_bit_set(context.head_items, keys[rank])
+        if rank != 0:
+            values[rank] = min(values[rank], values[rank - 1]) & ~ALL_SOURCES | values[rank] & ALL_SOURCES
+
+
+@compile_helper
+def select_filtered(
+    context: Context, max_count: int, keys: Array[UInt32], values: Array[Int32], earlier_keys: Array[UInt32]
+) -> int:
+    """Write up to `max_count` results, and return their number. They are a prefix of those for any larger count.
+
+    `earlier_keys` are the request's results before these.
+    """
     accumulator, items = context.accumulator, context.live.items
-    head_limit, may_be_blocked = (
-        math.ceil(context.ranking.head_limit * DEFAULT_COUNT - 1e-9),
-        items.totals.blocked_count != 0,
-    )
+    head_limit, may_be_blocked = _get_head_quota(context, DEFAULT_COUNT), items.totals.blocked_count != 0
     may_exceed_limit = context.ranking.head_limit < 1
+    for row in range(len(earlier_keys) if may_exceed_limit else 0):
+        head_limit = max(head_limit - is_bit_set(context.head_items, earlier_keys[row]), 0)
     while True:
         count = select_results(accumulator, max_count, keys, values)
         if may_be_blocked and _find_member(keys[:count], items.blocked, 0) < count:

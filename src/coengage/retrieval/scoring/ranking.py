@@ -17,6 +17,7 @@ from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
 from coengage.retrieval.live.id_map import NO_POSITION
 from coengage.retrieval.live.items import is_bit_set
 from coengage.retrieval.live.user_events import MAX_BLOCK_COUNT, get_block, get_block_keys
+from coengage.retrieval.planning import resolve_added_items
 from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, FALLBACK
 from coengage.retrieval.scoring.accumulator import (
     MAX_ENTRIES,
@@ -27,12 +28,13 @@ from coengage.retrieval.scoring.accumulator import (
     sum_entries,
 )
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
-from coengage.retrieval.scoring.filters import remove_mismatches, select_filtered
+from coengage.retrieval.scoring.filters import remove_mismatches, select_filtered, spread_head_items
 from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
+from coengage.retrieval.scoring.item_order import sort_by_item
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE, get_result_position
-from coengage.retrieval.sources import item_lists
+from coengage.retrieval.sources import item_lists, popular
 from coengage.retrieval.sources.table import MAX_SOURCE_ENTRIES, stage_sources, sum_source_weights
-from coengage.retrieval.sources.value_lists import get_value_list, prepare_value_lists, stage_members
+from coengage.retrieval.sources.value_lists import SCAN_LIMIT, get_value_list, prepare_value_lists, stage_members
 
 BUDGET_GROWTH = 4
 _NARROW_BUDGET_FACTOR = 2
@@ -80,11 +82,14 @@ def _lacks_neighbors(context: Context) -> bool:
 
 
 @compile_helper
-def _select_within_limits(context: Context, max_count: int, keys: Array[UInt32], values: Array[Int32]) -> int:
+def _select_within_limits(
+    context: Context, request: RequestState, max_count: int, keys: Array[UInt32], values: Array[Int32]
+) -> int:
     """Like `select_filtered`, under `max_per_value`. It takes the best CANDIDATE_COUNT at a time, for any count."""
     accumulator, conditions, count = context.accumulator, context.conditions, 0
     while True:
-        length = select_filtered(context, CANDIDATE_COUNT, keys[count:], values[count:])
+        earlier_keys = request.result_keys[: request.result_count + count]
+        length = select_filtered(context, CANDIDATE_COUNT, keys[count:], values[count:], earlier_keys)
         count += admit_entries(conditions, keys[count:][:length], values[count:], max_count - count)
         if count == max_count or length < CANDIDATE_COUNT:
             return count
@@ -99,18 +104,18 @@ def _select_within_limits(context: Context, max_count: int, keys: Array[UInt32],
 def _append_tier(context: Context, request: RequestState) -> None:
     """Append the best candidates to the results. Those of any tier after the first get the lowest score."""
     start, values = request.result_count, request.result_values
-    max_count, keys = request.options.count - start, request.result_keys[start:]
+    max_count, keys = request.target_count - start, request.result_keys[start:]
     if context.conditions.limited_attributes == 0:
-        request.result_count += select_filtered(context, max_count, keys, values[start:])
+        request.result_count += select_filtered(context, max_count, keys, values[start:], request.result_keys[:start])
     else:
-        request.result_count += _select_within_limits(context, max_count, keys, values[start:])
+        request.result_count += _select_within_limits(context, request, max_count, keys, values[start:])
     for row in range(start, request.result_count if start else 0):
         values[row] = 1 << SOURCE_BIT_COUNT | values[row] & ALL_SOURCES
 
 
 @compile_helper
 def _append_rescored_tier(context: Context, request: RequestState) -> None:
-    conditions, count = context.conditions, request.options.count
+    conditions, count = context.conditions, request.target_count
     request.result_count = select_rescored(
         context, request, CANDIDATE_COUNT if conditions.limited_attributes else count
     )
@@ -120,9 +125,11 @@ def _append_rescored_tier(context: Context, request: RequestState) -> None:
 
 
 @compile_helper
-def _append_fill(context: Context, request: RequestState) -> None:
-    """Append the staged entries, whose values are zero, in their order."""
+def _append_fill(context: Context, request: RequestState, is_ordered: bool) -> None:
+    """Append the staged entries, whose values are zero."""
     remove_mismatches(context, request, 1)
+    if not is_ordered:
+        sort_by_item(context.accumulator, context.live.items)
     label_entries(context.accumulator, 1, FALLBACK)
     _sum_candidates(context, request)
     _append_tier(context, request)
@@ -130,17 +137,17 @@ def _append_fill(context: Context, request: RequestState) -> None:
 
 @compile_helper
 def _fill_from_list(context: Context, request: RequestState, keys: Array[UInt32]) -> None:
-    start, length = 0, request.options.count - request.result_count + _MIN_FILL_SURPLUS
-    while start < len(keys) and request.result_count < request.options.count:
+    start, length = 0, request.target_count - request.result_count + _MIN_FILL_SURPLUS
+    while start < len(keys) and request.result_count < request.target_count:
         reset_accumulator(context.accumulator)
         stage_weighted_keys(context.accumulator, keys[start : start + length], context.popular.weights[:0], 0.0)
-        _append_fill(context, request)
+        _append_fill(context, request, True)
         start, length = start + length, min(BUDGET_GROWTH * length, MAX_MEMBER_COUNT)
 
 
 @compile_helper
 def _fill_response(context: Context, request: RequestState) -> None:
-    """Read the lists of the filter's values, the trending and the popular list, and the values' other items."""
+    """Read the lists of the filter's values, the trending and the popular list, and the other items of either."""
     codes = context.value_lists.codes[: context.value_lists.code_count]
     for row in range(len(codes)):
         _fill_from_list(context, request, get_value_list(context.value_lists, codes[row]))
@@ -148,10 +155,13 @@ def _fill_response(context: Context, request: RequestState) -> None:
         for fill in (context.trending, context.popular):
             _fill_from_list(context, request, fill.keys[: fill.length])
     for row in range(len(codes)):
-        if request.result_count < request.options.count:
+        if request.result_count < request.target_count:
             reset_accumulator(context.accumulator)
             stage_members(context, codes[row])
-            _append_fill(context, request)
+            _append_fill(context, request, False)
+    if len(codes) == 0 and context.popular.length == popular.MAX_LENGTH:
+        end = SCAN_LIMIT + context.live.items.totals.blocked_count
+        _fill_from_list(context, request, context.graph.popular_items[popular.MAX_LENGTH : end])
 
 
 @compile_helper
@@ -159,7 +169,7 @@ def _append_tiers(context: Context, request: RequestState) -> None:
     unit, has_more = TOTAL_SCORE / sum_source_weights(context, request), True
     if context.value_lists.is_narrow:  # One deeper read. Reading until enough neighbors match gains no recall.
         request.entry_budget = min(_NARROW_BUDGET_FACTOR * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
-    while has_more and request.result_count < request.options.count:
+    while has_more and request.result_count < request.target_count:
         reset_accumulator(context.accumulator)
         request.is_truncated, request.first_list_end = False, 0
         stage_sources(context, request, unit)
@@ -174,18 +184,25 @@ def _append_tiers(context: Context, request: RequestState) -> None:
                     has_more = True  # The same budget may have further candidates.
                     continue
         request.entry_budget = min(BUDGET_GROWTH * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
-    if request.result_count < request.options.count and request.options.sources & FALLBACK:
+    if request.result_count < request.target_count and request.options.sources & FALLBACK:
         _fill_response(context, request)
 
 
 @compile_helper
 def rank_request(context: Context, request: RequestState) -> None:
     conditions, is_ranked, request.is_degraded = context.conditions, False, False
+    has_head_limit = context.ranking.head_limit < 1
+    request.target_count = max(request.options.count, DEFAULT_COUNT if has_head_limit else 0)
     while not is_ranked:
         request.entry_budget, request.result_count = context.ranking.entry_budget, 0
         resolve_conditions(conditions, request.filter, request.exclude_filter, request.max_per_value)
         if not conditions.matches_nothing:
             prepare_value_lists(context)
             _append_tiers(context, request)
-        is_ranked = are_conditions_current(conditions, request.exclude_filter)
+        is_ranked = not resolve_added_items(context, request) and are_conditions_current(
+            conditions, request.exclude_filter
+        )
+    if has_head_limit:
+        spread_head_items(context, request)
+        request.result_count = min(request.result_count, request.options.count)
     request.is_degraded |= lacks_records(context.live, conditions)

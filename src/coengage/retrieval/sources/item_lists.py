@@ -1,4 +1,7 @@
-"""U2I2I: the PageRank neighbors of the seeds. The request's entry budget is divided among them by weight."""
+"""U2I2I: the PageRank neighbors of the seeds. The request's entry budget is divided among them by weight.
+
+For a seed item that the version lacks, its queue takes the place of a list.
+"""
 
 import numpy as np
 
@@ -6,6 +9,8 @@ from coengage.index.lists import prefetch_entries, view_list_header
 from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.retrieval.context import Context, RequestState
+from coengage.retrieval.live.item_queues import get_queue_id
+from coengage.retrieval.planning import is_new_seed
 from coengage.retrieval.requests import MAX_SEED_ITEMS, U2I2I
 from coengage.retrieval.scoring.accumulator import (
     MAX_FACTOR,
@@ -13,11 +18,13 @@ from coengage.retrieval.scoring.accumulator import (
     stage_list,
 )
 from coengage.retrieval.seeds import MAX_USER_SEEDS
+from coengage.retrieval.sources.item_queues import stage_queue
 
 BIT = U2I2I
 MAX_ENTRY_BUDGET = 32768
 MIN_PREFIX_LENGTH = 4
-MAX_ENTRIES = MAX_ENTRY_BUDGET + MIN_PREFIX_LENGTH * (MAX_USER_SEEDS + MAX_SEED_ITEMS)
+_NEW_SEED_BUDGET = 512  # Entries of all such queues, beyond MIN_PREFIX_LENGTH each.
+MAX_ENTRIES = MAX_ENTRY_BUDGET + _NEW_SEED_BUDGET + MIN_PREFIX_LENGTH * (MAX_USER_SEEDS + MAX_SEED_ITEMS)
 _ROUNDING_OFFSET = 0.2371  # Far from simple fractions, so that a rounding error never changes a prefix length.
 
 
@@ -39,6 +46,19 @@ def _get_prefix_length(weight: float, entries_per_weight: float) -> int:
 
 
 @compile_helper
+def _stage_new_seeds(context: Context, request: RequestState, seed_share: float) -> None:
+    accumulator, remaining_count = context.accumulator, request.new_seed_count
+    for row in range(request.listed_seed_count):
+        if remaining_count != 0 and is_new_seed(context, request.listed_keys, row):
+            start, remaining_count = accumulator.end, remaining_count - 1
+            stage_queue(context, get_queue_id(context.live.items, request.listed_keys[row]))
+            accumulator.end = min(
+                accumulator.end, start + MIN_PREFIX_LENGTH + _NEW_SEED_BUDGET // request.new_seed_count
+            )
+            normalize_values(accumulator, start, seed_share, 0.0)
+
+
+@compile_helper
 def stage_entries(context: Context, request: RequestState, share: float) -> None:
     seeds, accumulator, index_bits = request.seeds, context.accumulator, context.graph.item_lists.index_bits
     start, total_weight, total_length, max_scale = accumulator.end, 0.0, 0, 1e-100
@@ -57,4 +77,6 @@ def stage_entries(context: Context, request: RequestState, share: float) -> None
         if row == 0:
             request.first_list_end = accumulator.end
     request.is_truncated = accumulator.end - start < total_length and not is_last_read
-    normalize_values(accumulator, start, share, 0.0)
+    seed_share = share / max(total_weight + request.new_seed_count, 1)
+    normalize_values(accumulator, start, max(share - seed_share * request.new_seed_count, 0.0), 0.0)
+    _stage_new_seeds(context, request, seed_share)

@@ -12,6 +12,7 @@ from coengage.retrieval.live.counters import LEADER_COUNT, LOG_UNIT, SCALE_COUNT
 from coengage.retrieval.requests import FALLBACK
 from coengage.retrieval.scoring.accumulator import reset_accumulator, stage_weighted_keys, sum_entries
 from coengage.retrieval.scoring.filters import remove_blocked
+from coengage.retrieval.scoring.item_order import sort_by_item
 from coengage.retrieval.scoring.selection import (
     SCORE_SHIFT,
     SOURCE_BIT_COUNT,
@@ -19,7 +20,7 @@ from coengage.retrieval.scoring.selection import (
     get_result_position,
     select_results,
 )
-from coengage.retrieval.sources.value_lists import LIST_LENGTH, stage_value_lists
+from coengage.retrieval.sources.value_lists import LIST_LENGTH, MIN_COUNT_OCTAVES, stage_value_lists
 
 BIT = FALLBACK
 MAX_LENGTH = 512
@@ -28,7 +29,6 @@ VALUE_LIST_WEIGHT = 0.01  # Little beside the other sources, unless a narrow fil
 _ENTRIES_PER_WEIGHT = 200  # A request reads this many, and as many again for each unit of `trending_weight`.
 # Lower counts are normalized as if they had this sum, that of about 256 clicks, so that a few users weigh little.
 MIN_TOTAL_COUNT = 180.0
-MIN_COUNT_OCTAVES = -1.0  # One recent click of an established user passes, and those of 20 new accounts don't.
 _MIN_TRAFFIC_COUNTS = 0.0, 0.0, 16.0, MIN_TOTAL_COUNT  # By half-life, for `Context.has_traffic`.
 
 
@@ -90,6 +90,7 @@ def refresh_trending(context: Context) -> None:
     reset_accumulator(accumulator)
     stage_weighted_keys(accumulator, leaders.keys[: leaders.length], leaders.weights, TOTAL_SCORE)
     sum_entries(accumulator, accumulator.end)
+    sort_by_item(accumulator, context.live.items)
     trending.length = select_results(accumulator, MAX_LENGTH, trending.keys, accumulator.values)
     for rank in range(trending.length):
         trending.weights[rank] = accumulator.scores[get_result_position(accumulator, rank)] / TOTAL_SCORE

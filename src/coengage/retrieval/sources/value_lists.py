@@ -22,9 +22,11 @@ from coengage.retrieval.live.counters import (
 from coengage.retrieval.requests import MAX_TERM_COUNT
 from coengage.retrieval.scoring.accumulator import reset_accumulator, stage_weighted_keys, sum_entries
 from coengage.retrieval.scoring.filters import remove_blocked
+from coengage.retrieval.scoring.item_order import sort_by_item
 from coengage.retrieval.scoring.selection import SCORE_SHIFT, SOURCE_BIT_COUNT, select_results
 
 LIST_LENGTH = 512
+MIN_COUNT_OCTAVES = -1.0  # One recent click of an established user passes, and those of 20 new accounts don't.
 SCAN_LIMIT = 8 * MAX_MEMBER_COUNT  # The most members that one request reads.
 _MAX_NARROW_SHARE = 0.125
 _CACHED_LIST_COUNT = 8192
@@ -83,11 +85,12 @@ def _stage_candidates(context: Context, code: int) -> None:
 def _compute_score(context: Context, key: int) -> int:
     counters = context.live.counters
     count = _POPULAR_COUNT / (1 + get_popular_rank(context.live.attributes, context.graph.popular_items, key))
-    for scale in range(SCALE_COUNT if get_counter(counters, key).key == key else 0):
-        log_count = get_log_counts(counters, key)[scale] - encode_count(
-            counters, scale, counters.clock.now_ms // 1000, 0
-        )
-        count += context.trending_shares[scale] * np.exp2(np.float32(max(log_count / LOG_UNIT, _MIN_OCTAVES)))
+    counter, min_users = get_counter(counters, key), context.ranking.trending_min_users
+    for scale in range(SCALE_COUNT if counter.key == key and max(counter.user_count, 1) >= min_users else 0):
+        unit = encode_count(counters, scale, counters.clock.now_ms // 1000, 0)
+        octaves = (get_log_counts(counters, key)[scale] - unit) / LOG_UNIT
+        if octaves >= MIN_COUNT_OCTAVES:
+            count += context.trending_shares[scale] * np.exp2(np.float32(octaves))
     return int((np.log2(count) - _MIN_OCTAVES) * _SCORES_PER_OCTAVE) << SCORE_SHIFT
 
 
@@ -103,6 +106,7 @@ def _refresh_list(context: Context, code: int) -> None:
         prefetch_counter(context.live.counters, later_key)
         is_member = scores[position] >= 0 and has_value(attributes, cells[key], code % MAX_DISTINCT_VALUES)
         scores[position] = _compute_score(context, key) if is_member else -1
+    sort_by_item(accumulator, context.live.items)
     index, threshold = _get_cache_index(code), accumulator.threshold
     length = select_results(accumulator, LIST_LENGTH, cache.keys[LIST_LENGTH * index :], accumulator.values)
     accumulator.threshold, cache.lists[index].code, cache.lists[index].length = threshold, code, length

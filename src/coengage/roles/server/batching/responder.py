@@ -4,8 +4,10 @@ import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable
 
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import start_task
+from coengage.retrieval.attributes.names import check_attribute_names
+from coengage.retrieval.attributes.store import Attributes
 from coengage.retrieval.engine import RequestGroup
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_BATCH_SIZE
@@ -103,6 +105,9 @@ class Responder:
         engine, own_shard = snapshot.loaded.engine, snapshot.loaded.shard
         self._metrics.increment(Counter.BATCHES)
         groups = engine.group_requests(batch.records)
+        if engine.has_unknown_name():
+            batch = self._refuse_misspelled_names(batch, engine.shard.live.attributes)
+            groups = engine.group_requests(batch.records)
         remote_count = sum([len(group.rows) for group in groups if group.shard != own_shard])
         is_remote = engine.needs_rounds or 4 * remote_count > batch.size
         self.interval_limit = _REMOTE_INTERVAL if is_remote else LOCAL_INTERVAL
@@ -112,6 +117,18 @@ class Responder:
                 snapshot.start_exchange(self._answer_group(requests, group, snapshot))
             else:
                 self._sender.refuse_requests(requests, OVERLOAD_ERROR)
+
+    def _refuse_misspelled_names(self, batch: Batch, attributes: Attributes) -> Batch:
+        """Return the other requests."""
+        valid_rows = []
+        for row, request in enumerate(batch.list_requests()):
+            try:
+                check_attribute_names(attributes, request)
+            except InvalidInputError as error:
+                self._sender.refuse_requests(batch.select_rows([row]), error)
+            else:
+                valid_rows.append(row)
+        return batch.select_rows(valid_rows)
 
     def _answer_group(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot) -> Exchange[None]:
         engine, is_own_shard = snapshot.loaded.engine, group.shard == snapshot.loaded.shard

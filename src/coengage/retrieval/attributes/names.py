@@ -1,0 +1,18 @@
+"""Refuses a request that misspells an attribute's name, because it would silently restrict nothing or everything."""
+
+from coengage.core.errors import InvalidInputError
+from coengage.events.attributes import normalize_name
+from coengage.retrieval.attributes.store import Attributes
+from coengage.retrieval.live.id_map import read_node_id
+from coengage.retrieval.requests import Request
+
+
+def check_attribute_names(attributes: Attributes, request: Request) -> None:
+    """Raise InvalidInputError for an unknown name that differs from a known one only in case or separators."""
+    terms = (*request.filter, *request.exclude_filter, *request.max_per_value)
+    positions = attributes.name_positions.values[: attributes.totals.attribute_count].tolist() if terms else []
+    known_names = [read_node_id(attributes.terms, position) for position in positions]
+    spellings = {normalize_name(name): name for name in known_names}
+    for name in dict.fromkeys(term.partition(b":")[0].decode(errors="replace") for term in terms):
+        if name not in known_names and (known_name := spellings.get(normalize_name(name))):
+            raise InvalidInputError(f"no item has the attribute {name!r}; its saved spelling is {known_name!r}")
