@@ -25,11 +25,17 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
     stored = merge_source(LocalExecutor(store, 1), source, Config(), ACKNOWLEDGED_AT)
     inputs = indexes.AggregateInputs(select_events(stored, Config(), None), 4, DEFAULT_WEIGHTS, ranking)
     aggregates = [indexes.aggregate_partition(store, inputs, partition) for partition in range(4)]
+    user_weights = {}
+    for result in aggregates:
+        ids, degrees = read_columns(store, result.nodes, indexes.Nodes)
+        established_degree = round(degrees[degrees > 1].mean() / 3)
+        for user, degree in zip(ids.to_arrow().to_pylist(), degrees, strict=True):
+            user_weights[user.decode()] = min(degree / established_degree, 1) ** 2
     pairs, gains = defaultdict(dict), defaultdict(list)
     for user, item, event_type, time in zip(*events.sort_by("timestamp").to_pydict().values(), strict=True):
         earlier_weight = pairs[item].get(user, 0)
         pairs[item][user] = earlier_weight + DEFAULT_WEIGHTS[event_type]
-        gains[item].append((math.log1p(pairs[item][user]) - math.log1p(earlier_weight), time))
+        gains[item].append((user_weights[user] * (math.log1p(pairs[item][user]) - math.log1p(earlier_weight)), time))
 
     for partition in range(4):
         inputs = indexes.IndexInputs(aggregates, ranking, SMALL_SAMPLING, ACKNOWLEDGED_AT)

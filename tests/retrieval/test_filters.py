@@ -38,7 +38,7 @@ def test_value_with_more_items_than_members_keeps_its_best_and_stays_full_as_ite
     deployment.set_attributes(
         {item_id: {"country": ["DE"]} for item_id in [*new_items, "popular-1001", "popular-1000"]}
     )
-    deployment.send_events([("outsider", new_items[-1])])
+    deployment.send_events([(user_id, new_items[-1]) for user_id in ("outsider", "visitor")])
     assert deployment.get_items("reader", **fields)[:3] == [new_items[-1], "popular-1000", "popular-1001"]
     deployment.set_attributes({item_id: {"country": []} for item_id in new_items[:-990]})
     assert set(deployment.get_items("reader", **fields)) == {*new_items[-990:], "popular-1000", "popular-1001"}

@@ -14,6 +14,7 @@ _MIN_DAILY_EVENT_LIMIT = 100  # Repetitions count only above this rate.
 _BOT_EXCESS = 3.0  # The multiple of a limit at which influence reaches 0.
 _ESTABLISHED_DEGREE_SHARE = 1 / 3  # Of the mean degree of the users with several items.
 _MAX_ESTABLISHED_DEGREE = 16
+MIN_EARNED_FACTOR = 1 / 8  # A new account weighs at least the square of this.
 _ENGAGERS_PER_REQUIRED_ITEM = 16
 
 
@@ -64,6 +65,12 @@ def get_established_degree(pair_count: int, user_count: int, single_item_user_co
     """Return the degree from which a user's co-engagements have their full weight for every item."""
     mean_degree = (pair_count - single_item_user_count) / max(user_count - single_item_user_count, 1)
     return min(max(round(_ESTABLISHED_DEGREE_SHARE * mean_degree), 1), _MAX_ESTABLISHED_DEGREE)
+
+
+def compute_trend_weights(degrees: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Return each user's weight in the trending counts, as a server has it. The users are a random sample of all."""
+    established_degree = get_established_degree(int(degrees.sum()), len(degrees), int(np.sum(degrees == 1)))
+    return np.square((degrees / established_degree).clip(MIN_EARNED_FACTOR, 1), dtype=np.float32)
 
 
 def compute_earned_influence(

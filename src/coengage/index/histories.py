@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from coengage.core.array_file import Arrays
 from coengage.core.rows import compute_offsets
 from coengage.graph.aggregation import EventFingerprints
+from coengage.graph.influence import MIN_EARNED_FACTOR
 from coengage.index.formats import ROW_PADDING
 from coengage.index.strengths import quantize_strength
 from coengage.jit.arrays import as_uint32, define_view
@@ -79,6 +80,12 @@ def get_entry_time(history: Bytes, detail: int) -> int:
 def has_entry_time(history: Bytes, detail: int, time: int) -> bool:
     """Return whether Unix second `time` is rounded to the time in `detail`."""
     return 0 <= get_entry_time(history, detail) - time < 1 << _get_age_shift(detail)
+
+
+@compile_inline
+def get_earned_factor(history: Bytes, established_degree: int) -> float:
+    """Return the square root of the weight that the user has earned by this history."""
+    return min(max(max(view_history_header(history, 0).length, 1) / established_degree, MIN_EARNED_FACTOR), 1.0)
 
 
 @compile_inline

@@ -27,6 +27,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import ValueCounts, count_values, fold_pairs
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.event_sets import EventSet, encode_ids, remove_future_copies
+from coengage.graph.influence import compute_trend_weights
 from coengage.graph.lists import repeat_rows
 from coengage.graph.sampling import create_item_features
 from coengage.graph.trends import (
@@ -143,6 +144,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking, len(items.hashes))
     last_time = int(histories.timestamps.max(initial=0))
+    event_gains.gains[:] *= repeat_rows(compute_trend_weights(np.diff(histories.offsets)), fingerprints.offsets)
     trends = count_trends(event_gains, last_time)
     report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)

@@ -4,11 +4,13 @@ from coengage.index.formats import NO_INDEX
 from coengage.index.histories import (
     LEVEL_MASK,
     get_detail,
+    get_earned_factor,
     get_entry_time,
     get_history_items,
     get_older_entries,
     view_history_header,
 )
+from coengage.index.strengths import STRENGTHS, quantize_strength
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32
 from coengage.retrieval.live.activities import (
@@ -52,7 +54,8 @@ def _add_pool_removal(writer: UserWriter, profile: Profile, cluster: int, flags:
 @compile_inline
 def _add_stored_removal(writer: UserWriter, profile: Profile, key: int, detail: int) -> None:
     activity = add_activity(writer, profile, key, REMOVAL | IN_VERSION | FIRST_OF_PAIR)
-    activity.event_time, activity.count_level = get_entry_time(profile.history, detail), detail & LEVEL_MASK
+    strength = STRENGTHS[detail & LEVEL_MASK] * get_earned_factor(profile.history, writer.established_degree) ** 2
+    activity.event_time, activity.count_level = get_entry_time(profile.history, detail), quantize_strength(strength)
 
 
 @compile_helper

@@ -55,6 +55,8 @@ def _stage_new_seeds(context: Context, request: RequestState, seed_share: float)
             accumulator.end = min(
                 accumulator.end, start + MIN_PREFIX_LENGTH + _NEW_SEED_BUDGET // request.new_seed_count
             )
+            for position in range(start, accumulator.end):  # A small total would be normalized imprecisely.
+                accumulator.values[position] *= int(MAX_FACTOR)
             normalize_values(accumulator, start, seed_share, 0.0)
 
 
