@@ -7,6 +7,7 @@
 **Cause.** Each new process replaced its node's key before the lease expired, `loading` had no time limit, and a server knew only its own degradation.
 
 **Fix.** A node's record counts the consecutive processes that ended without leaving, each within 10 minutes of its start. A server that loads after two is `failing`.
+After three, a server, worker or controller that is up is a problem too, for its first minute.
 The record also has a warning: a load of over 5 minutes (15 for a pending version), or a degradation of over 5 s, with its cause.
 
 **Rejected.** The server reports could carry the warning, but each change of one makes all servers read all reports.

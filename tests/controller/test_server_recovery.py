@@ -63,3 +63,10 @@ async def test_warning_of_a_serving_server_is_a_problem(etcd, etcd_config):
     task = await register_node(etcd, etcd_config, "server", get_warning=lambda: "sets pool_degraded: cause")
     assert await list_node_problems(etcd_config, etcd) == ["sets pool_degraded: cause"]
     await cancel_tasks(task)
+
+
+async def test_worker_in_a_crash_loop_is_a_problem(etcd, etcd_config):
+    for expected in [], [], [], ["has restarted after 3 crashes"]:
+        task = await register_node(etcd, etcd_config, "worker")
+        assert await list_node_problems(etcd_config, etcd) == expected
+        await cancel_tasks(task)

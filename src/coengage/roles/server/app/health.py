@@ -20,6 +20,7 @@ from coengage.publication.records import ControllerStatus, ServerReport, Version
 HealthState = Literal["up", "loading", "leaving", "failing", "down"]
 Operation = Literal["reads", "writes", "builds"]
 _MIN_CRASH_LOOP_LENGTH = 2
+_STABLE_SECONDS = 60.0  # A process that has run this long ends a crash loop.
 _MAX_IDLE_DEADLINE_SHARE = 0.75  # Both the schedule and a hold start a build earlier.
 
 
@@ -215,6 +216,12 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
         is_listed = member.name == state.config.node.name and state.degradation_cause
         if member.warning and member.name in up_names and not is_listed:
             yield Problem(f"{member.name} {member.warning}")
+        is_looping = (
+            member.crash_count > _MIN_CRASH_LOOP_LENGTH and abs(time.time() - member.started_at) < _STABLE_SECONDS
+        )
+        # A storage node never leaves, so each of its stops counts as a crash.
+        if is_looping and member.role != "storage" and member.name in state.list_names(member.role, "up"):
+            yield Problem(f"{member.name} has restarted after {member.crash_count} crashes")
 
 
 def _check_settings(state: ClusterState) -> Iterator[Problem]:
