@@ -6,7 +6,8 @@ Found by an independent model-run test of the clients and connectors (clients-1)
 
 **Cause.** Access was checked at the head, but the request's template, which skips the check, was learned after the body.
 
-**Fix.** The router checks access again when a request is complete.
+**Fix.** The router checks access again before it learns a template. A first version also refused the request itself,
+but that one was admitted with a valid key.
 
 **Cost.** One more key digest for each request that matches no template.
 

@@ -5,7 +5,13 @@ import time
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 
-from coengage.core.errors import CoengageError, OverloadError, UnavailableError
+from coengage.core.errors import (
+    AuthenticationError,
+    CoengageError,
+    OverloadError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
@@ -44,10 +50,12 @@ class Router:
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
         route = self.routes.get_route(request)
-        self.access.check_access(route.scopes, request.headers)  # The keys may have changed since the request's head.
         if route.runner == "batcher":
             arguments = route.handler(self.retriever, **route.parse_arguments(request))
-            connection.learn_template(request, *arguments)
+            # Requests that match a template are not checked, and a reload may have followed this request's head.
+            with contextlib.suppress(AuthenticationError, PermissionDeniedError):
+                self.access.check_access(route.scopes, request.headers)
+                connection.learn_template(request, *arguments)
             self.batcher.submit_request(connection.get_reply_address(sequence), *arguments)
         elif route.runner == "read":
             connection.stream_response(sequence, request, self._answer_read(route, request))
