@@ -234,6 +234,9 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     if (stored_offset := inputs.stored_offset) is not None:
         stored = (_remove_outdated(events, stored_offset, rule.first_epoch, row_filter) for events in stored)
     events = merge_sets(list(stored), events)
+    if rule.last_epoch is not None:
+        epochs = np.minimum(events.entries.epochs, rule.last_epoch)
+        events = events._replace(entries=events.entries._replace(epochs=epochs))
     levels, is_counted = compute_levels(events, rule)
     is_counted &= mark_listed_types(events, inputs.event_types)
     level_counts = np.bincount(levels[is_counted], minlength=MAX_LEVEL + 1)

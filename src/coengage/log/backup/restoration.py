@@ -23,7 +23,14 @@ from coengage.log.attribute_names import NAMES_KEY, register_names
 from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_segments
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
 from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
-from coengage.log.catalog import BUNDLES_PREFIX, COMMIT_COUNTER_KEY, NEWEST_KEY, SEGMENTS_PREFIX, read_catalog
+from coengage.log.catalog import (
+    BUNDLES_PREFIX,
+    COMMIT_COUNTER_KEY,
+    NEWEST_KEY,
+    SEGMENTS_PREFIX,
+    TIMES_CHECKED_KEY,
+    read_catalog,
+)
 from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.hash_key import encode_hash_key, get_hash_key
 from coengage.log.legacy_directives import convert_directives
@@ -259,6 +266,7 @@ class _Restorer:
         state = self._add_record_losses(state, KEY_COLUMNS)
         final_state = Put(RESTORED_KEY, msgspec.json.encode(state))
         operations: list[Operation] = [Delete(RESTORE_KEY), final_state, Put(COMMIT_COUNTER_KEY, b"")]
+        operations.append(Delete(TIMES_CHECKED_KEY))  # The restored descriptors have the times of their rows.
         if state.event_count:
             operations.append(Put(NEWEST_KEY, b""))  # The controller starts its first build once this key exists.
         await self._etcd.txn([is_unchanged], operations, idempotent=True)

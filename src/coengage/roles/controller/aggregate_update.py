@@ -34,7 +34,9 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     Aggregates that may hold an event that `cut` lacks, other than by a deletion or expiry, must be discarded here.
     Those that may lack an event must be marked as unread.
     """
-    rule = RetentionRule(cut.cut_time_ms, cut.config.events.lifetimes, cut.epoch_ms, cut.first_epoch)
+    last_time_ms = max([cut.cut_time_ms, *(segment.acknowledged_at for segment in cut.event_segments)])
+    last_epoch = last_time_ms // cut.epoch_ms if cut.epoch_ms else None
+    rule = RetentionRule(cut.cut_time_ms, cut.config.events.lifetimes, cut.epoch_ms, cut.first_epoch, last_epoch)
     if (
         previous is None
         or previous.rule.epoch_ms != rule.epoch_ms
