@@ -53,6 +53,8 @@ def write_chunk(directory, population, chunk):
 class FileEventSource:
     """A synthetic log with one batch per slot in each file, so that the process holds only what the build reads."""
 
+    id_bytes = 0  # Its IDs are too short to add partitions.
+
     def __init__(self, population, directory, log_count=1):
         self._directory = directory
         populations = [replace(population, seed=population.seed + index) for index in range(log_count)]

@@ -34,6 +34,8 @@ def generate_segment(offset):
 
 
 class CompactSource:
+    id_bytes = 0
+
     def __init__(self):
         with ThreadPoolExecutor(8) as pool:
             self.segments = list(pool.map(generate_segment, range(1, DAY_COUNT * SEGMENTS_PER_DAY + 1)))
