@@ -16,4 +16,4 @@ it per pass.
 **Test.** tests/archive/test_future_segments.py and tests/controller/test_future_epochs.py.
 
 **Other attempts.** Correcting all the time was rejected on paper: clocks that are briefly set back would make the whole log
-expire.
+expire. The first test of the epochs passed without the fix, because its log was so small that the build discarded the aggregates.
