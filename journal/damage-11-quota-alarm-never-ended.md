@@ -13,4 +13,5 @@ is still too large, etcd raises the alarm again, and the node repeats this every
 **Cost.** The outage lasts until markers expire, which is up to 2 minutes, or until write IDs do. We didn't add a limit on bulk
 writes before the quota.
 
-**Test.** `tests/cluster/test_etcd_quota.py`, with a quota of 8 MiB. The real quota was never reached.
+**Test.** `tests/cluster/test_etcd_quota.py`, with a quota of 8 MiB. The real quota was never reached. The tester's load no
+longer reaches even 48 MiB, because the marker of a large write now refers to its segment.

@@ -10,7 +10,7 @@ from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_hashes import Verdict, judge_hashes
 from coengage.roles.storage.etcd_wal import list_log_files
-from tests.cluster.test_etcd_database import alter_database, append_entries
+from tests.cluster.test_etcd_database import alter_database, append_entries, flip_bit
 from tests.support.cluster import run_cli
 from tests.support.cluster_storage import StorageCluster, read_values
 from tests.support.event_log import open_log
@@ -104,3 +104,20 @@ async def test_member_with_a_damaged_log_acknowledges_nothing_and_counts_as_lost
     assert cluster.count_log_entries("discarded one", [2]) == 1
     async with open_log(cluster.config) as log:
         assert await log.read_all_rows() == expected_rows
+
+
+async def test_sole_member_with_a_damaged_file_continues_after_a_recovery(tmp_path):
+    with StorageCluster(tmp_path, node_count=1) as cluster:
+        async with EtcdClient(cluster.config, cluster.config.cluster.storage_nodes) as client:
+            await append_entries(client, 1100)
+            await client.put("/key", b"value", timeout=30)
+        directory = cluster.get_data_directory(0) / "etcd/member/snap"
+        wait_until(lambda: any(path.stat().st_size for path in directory.glob("*.snap")), "the snapshot", 60)
+        flip_bit(max(directory.glob("*.snap")))
+        wait_for_step(cluster, 0, "etcd's files are damaged")
+        cluster.restart_nodes([0])
+        cluster.wait_for_outage(0, "--without storage-0")
+        result = run_cli("recover", "--config", next(tmp_path.rglob("storage-0.toml")), "--without", "storage-0")
+        assert result.returncode == 0, result.stderr
+        cluster.wait_until_ready()
+        assert await read_values(cluster, [0]) == [b"value"]

@@ -53,10 +53,11 @@ class EtcdSupervisor:
     async def run_member(self, executable: Path, mode: StartMode) -> NoReturn:
         """Run until MemberStoppedError, CorruptFileError or OSError. Only a restart opens or closes the client port."""
         try:
-            while not self._disk.damage:
+            while True:
                 await self._run_process(executable, mode)
+                if mode.serves_clients and self._disk.damage:  # Both the log and the database are in doubt.
+                    raise CorruptFileError(self._disk.damage)
                 mode = dataclasses.replace(mode, serves_clients=not mode.serves_clients)
-            raise CorruptFileError(self._disk.damage)
         finally:
             self._database_damage, self._quota_fault, self._peers.is_disputed = "", "", False
             self.is_serving.clear()
