@@ -33,3 +33,18 @@ transaction, and concurrent writes of one item would often get 503.
 A deletion stores the upper bound of the cluster's time, and its acknowledgement waits until that time has passed. So every
 timestamp from after the acknowledgement is later, without any server's wall clock. A slow round trip would widen the bounds and
 that wait, so each node's sample is narrowed by its previous one.
+
+## Cost
+
+Median milliseconds of 40 sequential calls with one row, on two servers. Both releases ran alternately three times, on a machine
+with 32 cores and a load average of about 50, so each round trip was slow.
+
+| Call | 0.5.0 | With these rules |
+| --- | --- | --- |
+| A live event with a timestamp | 30.5, 29.3, 31.5 | 34.6, 35.9, 29.8 |
+| A live event without one | 30.9, 27.5, 25.1 | 46.1, 36.8, 29.4 |
+| Backfill | 39.8, 27.9, 27.6 | 46.6, 39.0, 37.4 |
+| A hide | 35.8, 26.8, 30.8 | 40.5, 41.0, 34.3 |
+| A deletion, which also reads the catalog | 37.0, 34.8, 32.7 | 87.3, 95.1, 102.5 |
+
+Throughput, and deletions from a large log, were not measured.
