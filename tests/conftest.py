@@ -1,6 +1,11 @@
 from hypothesis import HealthCheck, settings
 
-pytest_plugins = ["tests.support.ports", "tests.support.etcd", "tests.support.cluster_storage"]
+pytest_plugins = [
+    "tests.support.ports",
+    "tests.support.etcd",
+    "tests.support.cluster_storage",
+    "tests.support.prerequisites",
+]
 
 # The first example of a kernel test includes compilation, so there is no deadline.
 settings.register_profile(

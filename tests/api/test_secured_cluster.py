@@ -1,7 +1,9 @@
 """The status page, the client and the OpenAPI document, on a cluster with TLS and API keys."""
 
 import importlib
+import json
 import re
+import shutil
 import ssl
 import subprocess
 import sys
@@ -11,6 +13,7 @@ import pytest
 from playwright.sync_api import expect
 
 from coengage import AuthenticationError, Client, PermissionDeniedError, UnavailableError
+from tests.api.conformance import list_violations
 from tests.support.browser import open_page, requires_chromium
 from tests.support.cluster import LocalCluster
 from tests.support.sample_events import generate_group_events
@@ -116,8 +119,7 @@ def test_generated_client_writes_reads_and_decodes_errors(cluster, certificate, 
 
 
 def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path):
-    # 503 is the specified response to a min_version that is not published yet.
-    # A schema can't state that a retraction's bounds must be in order, or the cluster's limit on attribute names.
+    # `list_violations` narrows these exemptions by the error's detail.
     (tmp_path / "schemathesis.toml").write_text("""
         hooks = "hooks"
         checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
@@ -125,24 +127,16 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
         include-name = ["POST /v1/retractions", "POST /v1/items"]
         checks.positive_data_acceptance.expected-statuses = [200, 400]
         [[operations]]
+        include-name = "POST /v1/recover"
+        checks.positive_data_acceptance.expected-statuses = [400, 409]
+        [[operations]]
         include-name = "POST /v1/nodes/remove"  # It refuses the name of a running node.
         checks.positive_data_acceptance.expected-statuses = [200, 400, 404]""")
-    # OpenAPI 3.0 can't restrict keys or byte lengths, so the hooks skip requests with an invalid attribute name.
-    (tmp_path / "hooks.py").write_text("""
-import schemathesis
-
-def has_valid_names(values):
-    options = map(values.get, ("filter", "exclude_filter", "max_per_value")) if isinstance(values, dict) else ()
-    names = [
-        str(text) if isinstance(option, dict) else str(text).partition(":")[0]
-        for option in options if isinstance(option, dict | list) for text in option
-    ]
-    return all(0 < len(name.encode(errors="replace")) <= 64 and ":" not in name for name in names)
-
-schemathesis.hook("filter_body")(lambda context, body: has_valid_names(body))
-schemathesis.hook("filter_query")(lambda context, query: has_valid_names(query))""")
+    shutil.copy(Path(__file__).with_name("schemathesis_hooks.py"), tmp_path / "hooks.py")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
     command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
+    responses = [json.loads(line) for line in (tmp_path / "responses.jsonl").read_text().splitlines()]
+    assert list_violations(responses) == []

@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+import httpx
 import pytest
 
 from coengage import Client
@@ -29,8 +30,11 @@ def cluster(tmp_path_factory):
     options = {"shards": 1, "replicas": 1, "storage_nodes": 1, "workers": 2}
     with LocalCluster(tmp_path_factory.mktemp("history"), {"build": {"event_budget": 200}}, **options) as cluster:
         with Client(cluster.url) as client:
-            for _ in range(2):
-                client.send_events(EVENTS, backfill=True)
+            wait_until(lambda: client.get_status()["writes"]["available"], "a writable log")
+            events = [dict(zip(("user_id", "item_id", "event_type", "timestamp"), row, strict=True)) for row in ROWS]
+            for _ in range(2):  # Plain HTTP, because it never retries.
+                url = f"{cluster.url}/v1/events?backfill=true"
+                httpx.post(url, json=events, timeout=120, trust_env=False).raise_for_status()
                 client.build()
         yield cluster
 
@@ -57,11 +61,10 @@ def list_aggregates(cluster):
 
 def test_status_reports_the_read_rows_and_the_retained_events(cluster, client):
     status = client.get_status()
-    copy_count, remainder = divmod(status["rows_read"]["count"], len(EVENTS))
-    assert copy_count >= 2 and remainder == 0  # The client sends a batch again if its acknowledgement is slow.
-    assert status["rows_read"]["checksum"] == format_checksum(copy_count * int(hash_events(EVENTS).sum()))
+    assert status["rows_read"]["count"] == 800
+    assert status["rows_read"]["checksum"] == format_checksum(2 * int(hash_events(EVENTS).sum()))
     assert (status["event_count"], status["item_count"]) == (200, 2)
-    assert status["retained_share"] == pytest.approx(0.5 / copy_count)
+    assert status["retained_share"] == pytest.approx(0.25)
     assert "click: 200 events, median age 3.0 days, oldest 4.0 days" in run_cli("status", "--url", cluster.url).stdout
 
 

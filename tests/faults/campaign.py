@@ -16,10 +16,11 @@ import uvloop
 
 from coengage.config import parse_config
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
-from tests.faults.checker import READ_KINDS, check_history, count_overlaps, get_statuses
+from tests.faults.checker import READ_KINDS, count_overlaps, get_statuses
 from tests.faults.cluster_faults import SERVER_GROUP_FAULTS, STORAGE_GROUP_FAULTS
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
+from tests.faults.flood import FloodWorkload
 from tests.faults.history import read_history, select_successes
 from tests.faults.host_faults import (
     HOST_FAULTS,
@@ -41,6 +42,7 @@ from tests.faults.process_faults import (
     truncate_open_files,
 )
 from tests.faults.scenario import Step, inject_sequentially, run_scenario
+from tests.faults.verdicts import check_history, list_failures
 from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, record_workload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
@@ -129,8 +131,8 @@ def compute_busy_share(history):
     return round(sum(count > BUSY_RESPONSE_RATE for count in response_counts.values()) / len(response_counts), 2)
 
 
-def report_verdicts(history, verdicts, **figures):
-    """Print a JSON summary, and fail with each check's first violation."""
+def report_verdicts(history, verdicts, optional_names=(), **figures):
+    """Print a JSON summary, and fail with each check that has a violation or no case."""
     violations = {name: verdict.violations for name, verdict in verdicts.items() if verdict.violations}
     summary = {
         "operations": len(history),
@@ -139,16 +141,17 @@ def report_verdicts(history, verdicts, **figures):
         "violations": {name: len(operations) for name, operations in violations.items()},
     }
     click.echo(json.dumps(summary | figures))
-    if violations:
-        raise click.ClickException("\n".join(f"{name}: {operations[0]}" for name, operations in violations.items()))
+    if failures := list_failures(history, verdicts, optional_names):
+        raise click.ClickException("\n".join(failures))
 
 
-def report_history(history_path):
+def report_history(history_path, optional_names=()):
     history = read_history(history_path)
     faults = select_successes(history, "fault")
     report_verdicts(
         history,
         check_history(history),
+        optional_names,
         faults=len(faults),
         overlapping_faults=sum(count_overlaps(fault, faults) > 0 for fault in faults),
         faults_during_switch=sum(fault.result["during_switch"] for fault in faults),
@@ -179,19 +182,33 @@ async def run_until_eof(workload):
 @click.option("--busy", "is_busy", is_flag=True, help="Add 2,400 requests/s per server.")
 @click.option("--rollbacks", "has_rollbacks", is_flag=True, help="Roll back three times after each build.")
 @click.option("--overlap", "has_overlap", is_flag=True, help="Start each fault while earlier ones last.")
+@click.option("--optional-check", "optional_names", multiple=True, help="A check for which the faults give no case.")
+@click.option("--max-stall-seconds", default=0.0, help="Accept failures this short without a fault, on a busy machine.")
 @click.option("--seed", default=0)
 @click.option(
     "--urls", help="Only load these servers of a new cluster that has the settings in tests/faults/dataset.py."
 )
 @click.option("--api-key", envvar="COENGAGE_API_KEY", help="The admin key for --urls.")
 def main(
-    output_directory, fault_count, fault_pattern, config_name, is_busy, has_rollbacks, has_overlap, seed, urls, api_key
+    output_directory,
+    fault_count,
+    fault_pattern,
+    config_name,
+    is_busy,
+    has_rollbacks,
+    has_overlap,
+    optional_names,
+    max_stall_seconds,
+    seed,
+    urls,
+    api_key,
 ):
     """Record clients while a local cluster fails, and check their history. This needs root (see host_faults.py)."""
     output_directory.mkdir(parents=True, exist_ok=True)
     click.echo(f"The history and node logs are in {output_directory}", err=True)
     history_path = output_directory / "history.jsonl.gz"
-    create_workload = type("Load", (*[BusyWorkload] * is_busy, *[RollbackWorkload] * has_rollbacks, Workload), {})
+    options = {BusyWorkload: is_busy, FloodWorkload: config_name == "small_memory", RollbackWorkload: has_rollbacks}
+    create_workload = type("Load", (*filter(options.get, options), Workload), {})
     if urls:
         config = parse_config(CONFIGS[config_name])
         uvloop.run(
@@ -204,9 +221,10 @@ def main(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
         )
         inject_steps = inject_overlapping if has_overlap else inject_sequentially
-        uvloop.run(run_scenario(deployment, steps, history_path, seed, create_workload, inject_steps))
-        click.echo(json.dumps({"restarts": Counter(deployment.restarted_names)}))
-    report_history(history_path)
+        uvloop.run(
+            run_scenario(deployment, steps, history_path, seed, create_workload, inject_steps, max_stall_seconds)
+        )
+    report_history(history_path, optional_names)
 
 
 if __name__ == "__main__":

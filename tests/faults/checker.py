@@ -10,27 +10,50 @@ import math
 from typing import NamedTuple
 
 from tests.faults import dataset
-from tests.faults.history import group_by_key, select_successes
+from tests.faults.history import get_setting, group_by_key, select_successes
+from tests.faults.periods import (
+    SERVING_ROLES,
+    compute_overlap,
+    excuse_stalls,
+    find_excused_periods,
+    list_targets,
+    select_faults,
+)
 
 _RECOMMENDATION_KINDS = ("u2i2i", "candidates", "pool", "visitor_pool", "active_cluster")
 _DIRECTIVE_READ_KINDS = ("hideable", "hideable_seed", "filtered", "deleted_user", "deletion_peer")
-READ_KINDS = (*_RECOMMENDATION_KINDS, *_DIRECTIVE_READ_KINDS, "similar", "imported_similar", "batch_neighbors")
-_EVENT_KINDS = ("import", "load", "base", "batch", "live", "delete")
-WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide", "stock", "unstock", "repeat")
+_CONTENT_KINDS = ("with_seen", "excluding", "limited", "live_list", "dated_seeds", "trending")
+READ_KINDS = (
+    *_RECOMMENDATION_KINDS,
+    *_DIRECTIVE_READ_KINDS,
+    *_CONTENT_KINDS,
+    "similar",
+    "imported_similar",
+    "batch_neighbors",
+)
+_EVENT_KINDS = (
+    "import",
+    "load",
+    "base",
+    "batch",
+    "live",
+    "delete",
+    "dated",
+    "delete_dated",
+    "retract",
+    "filler",
+    "flood",
+)
+WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide", "stock", "unstock", "repeat", "sellers")
+_REMOVED_KINDS = {"delete": "batch", "delete_dated": "dated", "retract": "dated"}  # By the kind that removes them.
 GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
-_FRESHNESS_DEADLINE = 4 * 3600
-_MAX_WRITE_DELAY = 60  # A failed directive is assumed to take effect within this time, or never.
+_CONCURRENCY_SECONDS = 0.3  # Writes of one ID that arrive within this time may be saved in any order.
 _LEASE_SECONDS = 5
 _UNREADY_DELAYS = {"partition_node": _LEASE_SECONDS, "partition_from_storage": _LEASE_SECONDS, "start_server_alone": 0}
 _MIN_LIBRARY_FAILURE_SECONDS = 9.9  # Its default timeout, less the error of the event loop's cached time.
 _CHECKSUM_MODULUS = 1 << 64
 _MAX_SEARCH_SIZE = 1 << 21  # A version fails if this many partial sums of its ambiguous writes don't explain it.
-
-
-class Verdict(NamedTuple):
-    checked_count: int
-    violations: list
 
 
 class Write(NamedTuple):
@@ -57,12 +80,15 @@ class RunningMaximum:
     def find_time_above(self, value):
         return self._times[bisect.bisect_right(self._values, value)]
 
+    def find_last_time_up_to(self, value):
+        return self._times[bisect.bisect_right(self._values, value) - 1]
+
 
 def get_statuses(history):
     return [status for status in select_successes(history, "status") if status.result["version"]]
 
 
-def _get_log_offsets(history):
+def get_log_offsets(history):
     return {status.result["version"]: status.result["log_offset"] for status in get_statuses(history)}
 
 
@@ -74,10 +100,6 @@ def _select_distinct_statuses(history):
     return {_get_graph(status): status for status in get_statuses(history)}.values()
 
 
-def _get_setting(history, name):
-    return select_successes(history, "settings")[0].result[name]
-
-
 def _compute_effect(attempt):
     if attempt.kind in ("import", "load"):  # These events are not from `dataset`, so the key has their effect.
         return attempt.key
@@ -86,12 +108,17 @@ def _compute_effect(attempt):
 
 @functools.cache
 def _compute_dataset_effect(kind, key):
-    if kind == "delete":
-        events = dataset.generate_deletable_events(key)
-        return -len(events), -dataset.compute_checksum(events)
-    generators = {"batch": dataset.generate_batch_events, "live": dataset.generate_live_events}
-    events = dataset.generate_base_events() if kind == "base" else generators[kind](key)
-    return len(events), dataset.compute_checksum(events)
+    generators = {
+        "base": lambda _: dataset.generate_base_events(),
+        "filler": lambda _: dataset.generate_filler_events(),
+        "flood": dataset.generate_flood_events,
+        "batch": dataset.generate_batch_events,
+        "live": dataset.generate_live_events,
+        "delete": dataset.generate_deletable_events,
+        **dict.fromkeys(("dated", "delete_dated", "retract"), dataset.generate_dated_events),
+    }
+    events, sign = generators[kind](key), -1 if kind in _REMOVED_KINDS else 1
+    return sign * len(events), sign * dataset.compute_checksum(events)
 
 
 def collect_writes(history):
@@ -137,7 +164,7 @@ def _rank_ambiguity(write):
 
 def check_saved_events(history):
     """A version holds each write acknowledged up to its offset once, and each ambiguous write whole or not at all."""
-    if _get_setting(history, "history_window"):
+    if get_setting(history, "history_window"):
         yield from _check_window_counts(history)
         return
     unsaved = {("batch", read.key) for read in select_successes(history, "abandoned_batch") if not read.result["count"]}
@@ -152,7 +179,7 @@ def _find_windows(history):
     """Return by `log_offset` the previous cut, and a time after which every acknowledgement is in the window."""
     offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset")
     served_offsets = RunningMaximum(get_statuses(history), "log_offset")
-    window, windows = _get_setting(history, "history_window") or math.inf, {}
+    window, windows = get_setting(history, "history_window") or math.inf, {}
     log_offsets = sorted({status.result["log_offset"] for status in get_statuses(history)})
     for previous_offset, log_offset in itertools.pairwise([0, *log_offsets]):
         latest_cut_time = min(offsets.find_time_above(log_offset), served_offsets.find_time_above(log_offset - 1))
@@ -179,7 +206,7 @@ def _check_window_counts(history):
         min_count = sum(
             write.effect[0]
             for (kind, key), write in possible.items()
-            if ("batch" if kind == "delete" else kind, key) in required
+            if (_REMOVED_KINDS.get(kind, kind), key) in required
         )
         max_count = sum(write.effect[0] for write in possible.values() if write.effect[0] > 0)
         yield status, min_count <= status.result["event_count"] <= max_count
@@ -201,21 +228,21 @@ def compute_publication_delays(history):
 
 
 def check_publication(history):
+    """A write is published within build.freshness_deadline, not counting the time of faults."""
+    periods, deadline = find_excused_periods(history), get_setting(history, "freshness_deadline")
     for write, delay in compute_publication_delays(history):
-        yield write, delay <= _FRESHNESS_DEADLINE
+        yield write, math.isfinite(delay) and delay - compute_overlap(periods, write.end, write.end + delay) <= deadline
 
 
-def _find_versions_without_base(history):
+def find_versions_without_base(history):
     """Return the versions that may precede the base events, or whose history window may have left them."""
     base, windows = collect_writes(history)["base", 0], _find_windows(history)
-    return {
-        version for version, offset in _get_log_offsets(history).items() if not _must_be_read(base, offset, windows)
-    }
+    return {version for version, offset in get_log_offsets(history).items() if not _must_be_read(base, offset, windows)}
 
 
 def check_single_version(history):
     """A list stays within its group, and is the same in every response of its version."""
-    first_results, versions_without_base = {}, _find_versions_without_base(history)
+    first_results, versions_without_base = {}, find_versions_without_base(history)
     for read in select_successes(history, "u2i2i", "similar", "imported_similar"):
         digest = first_results.setdefault((read.kind, read.key, read.result["version"]), read.result["digest"])
         is_in_group = read.kind == "imported_similar" or read.result["groups"] == [read.key]
@@ -226,7 +253,7 @@ def check_single_version(history):
 
 
 def check_full_responses(history):
-    versions_without_base = _find_versions_without_base(history)
+    versions_without_base = find_versions_without_base(history)
     for read in select_successes(history, "candidates"):
         if read.result["version"] not in versions_without_base:
             yield read, read.result["count"] == 200
@@ -234,7 +261,7 @@ def check_full_responses(history):
 
 def check_version_tags(history):
     """A batch's item has neighbors exactly if the tagged version has read that batch."""
-    writes, log_offsets, windows = collect_writes(history), _get_log_offsets(history), _find_windows(history)
+    writes, log_offsets, windows = collect_writes(history), get_log_offsets(history), _find_windows(history)
     for read in select_successes(history, "batch_neighbors"):
         if log_offset := log_offsets.get(read.result["version"]):
             if log_offset < writes["batch", read.key].lowest:
@@ -254,7 +281,7 @@ def check_monotonic_versions(history):
         yield read, read.result["version"] >= seen_versions[read.client].get_value(read.start)
 
 
-def _must_reflect(read, write):
+def must_reflect(read, write):
     return read.start > write.end + dataset.POOL_MAX_LAG and not read.result.get("pool_degraded")
 
 
@@ -264,7 +291,7 @@ def _select_active_reads(history, kind):
     return [
         read
         for read in select_successes(history, kind)
-        if _must_reflect(read, writes[read.key]) and read.end < writes[read.key].start + _ACTIVE_SECONDS
+        if must_reflect(read, writes[read.key]) and read.end < writes[read.key].start + _ACTIVE_SECONDS
     ]
 
 
@@ -286,14 +313,14 @@ def check_broadcast(history):
 
 def compute_min_ages(history, reads):
     """A version's cut precedes the acknowledgement of any higher offset, which bounds its age from below."""
-    offsets, log_offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset"), _get_log_offsets(history)
+    offsets, log_offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset"), get_log_offsets(history)
     for read in reads:
         yield read, read.start - offsets.find_time_above(log_offsets.get(read.result["version"], math.inf))
 
 
 def check_staleness(history):
     """A response from a stale graph is flagged. With stale_policy="refuse", there is no such response."""
-    stale_after, is_refused = _get_setting(history, "stale_after"), _get_setting(history, "stale_policy") == "refuse"
+    stale_after, is_refused = get_setting(history, "stale_after"), get_setting(history, "stale_policy") == "refuse"
     for read, min_age in compute_min_ages(history, select_successes(history, *READ_KINDS)):
         if min_age > stale_after or (is_refused and read.result["stale"]):
             yield read, read.result["stale"] and not is_refused
@@ -302,18 +329,44 @@ def check_staleness(history):
             yield operation, is_refused
 
 
+def _group_directives(history, *kinds):
+    return group_by_key(sorted(history, key=lambda operation: operation.start), *kinds)
+
+
+def _must_precede(write, later_write):
+    return (write.sent_at or write.end) + _CONCURRENCY_SECONDS <= later_write.start
+
+
+def check_write_order(history):
+    """A write that waits in a server is not saved after an opposite one that arrived later."""
+    for kinds in (("hide", "unhide"), ("stock", "unstock")):
+        for directives in _group_directives(history, *kinds).values():
+            for index, write in enumerate(directives):
+                for later in directives[index + 1 :]:
+                    if later.start > write.end:
+                        break
+                    if later.result and later.kind != write.kind and _must_precede(write, later):
+                        yield write, not write.result or write.result["offset"] < later.result["offset"]
+
+
 def _find_directive_in_force(directives, read):
     """Return the kind of the last directive before `read`, or None if an opposite one could be in force."""
     count = bisect.bisect_left(directives, read.end, key=lambda directive: directive.start)
     last = directives[count - 1]
-    if count == 0 or not last.result or not _must_reflect(read, last):
+    if count == 0 or not last.result or not must_reflect(read, last):
         return None
-    recent = itertools.takewhile(lambda other: other.end > last.start - _MAX_WRITE_DELAY, directives[count - 1 :: -1])
-    return None if any(other.kind != last.kind and not other.result for other in recent) else last.kind
+    for other in directives[: count - 1]:
+        was_acknowledged = other.result and other.end <= last.start
+        if other.kind != last.kind and not was_acknowledged and not _must_precede(other, last):
+            return None
+    return last.kind
 
 
 def check_hidden_items(history):
-    directives, versions_without_base = group_by_key(history, "hide", "unhide"), _find_versions_without_base(history)
+    directives, versions_without_base = (
+        _group_directives(history, "hide", "unhide"),
+        find_versions_without_base(history),
+    )
     for read in select_successes(history, *READ_KINDS):
         present_items = set(read.result["hideable"])
         # Only the "hideable" request lists every item that is not hidden.
@@ -325,8 +378,8 @@ def check_hidden_items(history):
 
 def check_filters(history):
     """A filtered response has no item that is out of stock, and every stocked item that is not hidden."""
-    updates, hides = group_by_key(history, "stock", "unstock"), group_by_key(history, "hide", "unhide")
-    versions_without_base = _find_versions_without_base(history)
+    updates, hides = _group_directives(history, "stock", "unstock"), _group_directives(history, "hide", "unhide")
+    versions_without_base = find_versions_without_base(history)
 
     def is_visible(item, read):
         was_never_hidden = item not in hides or hides[item][0].start > read.end
@@ -345,7 +398,7 @@ def check_filters(history):
 def check_deleted_users(history):
     deletions = group_by_key(history, "delete")
     for read in select_successes(history, "deleted_user"):
-        if _must_reflect(read, deletions[read.key][-1]):
+        if must_reflect(read, deletions[read.key][-1]):
             yield read, read.result["count"] == 0
 
 
@@ -355,26 +408,29 @@ def check_deleted_ids(history):
     for read in select_successes(history, *READ_KINDS, "example_user"):
         if read.result["deletable"] or read.kind == "deletion_peer":
             batches = deletions.keys() & read.result["deletable"]
-            yield read, not any(_must_reflect(read, deletions[batch]) for batch in batches)
+            yield read, not any(must_reflect(read, deletions[batch]) for batch in batches)
 
 
 def check_shard_isolation(history):
-    """With all lists replicated and one shard down as the only fault, the other shards' users get answers."""
-    if not _get_setting(history, "is_fully_replicated"):
+    """With all lists replicated and one shard down, the remaining servers answer the other shards' users."""
+    if not get_setting(history, "is_fully_replicated"):
         return
-    faults = select_successes(history, "fault")
+    faults, responsiveness = select_faults(history, SERVING_ROLES), []
     for fault in faults:
         if "lost_slots" not in fault.result or count_overlaps(fault, faults):
             continue
         start_time, lost_slots = fault.result["injected_at"], range(*fault.result["lost_slots"])
         for read in history:
-            is_answered = read.client == "plain" and read.status and "stale_after" not in read.error
+            is_served = read.endpoint in fault.result["remaining_endpoints"] and "stale_after" not in read.error
             is_during_fault = start_time < read.start and read.end < start_time + fault.result["duration"]
-            if read.kind in ("u2i2i", "candidates") and is_answered and is_during_fault:
+            if read.kind in ("u2i2i", "candidates") and is_served and is_during_fault:
                 if dataset.hash_text(f"user-{read.key}-0") >> 56 not in lost_slots:
-                    yield read, read.status == 200
+                    responsiveness.append((read, read.status != 0))
+                    if read.status:
+                        yield read, read.status == 200
                 elif read.result:  # The remaining servers have taken the shard over.
                     yield read, read.result["version"] > fault.result["version"]
+    yield from excuse_stalls(history, responsiveness)
 
 
 def count_overlaps(fault, faults):
@@ -391,7 +447,7 @@ def check_refusals(history):
 def _find_unready_periods(history):
     """Yield (server name, start, end) for each server that has no lease, or that started without another shard."""
     for fault in select_successes(history, "fault"):
-        for fault_name, node_name in map(str.split, fault.key.split(", ")):
+        for fault_name, node_name in list_targets(fault):
             if fault_name in _UNREADY_DELAYS:
                 start_time = fault.result["injected_at"]
                 yield node_name, start_time + _UNREADY_DELAYS[fault_name], start_time + fault.result["duration"]
@@ -415,21 +471,3 @@ def check_library_retries(history):
         if call.client == "library" and call.kind != "load":
             is_early = call.result is None and call.end - call.start < _MIN_LIBRARY_FAILURE_SECONDS
             yield call, not is_early or "overloaded" in call.error
-
-
-CHECKS = (
-    *(check_saved_events, check_offsets, check_publication),
-    *(check_single_version, check_version_tags, check_full_responses, check_monotonic_versions),
-    *(check_pool, check_broadcast, check_staleness, check_hidden_items, check_deleted_users, check_deleted_ids),
-    *(check_filters, check_shard_isolation, check_refusals, check_readiness, check_library_retries),
-)
-
-
-def check_history(history, checks=CHECKS):
-    """Return a Verdict for each check, by name."""
-    verdicts = {}
-    for check in checks:
-        outcomes = list(check(history))
-        violations = [operation for operation, is_valid in outcomes if not is_valid]
-        verdicts[check.__name__.removeprefix("check_")] = Verdict(len(outcomes), violations)
-    return verdicts

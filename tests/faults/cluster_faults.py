@@ -2,12 +2,21 @@
 
 import asyncio
 import contextlib
+import math
 
 import aiohttp
 
 from coengage.roles.storage.etcd_disk import EtcdDisk
+from tests.faults.dataset import HISTORY_WINDOW, STALE_AFTER
 from tests.faults.process_faults import erase_disk, kill_node, pause_node, restore_snapshot, save_snapshot
-from tests.faults.scenario import RECOVERY_TIMEOUT, read_json, wait_for_members, wait_for_replicated_log
+from tests.faults.scenario import (
+    RECOVERY_TIMEOUT,
+    read_json,
+    wait_for_json,
+    wait_for_members,
+    wait_for_replicated_log,
+    wait_for_status,
+)
 from tests.faults.workload import create_session
 from tests.support.cluster import run_cli
 
@@ -85,13 +94,50 @@ STORAGE_GROUP_FAULTS = (restart_from_old_majority, restart_after_exclusion, reco
 
 @contextlib.asynccontextmanager
 async def start_server_alone(node, generator):
+    """The controllers are paused, so the dead servers' reports stay, and only `node` can notice their absence."""
+    deployment = node.deployment
+    endpoint = deployment.endpoints[deployment.get_nodes("server").index(node)]
     async with contextlib.AsyncExitStack() as restarts:
+        for controller in deployment.get_nodes("controller"):
+            await restarts.enter_async_context(pause_node(controller, generator))
         async with kill_node(node, generator):
-            for peer in node.deployment.get_nodes("server"):
+            for peer in deployment.get_nodes("server"):
                 if peer != node:
                     await restarts.enter_async_context(kill_node(peer, generator))
+        await wait_for_json(deployment, [f"{endpoint}/healthz"], lambda _: True)
         await asyncio.sleep(_START_SECONDS)
         yield
+
+
+async def _wait_for_fresh_graph(deployment, max_age):
+    """Wait for a status with a new graph that is younger than `max_age` seconds, and return it."""
+    log_offset = (await wait_for_status(deployment, deployment.endpoints, bool))["log_offset"]
+
+    def is_fresh(status):
+        return status["log_offset"] > log_offset and status["graph_age_seconds"] < max_age
+
+    return await wait_for_status(deployment, deployment.endpoints, is_fresh)
+
+
+@contextlib.asynccontextmanager
+async def stop_builds_after_switch(node, generator):
+    """Make a graph whose age clients can bound pass stale_after while all servers answer."""
+    await _wait_for_fresh_graph(node.deployment, STALE_AFTER - 1)
+    async with contextlib.AsyncExitStack() as pauses:
+        for controller in node.deployment.get_nodes("controller"):
+            await pauses.enter_async_context(pause_node(controller, generator))
+        yield
+
+
+@contextlib.asynccontextmanager
+async def wait_for_windowed_cuts(node, _generator):
+    """Wait for a cut whose window starts after the first writes and well before the previous cut."""
+    await asyncio.sleep(HISTORY_WINDOW)
+    previous_time, cut_time = -math.inf, 0
+    while cut_time - previous_time > HISTORY_WINDOW * 0.8:
+        status = await _wait_for_fresh_graph(node.deployment, math.inf)
+        previous_time, cut_time = cut_time, status["time"] - status["graph_age_seconds"]
+    yield
 
 
 async def _read_slots(deployment):
@@ -114,7 +160,9 @@ async def kill_shard(node, generator):
         for peer in slots:
             if slots[peer] == slots[node]:
                 await restarts.enter_async_context(kill_node(peer, generator))
-        yield {"version": version, "lost_slots": slots[node]}
+        endpoints = zip(slots, node.deployment.endpoints, strict=True)
+        remaining_endpoints = [endpoint for peer, endpoint in endpoints if slots[peer] != slots[node]]
+        yield {"version": version, "lost_slots": slots[node], "remaining_endpoints": remaining_endpoints}
 
 
 SERVER_GROUP_FAULTS = (start_server_alone, kill_shard)

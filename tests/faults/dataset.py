@@ -4,6 +4,7 @@ Users and items form disjoint groups, named in their IDs. Every batch adds nodes
 others, so a response that mixed two versions would list items of another group.
 """
 
+import functools
 import random
 
 import numpy as np
@@ -11,6 +12,8 @@ import numpy as np
 GROUP_COUNT = 8
 BASE_NODE_COUNT = 40  # Users, and also items, per group.
 HIDEABLE_ITEM_COUNT = 30
+RACED_ITEMS = range(HIDEABLE_ITEM_COUNT, HIDEABLE_ITEM_COUNT + 8)  # Further hideable items, two per server.
+SELLER_COUNT = 3
 KNOWN_ACTIVE_USER_COUNT = 64
 STALE_AFTER = 15
 HISTORY_WINDOW = 20
@@ -18,6 +21,8 @@ POOL_MAX_LAG = 1
 # With this cluster_weight, an item's score exceeds MIN_POOL_SCORE only if the item is in a queue.
 MIN_POOL_SCORE = 1e-5
 _BASE_CONFIG = {
+    "build": {"refresh_interval": "30s", "freshness_deadline": "120s"},
+    "events": {"weights": {"click": 1, "dislike": -1}},
     "ranking": {"tune": False, "cluster_weight": 1e-6},
     "serving": {"stale_after": f"{STALE_AFTER}s", "processes": 1},
 }
@@ -30,11 +35,20 @@ CONFIGS = {
     "retention": {
         **_BASE_CONFIG,
         "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s", "processes": 2},
-        "build": {"history_window": f"{HISTORY_WINDOW}s"},
+        "build": _BASE_CONFIG["build"] | {"history_window": f"{HISTORY_WINDOW}s"},
         "log": {"retention": f"{HISTORY_WINDOW}s"},
+    },
+    # With FloodWorkload.
+    "small_memory": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"live_memory": "64MiB"}},
+    # Deployment sets log.archive. The workload adds retractions, and enough events for tuning.
+    "archive": {
+        **_BASE_CONFIG,
+        "ranking": _BASE_CONFIG["ranking"] | {"tune": True, "pool_weight": 5.0},  # New users weigh 1/64 there.
+        "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s"},
     },
 }
 
+_FUTURE_TIMESTAMP = 4_000_000_000_000
 _FIRST_TIMESTAMP = 1_700_000_000_000
 _TEXT_FIELDS = ("user_id", "item_id", "event_type")
 _MASK = (1 << 64) - 1
@@ -42,8 +56,11 @@ _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 
 
 def _create_events(user_ids, item_ids, index=0):
+    """Every fifth `index` has future timestamps, and every third a `value`."""
+    timestamp = index + (_FUTURE_TIMESTAMP if index % 5 == 4 else _FIRST_TIMESTAMP)
+    fields = {"event_type": "click"} | ({"value": 1 + index % 4} if index % 3 == 1 else {})
     return [
-        {"user_id": user_id, "item_id": item_id, "event_type": "click", "timestamp": _FIRST_TIMESTAMP + index + rank}
+        {"user_id": user_id, "item_id": item_id, "timestamp": timestamp + rank, **fields}
         for user_id in user_ids
         for rank, item_id in enumerate(item_ids)
     ]
@@ -54,8 +71,8 @@ def _sample_base_items(group, count, seed):
 
 
 def generate_base_events():
-    events = _create_events(["viewer"], ["anchor"])
-    for index in range(HIDEABLE_ITEM_COUNT):
+    events = _create_events(["viewer"], ["anchor"]) + _create_events(["dated-base"], ["dated-item-0"])
+    for index in range(RACED_ITEMS.stop):
         events += _create_events([f"viewer-{index}"], ["anchor", f"hideable-{index}"])
     for group in range(GROUP_COUNT):
         for index in range(BASE_NODE_COUNT):
@@ -65,6 +82,48 @@ def generate_base_events():
     for index in range(KNOWN_ACTIVE_USER_COUNT):
         events += _create_events([f"known-{index}"], _sample_base_items(index % GROUP_COUNT, 4, index))
     return events
+
+
+@functools.cache
+def get_seen_items():
+    """Return the items of each group's first user."""
+    user_ids = {f"user-{group}-0" for group in range(GROUP_COUNT)}
+    return {event["item_id"] for event in generate_base_events() if event["user_id"] in user_ids}
+
+
+def get_seller(hideable_item):
+    return hideable_item % SELLER_COUNT
+
+
+def generate_filler_events():
+    """Return the 30,000 events from which a build tunes, outside the groups."""
+    generator, events = random.Random(0), []
+    for user in range(1500):
+        item_ids = [f"filler-{user % 10}-{item}" for item in generator.sample(range(60), 20)]
+        for event in _create_events([f"filler-{user}"], item_ids):
+            events.append(event | {"timestamp": _FIRST_TIMESTAMP - generator.randrange(10**9)})
+    return events
+
+
+def generate_flood_events(batch):
+    """Return 10 MB of new item IDs. One user has them all, so that no cluster's queue overflows."""
+    return _create_events([f"flood-{batch}"], [f"flood-{batch}-{index}-".ljust(250, "x") for index in range(40_000)])
+
+
+def parse_dated_key(key):
+    """Return the index of the users, and the timestamp, from "index:timestamp"."""
+    return tuple(map(int, key.split(":")))
+
+
+def get_dated_users(index):
+    return [f"dated-user-{index}-{rank}" for rank in range(3)]  # Enough for the trending list.
+
+
+def generate_dated_events(key):
+    """Item 0 is in every graph, so it is a seed at once. The dislikes must cancel no click."""
+    index, timestamp = parse_dated_key(key)
+    events = _create_events(get_dated_users(index), ["dated-item-0", f"dated-item-{timestamp}"], index)
+    return [event | {"timestamp": timestamp, "event_type": name} for name in ("click", "dislike") for event in events]
 
 
 def get_batch_item(batch):

@@ -11,6 +11,7 @@ import tomli_w
 
 from coengage.config import load_config
 from tests.faults.dataset import CONFIGS
+from tests.faults.recorder import read_time
 
 _COMMAND = [sys.executable, "-m", "coengage"]
 _RESTART_DELAY = 1
@@ -25,6 +26,7 @@ class Node:
         self.host, self.data_directory = self.config.node.host, self.config.node.data_directory
         self.command = [*_COMMAND, "node", self.role, "--config", config_path, "--supervised"]
         self.process = self.environment = None
+        self.exit_times = []  # Of the exits that no fault has requested.
         self._log_path = log_directory / f"{self.name}.log"
 
     def start_process(self):
@@ -55,7 +57,11 @@ class Deployment:
 
     def __init__(self, directory, hosts, first_port, config_name="flag"):
         settings_path, config_directory = directory / "settings.toml", directory / "config"
-        settings_path.write_text(tomli_w.dumps(CONFIGS[config_name] | {"node": {"threads": 2}}))
+        settings = CONFIGS[config_name] | {"node": {"threads": 2}}
+        if config_name == "archive":
+            (directory / "archive").mkdir()
+            settings["log"] = {"archive": str(directory / "archive")}
+        settings_path.write_text(tomli_w.dumps(settings))
         options = {"output-directory": config_directory, "data-directory": directory / "data", "config": settings_path}
         options |= {"port": first_port, "internal-port": first_port + 10}
         options |= {option: ",".join(values) for option, values in hosts.items()}
@@ -65,7 +71,10 @@ class Deployment:
         self.nodes = [Node(self, path, directory) for path in paths]
         self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]
         self.api_key = self.get_nodes("server")[0].config.security.api_keys["admin"][0]
-        self.restarted_names = []
+
+    @property
+    def restarted_names(self):
+        return [node.name for node in self.nodes for _ in node.exit_times]
 
     def get_nodes(self, role):
         return [node for node in self.nodes if node.role == role]
@@ -87,6 +96,6 @@ class Deployment:
             await asyncio.sleep(_RESTART_DELAY)
             for node in self.nodes:
                 if node.process and node.process.poll() is not None:
-                    self.restarted_names.append(node.name)
+                    node.exit_times.append(read_time())
                     node.kill_process()
                     node.start_process()

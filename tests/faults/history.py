@@ -20,6 +20,7 @@ class Operation(msgspec.Struct, omit_defaults=True):
     result: dict[str, Any] | None = None  # None if the attempt failed. A failed write may still take effect.
     error: str = ""
     response_count: int = 1  # Above 1 for equal responses to pipelined requests.
+    sent_at: float = 0.0  # When a plain request's body was written to its connection, if it was.
 
 
 def read_history(path):
@@ -30,6 +31,10 @@ def read_history(path):
 
 def select_successes(history, *kinds):
     return [operation for operation in history if operation.kind in kinds and operation.result is not None]
+
+
+def get_setting(history, name):
+    return next(operation for operation in history if operation.kind == "settings").result[name]
 
 
 def group_by_key(history, *kinds):

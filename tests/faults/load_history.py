@@ -22,12 +22,18 @@ from tests.faults import checker
 from tests.faults.campaign import report_verdicts
 from tests.faults.history import Operation, read_history
 from tests.faults.recorder import read_time
+from tests.faults.routes import create_get
+from tests.faults.verdicts import CHECKS, check_history
 from tests.faults.workload import Workload, record_workload
 
 IMPORTED_ITEM_COUNT = 16
 MAX_CLOCK_SKEW = 3  # Seconds between the client machines.
 INDEXES_PER_SECOND = 10  # Exceeds the write rate, so that consecutive recordings share no batch.
 VIOLATING_OUTCOMES = ("invalid", "version_decreased")
+OPTIONAL_CHECK_NAMES = (  # ProbeWorkload gives them no case.
+    *("broadcast", "staleness", "deleted_ids", "filters", "refusals", "readiness"),
+    *("write_order", "replicas", "rollbacks", "removals"),
+)
 
 
 class ProbeWorkload(Workload):
@@ -53,7 +59,7 @@ class ProbeWorkload(Workload):
 
     async def _read_imported_item(self, _scheduled_time):
         item = self._random.randrange(IMPORTED_ITEM_COUNT)
-        await self._read_items("imported_similar", item, "/v1/similar-items", item_id=item)
+        await self._read_items("imported_similar", item, create_get("/v1/similar-items", item_id=item))
 
 
 def convert_load_batches(record):
@@ -122,10 +128,11 @@ def check_records(paths):
     delays = [delay for _, delay in checker.compute_publication_delays(history)]
     history.append(infer_import(history))
     skipped_checks = (checker.check_publication, checker.check_hidden_items, checker.check_deleted_users)
-    checks = [*(check for check in checker.CHECKS if check not in skipped_checks), check_graph_ages]
+    checks = [*(check for check in CHECKS if check not in skipped_checks), check_graph_ages]
     report_verdicts(
         history,
-        checker.check_history(history, checks),
+        check_history(history, checks),
+        OPTIONAL_CHECK_NAMES,
         imported_event_count=history[-1].key[0],
         max_publication_seconds=round(max(filter(math.isfinite, delays), default=0), 1),
         writes_after_last_cut=delays.count(math.inf),

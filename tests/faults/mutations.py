@@ -12,8 +12,14 @@ import click
 import uvloop
 
 from tests.faults.campaign import create_isolated_deployment
-from tests.faults.checker import check_history
-from tests.faults.cluster_faults import kill_shard, replace_disks_in_turn, restart_from_old_majority, start_server_alone
+from tests.faults.cluster_faults import (
+    kill_shard,
+    replace_disks_in_turn,
+    restart_from_old_majority,
+    start_server_alone,
+    stop_builds_after_switch,
+    wait_for_windowed_cuts,
+)
 from tests.faults.history import read_history
 from tests.faults.host_faults import (
     partition_from_servers,
@@ -23,6 +29,7 @@ from tests.faults.host_faults import (
     suspend_node,
 )
 from tests.faults.scenario import Step, run_scenario
+from tests.faults.verdicts import check_history
 from tests.faults.workload import BusyWorkload, Workload
 
 
@@ -49,13 +56,14 @@ MUTATIONS = {
         "Batch(rows,",
         "Batch(rows[len(rows) == 14 and origin.received_at % 1 < 0.02 :],",
     ),
-    "short_window": Mutation(  # The window limits no cut of the first 40 s.
+    "short_window": Mutation(
         "saved_events",
         "log/cut.py",
         "now_ms - 1000 * seconds",
         "now_ms - 900 * seconds",
         "retention",
-        node_groups=EACH_SERVER,
+        fault=wait_for_windowed_cuts,
+        node_groups=(("worker-0",),),
     ),
     "window_after_outage": Mutation(
         "saved_events",
@@ -82,12 +90,13 @@ MUTATIONS = {
         "int(1000 * __import__('time').time())",
         fault=start_with_clock_ahead,
     ),
-    "late_stale_flag": Mutation(  # Without controllers, a later graph than the first passes stale_after.
+    "late_stale_flag": Mutation(
         "staleness",
         "roles/server/retriever.py",
         "get_age() >",
         "get_age() - 1 >",
-        node_groups=EACH_SERVER[:2] + CONTROLLERS,
+        fault=stop_builds_after_switch,
+        node_groups=(("controller-0",),),
     ),
     "no_stale_refusal": Mutation("staleness", "roles/server/retriever.py", '== "refuse"', "is None", "refuse"),
     "ignored_hide": Mutation("hidden_items", "retrieval/live/writer.py", "key, is_hidden[row]", "key, False"),
@@ -159,7 +168,10 @@ MUTATIONS = {
         ALL_SERVERS * 3,
     ),
     "ignored_broadcast": Mutation(
-        "broadcast", "roles/server/versions/live_feed.py", "await self._apply_frame(frame, follows_failover)", "pass"
+        "broadcast",
+        "roles/server/versions/live_feed.py",
+        "await self._apply_frame(frame)\n        if not frame.is_last",
+        "if not frame.is_last",
     ),
     "unreported_broadcast_lag": Mutation(
         "broadcast",

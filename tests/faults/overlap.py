@@ -5,7 +5,12 @@ import contextlib
 import itertools
 
 from tests.faults import host_faults, process_faults
-from tests.faults.cluster_faults import SERVER_GROUP_FAULTS, STORAGE_GROUP_FAULTS, restart_from_old_majority
+from tests.faults.cluster_faults import (
+    SERVER_GROUP_FAULTS,
+    STORAGE_GROUP_FAULTS,
+    restart_from_old_majority,
+    start_server_alone,
+)
 from tests.faults.scenario import inject_step, wait_for_recovery, wait_for_replicated_log, wait_for_switch
 
 _MAX_START_INTERVAL = 8
@@ -27,6 +32,8 @@ def _list_locks(step):
         locks.add(node)
         if fault in (*STORAGE_GROUP_FAULTS, *SERVER_GROUP_FAULTS):
             locks.update(node.deployment.get_nodes(node.role))
+        if fault is start_server_alone:
+            locks.update(node.deployment.get_nodes("controller"))
         if fault is restart_from_old_majority:
             locks.update(node.deployment.nodes)
         if node.role == "storage" and fault not in _MAJORITY_FAULTS:

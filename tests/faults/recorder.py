@@ -46,6 +46,18 @@ async def _read_response(reader):
     return int(head[9:12]), b"retry-after:" in head, body
 
 
+def create_trace_config():
+    """Return the hook by which a session sets `sent_at`."""
+
+    async def record_send_time(_session, context, _parameters):
+        if context.trace_request_ctx:
+            context.trace_request_ctx.sent_at = read_time()
+
+    trace_config = aiohttp.TraceConfig()
+    trace_config.on_request_chunk_sent.append(record_send_time)
+    return trace_config
+
+
 class Recorder:
     """`summarize` maps a response body to the result that is recorded."""
 
@@ -58,7 +70,9 @@ class Recorder:
         method, options["timeout"] = "POST" if "json" in options else "GET", aiohttp.ClientTimeout(timeout)
         operation.route = f"{method} {path}"
         try:
-            async with self._session.request(method, endpoint + path, **options) as response:
+            async with self._session.request(
+                method, endpoint + path, trace_request_ctx=operation, **options
+            ) as response:
                 body = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             operation.error = type(error).__name__

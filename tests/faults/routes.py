@@ -11,6 +11,7 @@ from tests.faults import dataset
 RECOMMENDATIONS = "/v1/recommendations"
 _HIDEABLE_ID = re.compile(rb'"hideable-(\d+)"')
 _DELETABLE_ID = re.compile(rb'"deletable-\w+-(\d+)"')
+_DATED_ID = re.compile(rb'"dated-item-(\d+)"')
 
 
 class Read(NamedTuple):
@@ -35,12 +36,16 @@ def list_u2i2i_reads(user_id):
     ]
 
 
+def _list_groups(ids):
+    return sorted({int(item.split("-")[1]) if item.startswith("item-") else -1 for item in ids})
+
+
 def summarize_response(body, expected_item=None):
-    """`hideable` and `deletable` have the numbers of such IDs in any field of `body`."""
+    """`hideable`, `deletable` and `dated` have the numbers of such IDs in any field of `body`."""
     (body,) = body.get("results", [body])
     summary = {name: body[name] for name in ("version", "stale", "pool_degraded", "cluster") if name in body}
     text, ids = msgspec.json.encode(body), body.get("items", body.get("users", []))
-    for name, pattern in (("hideable", _HIDEABLE_ID), ("deletable", _DELETABLE_ID)):
+    for name, pattern in (("hideable", _HIDEABLE_ID), ("deletable", _DELETABLE_ID), ("dated", _DATED_ID)):
         summary[name] = sorted(set(map(int, pattern.findall(text))))
     summary["count"] = len({*ids, *body.get("seeds", [])})
     if expected_item:
@@ -48,5 +53,10 @@ def summarize_response(body, expected_item=None):
         return summary | {"has_item": score > dataset.MIN_POOL_SCORE, "score": score}
     return summary | {
         "digest": zlib.crc32(" ".join(ids).encode()),
-        "groups": sorted({int(item.split("-")[1]) if item.startswith("item-") else -1 for item in ids}),
+        "set_digest": zlib.crc32(" ".join(sorted(ids)).encode()),
+        "groups": _list_groups(ids),
+        "u2i2i_groups": _list_groups(
+            item for item, mask in zip(ids, body.get("sources", ()), strict=False) if mask & 1
+        ),
+        "seen_groups": _list_groups(dataset.get_seen_items().intersection(ids)),
     }

@@ -12,12 +12,15 @@ from coengage import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.publication.store import SnapshotReader
 from tests.faults.history import Operation
+from tests.faults.periods import SETTLING_SECONDS
 from tests.faults.process_faults import erase_disk
 from tests.faults.recorder import REQUEST_TIMEOUT, read_time
 from tests.faults.workload import BUILD_TIMEOUT, Workload, create_session, record_workload
 
 RECOVERY_TIMEOUT = 180
+SHARED_MACHINE_STALL_SECONDS = 3  # The `max_stall_seconds` of a scenario that runs beside other tests.
 _STATUS_TIMEOUT = 5
+_FAULT_FREE_SECONDS = 5
 
 
 class Step(NamedTuple):
@@ -43,14 +46,23 @@ def _is_log_replicated(status):
     return states == {"up"} and status["log"] and set(status["log"]["missing_segment_counts"].values()) == {0}
 
 
-async def _wait_for_status(deployment, endpoints, predicate):
-    """Wait until the status from any of `endpoints` satisfies `predicate`."""
+def _has_archived_events(status):
+    return status["log"] and status["log"]["archive"] and status["log"]["archive"]["row_count"]
+
+
+async def wait_for_json(deployment, urls, predicate):
+    """Return the first body from any of `urls` that satisfies `predicate`."""
     async with asyncio.timeout(RECOVERY_TIMEOUT), create_session(deployment.api_key) as session:
-        for endpoint in itertools.cycle(endpoints):
+        for url in itertools.cycle(urls):
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                if predicate(await read_json(session, f"{endpoint}/v1/status")):
-                    return
+                if predicate(body := await read_json(session, url)):
+                    break
             await asyncio.sleep(0.1)
+    return body
+
+
+async def wait_for_status(deployment, endpoints, predicate):
+    return await wait_for_json(deployment, [f"{endpoint}/v1/status" for endpoint in endpoints], predicate)
 
 
 async def read_json(session, url):
@@ -60,7 +72,7 @@ async def read_json(session, url):
 
 async def wait_for_replicated_log(deployment):
     """Wait for the condition under which docs/operations.md permits the replacement of the next storage disk."""
-    await _wait_for_status(deployment, deployment.endpoints, _is_log_replicated)
+    await wait_for_status(deployment, deployment.endpoints, _is_log_replicated)
 
 
 async def wait_for_recovery(deployment):
@@ -69,7 +81,7 @@ async def wait_for_recovery(deployment):
         return are_nodes_up and not status["pool_degraded"] and status["leader"] and _is_log_replicated(status)
 
     for endpoint in deployment.endpoints:
-        await _wait_for_status(deployment, [endpoint], is_healthy)
+        await wait_for_status(deployment, [endpoint], is_healthy)
     await asyncio.wait_for(wait_for_members(deployment.get_nodes("storage")), RECOVERY_TIMEOUT)
 
 
@@ -91,9 +103,10 @@ async def inject_step(step, recorder, generator):
         async with contextlib.AsyncExitStack() as stack:
             for fault, node in step.faults:
                 result |= await stack.enter_async_context(fault(node, generator)) or {}
-            operation.result = result | {"injected_at": read_time()}
+            result["injected_at"] = read_time()
             await asyncio.sleep(step.duration)
-        yield
+        operation.result = result | {"removed_at": read_time()}
+        yield operation.result
     finally:
         recorder.append_operation(operation)
 
@@ -102,19 +115,34 @@ async def inject_sequentially(deployment, steps, recorder, generator):
     for step in steps:
         if step.during_switch:
             await wait_for_switch(deployment)
-        async with inject_step(step, recorder, generator):
+        async with inject_step(step, recorder, generator) as result:
             await wait_for_recovery(deployment)
+            result["recovered_at"] = read_time()
+        await asyncio.sleep(SETTLING_SECONDS + _FAULT_FREE_SECONDS)
 
 
 async def run_scenario(
-    deployment, steps, history_path, seed, create_workload=Workload, inject_steps=inject_sequentially
+    deployment,
+    steps,
+    history_path,
+    seed,
+    create_workload=Workload,
+    inject_steps=inject_sequentially,
+    max_stall_seconds=0,
 ):
     config = deployment.nodes[0].config
-    workload = record_workload(deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload)
+    workload = record_workload(
+        deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload, max_stall_seconds
+    )
     async with asyncio.timeout(BUILD_TIMEOUT) as start_timeout, deployment.run_nodes(), workload as recorder:
         start_timeout.reschedule(None)
         await wait_for_recovery(deployment)
+        recorder.append_operation(Operation("start", 0, "", read_time(), result={}))
         await inject_steps(deployment, steps, recorder, random.Random(seed))
+        if config.log.archive:
+            await wait_for_status(deployment, deployment.endpoints, _has_archived_events)
+        for node in deployment.nodes:
+            recorder.append_operation(Operation("node_exits", node.name, "", 0, result={"times": node.exit_times}))
         async with contextlib.AsyncExitStack() as restarts:  # Without aggregates, the last build reads the whole log.
             for worker in deployment.get_nodes("worker"):
                 await restarts.enter_async_context(erase_disk(worker, None))

@@ -190,7 +190,7 @@ def main(output_directory, fault_count, fault_pattern, storage_count, upgrade, i
         uvloop.run(run_scenario(deployment, steps, history_path, seed, functools.partial(FillerWorkload, revisions)))
     click.echo(json.dumps({"restarts": Counter(deployment.restarted_names), "windows": window_counts}))
     if not is_etcd_only:
-        report_history(history_path)
+        report_history(history_path, ["failover", "shard_isolation", "write_order"])  # These need other faults.
 
 
 if __name__ == "__main__":

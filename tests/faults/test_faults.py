@@ -11,7 +11,8 @@ from tests.faults.cluster_faults import kill_shard
 from tests.faults.deployment import Deployment
 from tests.faults.history import Operation, read_history, select_successes
 from tests.faults.process_faults import corrupt_disk, erase_disk, kill_node, pause_node, restore_old_disk
-from tests.faults.scenario import Step, run_scenario
+from tests.faults.scenario import SHARED_MACHINE_STALL_SECONDS, Step, run_scenario
+from tests.faults.verdicts import check_history, list_failures
 from tests.support.ports import reserve_ports
 
 NODE_COUNTS = {"storage": 3, "servers": 3, "controllers": 1, "workers": 1}
@@ -30,14 +31,20 @@ def history(tmp_path_factory):
             Step([(kill_node, nodes["storage-1"]), (pause_node, nodes["storage-2"])], 7),
             Step([(kill_shard, nodes["server-2"])], 4),
         ]
-        uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", seed=0))
+        uvloop.run(
+            run_scenario(
+                deployment,
+                steps,
+                directory / "history.jsonl.gz",
+                seed=0,
+                max_stall_seconds=SHARED_MACHINE_STALL_SECONDS,
+            )
+        )
     return read_history(directory / "history.jsonl.gz")
 
 
 def test_guarantees_hold_under_faults(history):
-    for name, verdict in checker.check_history(history).items():
-        assert verdict.checked_count > 0, name
-        assert verdict.violations[:3] == [], name
+    assert list_failures(history, check_history(history)) == []
 
 
 @pytest.mark.parametrize(

@@ -8,11 +8,11 @@ import pytest
 import uvloop
 
 from tests.faults.campaign import create_isolated_deployment
-from tests.faults.checker import check_history
 from tests.faults.cluster_faults import replace_disks_in_turn
 from tests.faults.history import read_history
 from tests.faults.host_faults import partition_node, shift_clock
-from tests.faults.scenario import Step, run_scenario
+from tests.faults.scenario import SHARED_MACHINE_STALL_SECONDS, Step, run_scenario
+from tests.faults.verdicts import check_history, list_failures
 
 NODE_COUNTS = {"storage": 3, "servers": 3, "controllers": 1, "workers": 1}
 
@@ -26,7 +26,11 @@ def record_history(directory):
         Step(clock_faults, 4, during_switch=True),
         Step([(replace_disks_in_turn, nodes["storage-2"])], 0),
     ]
-    uvloop.run(run_scenario(deployment, steps, directory / "history.jsonl.gz", seed=0))
+    uvloop.run(
+        run_scenario(
+            deployment, steps, directory / "history.jsonl.gz", seed=0, max_stall_seconds=SHARED_MACHINE_STALL_SECONDS
+        )
+    )
 
 
 def test_guarantees_hold_under_host_faults(tmp_path):
@@ -34,6 +38,5 @@ def test_guarantees_hold_under_host_faults(tmp_path):
         pytest.skip("needs root with network namespaces and nftables")
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:  # Its namespaces end with the process.
         pool.submit(record_history, tmp_path).result()
-    for name, verdict in check_history(read_history(tmp_path / "history.jsonl.gz")).items():
-        assert verdict.checked_count > 0 or name == "shard_isolation", name
-        assert verdict.violations[:3] == [], name
+    history = read_history(tmp_path / "history.jsonl.gz")
+    assert list_failures(history, check_history(history), ["failover"]) == []  # Each step affects several nodes.

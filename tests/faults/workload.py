@@ -6,6 +6,8 @@ import functools
 import gzip
 import itertools
 import random
+import time
+from collections import defaultdict
 
 import aiohttp
 
@@ -13,13 +15,27 @@ from coengage import AsyncClient
 from tests.faults import dataset
 from tests.faults.checker import GRAPH_FIELDS
 from tests.faults.history import Operation
-from tests.faults.recorder import Recorder, read_time
+from tests.faults.recorder import Recorder, create_trace_config, read_time
 from tests.faults.routes import RECOMMENDATIONS, create_get, create_post, list_u2i2i_reads, summarize_response
 
 BUILD_TIMEOUT = 600  # The first build compiles kernels.
 _RETRY_DELAY = 0.1
 _HEDGE_DELAY = 0.4
 _MAX_RECORDER_LAG = 0.1
+_RACE_DELAY = 0.5  # Exceeds the time within which writes may be reordered.
+_RACE_TIMEOUT = 30  # Outlasts a pause.
+_OBSERVATION_SECONDS = 3  # A state lasts this long, so that reads must reflect it.
+
+
+def _create_directive(action, item):
+    """Return the kind, key, path and body of a write."""
+    return action, item, f"/v1/items/{action}", {"item_ids": [f"hideable-{item}"]}
+
+
+def _create_stock_update(item, countries):
+    is_stocked = "DE" in (countries or ())
+    row = {"item_id": f"hideable-{item}", "country": countries, "sold_out": not is_stocked}
+    return "stock" if is_stocked else "unstock", item, "/v1/items", [row]
 
 
 class Workload:
@@ -34,14 +50,25 @@ class Workload:
         self._saved_batches, self._abandoned_batches, self._live_indexes = [], [], []
         self._deletable_batches, self._retried_batches, self._deleted_batches = [], [], []
         self._completed_request_id = 0
-        self._is_stopping = False
+        self._is_stopping = self._has_rolled_back = False
+        self._dated_indexes, self._list_indexes = [], itertools.count()
+        self._write_locks = defaultdict(asyncio.Lock)  # By the function that `_repeat_write` calls.
 
     @contextlib.asynccontextmanager
     async def run_clients(self):
         """Load the cluster while the context is open. On exit, the cluster must be healthy."""
+        if self._config.ranking.tune:
+            await self._write_until_saved(
+                "filler", 0, "/v1/events?backfill=true", dataset.generate_filler_events(), timeout=60
+            )
         await self._write_base_events(0)
         await self._write_directive("hide", dataset.HIDEABLE_ITEM_COUNT - 1)  # It must outlast the log's retention.
         await self._write_stock(0, "DE")  # So must this.
+        sellers = [
+            {"item_id": f"hideable-{item}", "seller": dataset.get_seller(item)}
+            for item in range(dataset.RACED_ITEMS.stop)
+        ]
+        await self._write_until_saved("sellers", 0, "/v1/items", sellers)
         async with asyncio.TaskGroup() as readers:
             probes = (self._read_status, self._read_readiness)
             loops = [readers.create_task(self._repeat_request(readers, read, 4)) for read in probes]
@@ -50,9 +77,13 @@ class Workload:
             rates = {self._read_library: 50, self._read_graph: 60, self._read_recent_batch: 20}
             rates |= {self._read_pool: 20, self._read_hideable_items: 15, self._read_deleted_user: 20}
             rates |= {self._read_pool_as_visitor: 4, self._read_stocked_items: 12}
+            rates |= {self._read_with_option: 6, self._read_live_list: 3, self._read_dated_events: 8}
             loops += [readers.create_task(self._repeat_request(readers, *entry)) for entry in rates.items()]
             intervals = {self._write_library_batch: 0.1, self._write_plain_batch: 0.1, self._write_live_events: 0.8}
             intervals |= {self._toggle_item: 1, self._delete_user: 2, self._change_version: 0, self._set_stock: 0.2}
+            intervals[self._remove_dated_events] = 0
+            for item in dataset.RACED_ITEMS[: 2 * len(self._endpoints)]:
+                intervals[functools.partial(self._race_writes, item)] = _RACE_DELAY
             if window := self._config.build.history_window:
                 intervals[self._write_base_events] = window / 10
             async with asyncio.TaskGroup() as writers:
@@ -72,14 +103,16 @@ class Workload:
 
     async def _repeat_write(self, write, interval):
         for index in itertools.takewhile(lambda _: not self._is_stopping, itertools.count()):
-            await write(index)
+            async with self._write_locks[write]:
+                await write(index)
             await asyncio.sleep(interval)
 
-    async def _send_request(self, kind, key, path, **options):
-        return await self._recorder.send_request(kind, key, self._random.choice(self._endpoints), path, **options)
+    async def _send_request(self, kind, key, path, endpoints=(), **options):
+        endpoint = self._random.choice(endpoints or self._endpoints)
+        return await self._recorder.send_request(kind, key, endpoint, path, **options)
 
-    async def _write_until_saved(self, kind, key, path, body):
-        while not (result := await self._send_request(kind, key, path, json=body)):
+    async def _write_until_saved(self, kind, key, path, body, **options):
+        while not (result := await self._send_request(kind, key, path, json=body, **options)):
             await asyncio.sleep(_RETRY_DELAY)
         return result
 
@@ -119,7 +152,7 @@ class Workload:
         await self._write_directive("unhide" if round_index % 2 else "hide", item)
 
     async def _write_directive(self, action, item):
-        await self._write_until_saved(action, item, f"/v1/items/{action}", {"item_ids": [f"hideable-{item}"]})
+        await self._write_until_saved(*_create_directive(action, item))
 
     async def _set_stock(self, index):
         round_index, item = divmod(index, dataset.HIDEABLE_ITEM_COUNT - 1)
@@ -127,9 +160,62 @@ class Workload:
         await self._write_stock(item + 1, self._random.choice(choices))
 
     async def _write_stock(self, item, countries):
-        is_stocked = "DE" in (countries or ())
-        row = {"item_id": f"hideable-{item}", "country": countries, "sold_out": not is_stocked}
-        await self._write_until_saved("stock" if is_stocked else "unstock", item, "/v1/items", [row])
+        await self._write_until_saved(*_create_stock_update(item, countries))
+
+    async def _race_writes(self, item, index):
+        """Write through the item's server. If that stalls, send the opposite write through the other servers."""
+        server_index, is_upsert = divmod(item - dataset.RACED_ITEMS.start, 2)
+        if is_upsert:
+            writes = [_create_stock_update(item, country) for country in ("DE", "FR")]
+        else:
+            writes = [_create_directive(action, item) for action in ("hide", "unhide")]
+        other_endpoints = list(self._endpoints)
+        endpoint, (kind, key, path, body) = other_endpoints.pop(server_index), writes[index % 2]
+        async with asyncio.TaskGroup() as tasks:
+            attempt = tasks.create_task(
+                self._send_request(kind, key, path, [endpoint], json=body, timeout=_RACE_TIMEOUT)
+            )
+            await asyncio.sleep(_RACE_DELAY)
+            if attempt.done() and attempt.result():
+                return
+            await self._write_until_saved(*writes[1 - index % 2], endpoints=other_endpoints)
+        await asyncio.sleep(_OBSERVATION_SECONDS)
+
+    async def _write_dated_events(self, index):
+        """Send live events once, with the current time as their timestamp or their default. Return key and result."""
+        timestamp = int(1000 * time.time())
+        key, path = f"{index}:{timestamp}", "/v1/events"
+        events = dataset.generate_dated_events(key)
+        if self._random.random() < 0.5:
+            events, path = [event | {"timestamp": None} for event in events], f"{path}?default_timestamp={timestamp}"
+        return key, await self._send_request("dated", key, path, json=events)
+
+    async def _remove_dated_events(self, index):
+        """Delete users who have current events, and let them return."""
+        self._dated_indexes.append(index := 2 * index)
+        key, result = await self._write_dated_events(index)
+        if not result:
+            await asyncio.sleep(_OBSERVATION_SECONDS)  # Each failed write doubles the sums that the checker tries.
+            return
+        await asyncio.sleep(_OBSERVATION_SECONDS)
+        body = {"user_ids": dataset.get_dated_users(index)}
+        if await self._send_request("delete_dated", key, "/v1/users/delete", json=body):
+            await asyncio.sleep(_RACE_DELAY)
+            await self._write_dated_events(index)
+        else:  # The failed attempt may still be saved, so these users don't return.
+            await self._write_until_saved("delete_dated", key, "/v1/users/delete", body)
+
+    async def _retract_events(self, index):
+        self._dated_indexes.append(index := 2 * index + 1)
+        writers = self._write_library_batch, self._write_plain_batch, self._write_live_events
+        async with contextlib.AsyncExitStack() as locks:  # Concurrent events could share the retracted offset.
+            for write in (self._remove_dated_events, *writers):
+                await locks.enter_async_context(self._write_locks[write])
+            key, result = await self._write_dated_events(index)
+        if result:
+            await asyncio.sleep(_OBSERVATION_SECONDS)
+            bounds = dict.fromkeys(("first_offset", "last_offset"), result["offset"])
+            await self._write_until_saved("retract", key, "/v1/retractions", bounds, timeout=15)
 
     async def _delete_user(self, _index):
         """Prefer a batch with an abandoned attempt, which must not restore the user."""
@@ -144,10 +230,16 @@ class Workload:
 
     async def _change_version(self, index):
         await self._build_version()
-        if index % 5 == 1:
-            await self._send_request("rollback", index, "/v1/rollback", json={}, timeout=15)
+        if self._config.log.archive:
+            await self._retract_events(index)
+        if index % 5 == 1 or (index and not self._has_rolled_back) or self._config.log.archive:
+            await self._roll_back(index)
         if index % 10 == 1:
             await asyncio.sleep(dataset.STALE_AFTER)
+
+    async def _roll_back(self, index):
+        if await self._send_request("rollback", index, "/v1/rollback?force=true", json={}, timeout=15):
+            self._has_rolled_back = True
 
     async def _build_version(self):
         async with asyncio.timeout(BUILD_TIMEOUT):
@@ -170,9 +262,9 @@ class Workload:
             )
         )
 
-    async def _read_items(self, kind, key, read, expected_item=None):
+    async def _read_items(self, kind, key, read, expected_item=None, endpoints=()):
         summarize = functools.partial(summarize_response, expected_item=expected_item)
-        return await self._send_request(kind, key, read.path, summarize=summarize, **read.options)
+        return await self._send_request(kind, key, read.path, endpoints, summarize=summarize, **read.options)
 
     def _choose_recent(self, keys, max_distance=1000):
         """Choose one of the last `max_distance` keys, with a log-uniform distance from the end."""
@@ -193,6 +285,42 @@ class Workload:
         }
         kind = self._random.choice(list(reads))
         await self._read_items(kind, group, reads[kind])
+
+    async def _read_with_option(self, _scheduled_time):
+        group, seller = self._random.randrange(dataset.GROUP_COUNT), self._random.randrange(dataset.SELLER_COUNT)
+        excluded = [
+            f"hideable-{item}" for item in range(dataset.RACED_ITEMS.stop) if dataset.get_seller(item) == seller
+        ]
+        limit = self._random.randint(1, 3)
+        query = {"user_id": f"user-{group}-0", "sources": "u2i2i", "exclude_seen": "false", "count": 1000}
+        reads = [
+            ("with_seen", group, create_get(RECOMMENDATIONS, **query)),
+            ("excluding", seller, create_post(RECOMMENDATIONS, user_id="viewer", exclude_items=excluded)),
+            ("limited", limit, create_post(RECOMMENDATIONS, user_id="viewer", max_per_value={"seller": limit})),
+            ("limited", limit, create_get("/v1/similar-items", item_id="anchor", max_per_value=f"seller:{limit}")),
+        ]
+        await self._read_items(*self._random.choice(reads))
+
+    async def _read_live_list(self, _scheduled_time):
+        """Send one request, whose response can have entries of item queues, to every server."""
+        key, index = next(self._list_indexes), self._random.randrange(dataset.KNOWN_ACTIVE_USER_COUNT)
+        group = key % dataset.GROUP_COUNT
+        user_id = f"known-{index - index % dataset.GROUP_COUNT + group}"
+        read = self._random.choice(
+            [
+                create_get("/v1/similar-items", item_id=f"item-{group}-{index % dataset.BASE_NODE_COUNT}", count=1000),
+                create_get(RECOMMENDATIONS, user_id=user_id, sources="u2i2i", count=1000),
+            ]
+        )
+        await asyncio.gather(*(self._read_items("live_list", key, read, endpoints=[url]) for url in self._endpoints))
+
+    async def _read_dated_events(self, _scheduled_time):
+        if self._random.random() < 0.25:
+            await self._read_items("trending", 0, create_get(RECOMMENDATIONS, user_id="unknown", count=1000))
+        elif self._dated_indexes:
+            index = self._choose_recent(self._dated_indexes)
+            user_id = self._random.choice(dataset.get_dated_users(index))
+            await self._read_items("dated_seeds", index, create_get("/v1/explain", user_id=user_id, sources="u2i2i"))
 
     async def _read_batch(self, batch, kind="batch_neighbors"):
         return await self._read_items(
@@ -272,7 +400,7 @@ class RollbackWorkload(Workload):
         await self._build_version()
         for _ in range(3):
             await asyncio.sleep(self._random.choice([0, 2, 5, 8]))  # A version stays active for 5 s after a switch.
-            await self._send_request("rollback", index, "/v1/rollback", json={}, timeout=15)
+            await self._roll_back(index)
 
 
 class BusyWorkload(Workload):
@@ -296,16 +424,21 @@ class BusyWorkload(Workload):
 
 def create_session(api_key):
     return aiohttp.ClientSession(
-        headers={"Authorization": f"Bearer {api_key}"}, connector=aiohttp.TCPConnector(limit=0)
+        headers={"Authorization": f"Bearer {api_key}"},
+        connector=aiohttp.TCPConnector(limit=0),
+        trace_configs=[create_trace_config()],
     )
 
 
 @contextlib.asynccontextmanager
-async def record_workload(endpoints, api_key, history_path, config, seed, create_workload=Workload):
+async def record_workload(
+    endpoints, api_key, history_path, config, seed, create_workload=Workload, max_stall_seconds=0
+):
     """`config` has the cluster's settings, which the history records for the checker."""
-    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy")}
+    settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy", "pool_window")}
     settings["is_fully_replicated"] = config.serving.replicated_memory is None
-    settings["history_window"] = config.build.history_window
+    settings |= {name: getattr(config.build, name) for name in ("history_window", "freshness_deadline")}
+    settings |= {"has_replicas": len(endpoints) >= 2 * config.serving.shards, "max_stall_seconds": max_stall_seconds}
     with gzip.open(history_path, "wb") as history_file:
         async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
             recorder = Recorder(session, history_file)

@@ -14,14 +14,14 @@ from coengage.transport.cluster_clock import ClusterTime
 
 _IDS_PREFIX = "/log/write-ids-v1/"  # + write ID. The mod_revision of a saved write's key is its offset.
 _SAVED, _CANCELLED = b"saved", b"cancelled"
-_ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
+ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
 _RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
 _MAX_TIMEOUT_MS = 3_600_000
 
 
 def validate_write_id(write_id: str) -> str:
-    if not _ID_PATTERN.fullmatch(write_id):
-        raise InvalidInputError(f"a write ID must match {_ID_PATTERN.pattern}, got {write_id!r:.100}")
+    if not ID_PATTERN.fullmatch(write_id):
+        raise InvalidInputError(f"a write ID must match {ID_PATTERN.pattern}, got {write_id!r:.100}")
     return write_id
 
 

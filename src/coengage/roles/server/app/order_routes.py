@@ -7,15 +7,16 @@ from msgspec import Meta, Struct
 from coengage.core.results import Acknowledgement, CurrentTime
 from coengage.core.write_ids import MAX_CANCELLED_IDS, WRITE_ID_HEADER
 from coengage.log.write.origin import WriteOrigin
-from coengage.log.write.write_ids import cancel_write_ids, validate_write_id
+from coengage.log.write.write_ids import ID_PATTERN, cancel_write_ids, validate_write_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
 _HEADER_NAME = WRITE_ID_HEADER.lower().encode()
+_WriteId = Annotated[str, Meta(pattern=f"^{ID_PATTERN.pattern}$")]
 
 
 class WriteIds(Struct, forbid_unknown_fields=True):
-    write_ids: Annotated[list[str], Meta(min_length=1, max_length=MAX_CANCELLED_IDS)]
+    write_ids: Annotated[list[_WriteId], Meta(min_length=1, max_length=MAX_CANCELLED_IDS)]
 
 
 def get_origin(request: HttpRequest) -> WriteOrigin:

@@ -1,0 +1,69 @@
+"""Checks that the flags and refusals, which exempt a response from the other checks, have a cause."""
+
+from tests.faults.checker import READ_KINDS, WRITE_KINDS, RunningMaximum, count_overlaps, get_log_offsets
+from tests.faults.history import get_setting, select_successes
+from tests.faults.periods import (
+    SERVING_ROLES,
+    excuse_stalls,
+    find_excused_periods,
+    find_fault_periods,
+    has_overlap,
+    list_targets,
+    select_faults,
+)
+
+_SINGLE_NODE_FAULTS = ("kill_node", "pause_node", "partition_node", "erase_disk", "restore_old_disk", "corrupt_disk")
+_MAX_FAILOVER_SECONDS = 10  # The library's timeout for reads. It also bounds a gap in ingest.
+_MAX_CUT_SECONDS = 3  # A cut reads the clock before the log, and a client gets an acknowledgement after its commit.
+
+
+def check_availability(history):
+    """Without a fault of a storage node or server, every read, write and readiness probe succeeds."""
+    periods, kinds = find_excused_periods(history, SERVING_ROLES), (*READ_KINDS, *WRITE_KINDS, "readiness")
+    outcomes = [
+        (operation, operation.result is not None)
+        for operation in history
+        if operation.kind in kinds
+        and "stale_after" not in operation.error  # See check_staleness.
+        and not has_overlap(periods, operation.start, operation.end)
+    ]
+    yield from excuse_stalls(history, outcomes)
+
+
+def check_degradation(history):
+    """Without a fault of a storage node or server, no response has `pool_degraded`."""
+    periods = find_excused_periods(history, SERVING_ROLES)
+    reads = [read for read in select_successes(history, *READ_KINDS) if not has_overlap(periods, read.start, read.end)]
+    yield from excuse_stalls(history, [(read, not read.result["pool_degraded"]) for read in reads])
+
+
+def check_freshness(history):
+    """Without a fault since its cut, a graph that is younger than stale_after is not flagged."""
+    offsets, log_offsets = RunningMaximum(select_successes(history, *WRITE_KINDS), "offset"), get_log_offsets(history)
+    periods, stale_after = find_excused_periods(history), get_setting(history, "stale_after")
+    for read in select_successes(history, *READ_KINDS):
+        if log_offset := log_offsets.get(read.result["version"]):
+            cut_time = offsets.find_last_time_up_to(log_offset) - _MAX_CUT_SECONDS
+            is_excused = read.result["stale"] and has_overlap(periods, cut_time, read.end)
+            if read.end - cut_time < stale_after and not is_excused:
+                yield read, not read.result["stale"]
+
+
+def check_failover(history):
+    """The library's reads and writes succeed while one storage node, or one server with a replica, is faulty."""
+    faults, has_replicas = select_faults(history, SERVING_ROLES), get_setting(history, "has_replicas")
+    calls = [call for call in history if call.client == "library" and "stale_after" not in call.error]
+    for fault in faults:
+        (name, node_name), *others = (target for target in list_targets(fault) if target[1].startswith(SERVING_ROLES))
+        is_redundant = has_replicas or node_name.startswith("storage")
+        if is_redundant and name in _SINGLE_NODE_FAULTS and not others and not count_overlaps(fault, faults):
+            for call in calls:
+                if fault.start < call.start < fault.result["removed_at"] and count_overlaps(call, faults) == 1:
+                    yield call, call.result is not None and call.end - call.start < _MAX_FAILOVER_SECONDS
+
+
+def check_node_exits(history):
+    """A node exits by itself only during a fault of its role."""
+    for operation in select_successes(history, "node_exits"):
+        periods = find_fault_periods(history, (operation.key.partition("-")[0],))
+        yield operation, all(has_overlap(periods, time, time) for time in operation.result["times"])
