@@ -71,7 +71,7 @@ def test_page_shows_the_cluster_after_a_key_is_entered(cluster, certificate):
 
         page.get_by_label("User ID").fill(MARKUP_ID)
         page.get_by_role("button", name="Look up").click()
-        expect(page.locator("#candidates tr", has_text=MARKUP_ID)).to_contain_text("sku-0-1")
+        expect(page.locator("#candidates tr", has_text=json.dumps(MARKUP_ID))).to_contain_text("sku-0-1")
         assert page.locator("img").count() == 0
 
 
