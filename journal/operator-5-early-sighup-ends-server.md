@@ -1,6 +1,6 @@
 # An early SIGHUP ended a server
 
-- **Found by:** an independent model-run review of the code and the manual (review-4).
+- **Found by:** an independent model-run test of the operator's tools (operator-5).
 - **Symptom:** A SIGHUP during the start killed the server.
 - **Cause:** The handler was installed after the imports and the kernels' compilation.
 - **Fix:** The command blocks the signal before its imports, and the reload task unblocks it, so it is applied late.
