@@ -16,3 +16,6 @@ upgrade doesn't know the stored IDs' lengths yet.
 **Test.** tests/build/test_long_ids.py.
 
 **Wrong guess.** That the stored files' sizes show the lengths. They are compressed, and gave 2 parts instead of 8.
+
+**Result.** In one run of the same case, the worker grew by 127 MiB up to `aggregate`, where the report has 51 to 58 MiB with short IDs.
+It reached 262 MiB while `lists` and `quality` ran beside the training. The causes of both excesses were not determined.

@@ -111,7 +111,10 @@ class PublicationCluster(contextlib.AsyncExitStack):
 
     async def store_graph(self, build_id, shard_count=2, age=0, edit_manifest=lambda manifest: manifest):
         """Write a graph to the worker and its manifest to etcd, and return its summary."""
-        manifest = write_graph(generate_graph(0, 20, 30), self.directory / "worker", shard_count, build_id=build_id)
+        # In a thread, because the leader's lease must be renewed while kernels compile.
+        manifest = await asyncio.to_thread(
+            lambda: write_graph(generate_graph(0, 20, 30), self.directory / "worker", shard_count, build_id=build_id)
+        )
         manifest = edit_manifest(manifest)
         for files in [manifest.common_files, *manifest.shard_files]:
             files[:] = [replace(file, addresses=(self.worker_config.node.address,)) for file in files]
