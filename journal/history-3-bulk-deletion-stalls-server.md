@@ -11,3 +11,8 @@
 **Cost.** See history-9.
 
 **Test.** `test_removals_after_a_reconnection_touch_only_their_items` in tests/server/test_user_removal.py. It checks what is touched, not the time.
+
+**Still open.** In the two original cases, the hide now took 0.2 s and the flag lasted 2 s. But a hide still waits for the removals before it.
+10,000 users with 1.5M events took 2.1 and 2.2 CPU-seconds in a `Recommender`, and 1.3 in release 0.5.0, on a busy machine.
+Prefetching the queue cells and skipping negligible subtractions gave 1.9, and was dropped. Applying removals beside later records needs
+them apart from the activities' order by offset, which was not tried. `test_hide_does_not_wait_for_removals` is the expected failure.

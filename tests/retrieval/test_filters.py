@@ -100,7 +100,7 @@ def test_scenario_weighs_sources_and_supplies_the_options_that_a_request_omits(d
         ({"filter": {"a:b": "c"}}, "must not contain a colon"),
         ({"filter": {"": "c"}}, "an attribute in filter"),
         ({"filter": {"a": "é" * 129}}, "a value in filter"),
-        ({"filter": {"a": [1.5]}}, "got `float`"),
+        ({"filter": {"a": [{}]}}, "got `object`"),
         ({"exclude_filter": {"a": list(range(257))}}, "number of values in exclude_filter"),
         ({"max_per_value": {"a": 0}}, "max_per_value"),
         ({"scenario": "b", "scenarios": {"a": {}}}, r"scenario must be among \['a'\]"),

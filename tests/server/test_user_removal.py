@@ -1,8 +1,10 @@
 """Deletions and unknown event types in the feeds of several servers, across failovers, restarts and rollbacks."""
 
+import asyncio
 import dataclasses
 import json
 import random
+import threading
 
 import numpy as np
 import pyarrow as pa
@@ -20,7 +22,7 @@ from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.server import test_live_feed
 from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
-from tests.support.live_events import NOW_MS, create_deletions, create_events
+from tests.support.live_events import NOW_MS, create_deletions, create_events, create_hides
 from tests.support.retrieval_reference import ReferenceEngine
 from tests.support.serving_files import Graph, write_graph
 from tests.support.waiting import wait_until_async
@@ -269,3 +271,34 @@ async def test_obsolete_version_counts_as_lagging(cluster):
     server = await cluster.start_server(0)
     await server.feed.apply_chunk(LogChunk(read_at=read_clock(), offset=1, is_obsolete=True))
     assert server.loaded.is_lagging() and server.loaded.is_replayed()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal-32: pool entries that a deleted user has evicted are not restored",
+)
+async def test_replicas_have_the_same_pool_after_a_deletion(cluster):
+    user_ids = [user_id for user_id in SECOND_SHARD_USERS if compute_slot(user_id.encode()) >= 240][:10]
+    chunks = [create_chunk(["seed", *(f"{user_id}-{row}" for row in range(3))], 1, [user_id]) for user_id in user_ids]
+    deletion, items = LogChunk(deletions=create_deletions(user_ids[1:], 2)), []
+    for log in [*chunks, deletion], [deletion, chunks[0]]:
+        await (server := await cluster.start_server(1)).apply_log(log, 2)
+        items.append(set(get_response(server, seed_items=[b"seed"], sources=U2U2I)["items"]))
+    assert items[0] == items[1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="history-3: a hide waits for the removals that are being applied"
+)
+async def test_hide_does_not_wait_for_removals(cluster, monkeypatch):
+    monkeypatch.setattr("coengage.roles.server.versions.live_feed._MAX_INLINE_EVENTS", 0)
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    has_started, may_finish = threading.Event(), threading.Event()
+    monkeypatch.setattr(receiver.feed._writer, "apply_frame", lambda *_: (has_started.set(), may_finish.wait()))
+    try:
+        await sender.apply_log([LogChunk(deletions=create_deletions(SECOND_SHARD_USERS, 1))], 1)
+        assert await asyncio.to_thread(has_started.wait, 120)
+        await asyncio.wait_for(receiver.feed.apply_chunk(LogChunk(hides=create_hides(["seed"]))), 1)
+    finally:
+        may_finish.set()

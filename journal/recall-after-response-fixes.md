@@ -1,0 +1,15 @@
+# Recall after the fixes of responses
+
+The fixes of answers-6, answers-7, answers-16, serving-6 and serving-7 change rankings. This is recall@20 / recall@200 in percent from
+`python -m benchmarks.replay logs`, one run each, with nothing adjusted. Commit 2d41f35 also has this release's fixes of builds.
+
+| Log | 304adf9 | 2d41f35 | New users at 304adf9 | New users at 2d41f35 |
+| --- | --- | --- | --- | --- |
+| Globo | 69.47 / 90.29 | 69.49 / 90.33 | 72.25 / 85.80 | 72.25 / 85.70 |
+| DeskDrop | 82.28 / 88.26 | 82.33 / 88.24 | 63.95 / 77.91 | 63.95 / 79.07 |
+| KuaiRand | 18.91 / 58.91 | 18.34 / 58.98 | 17.67 / 45.98 | 10.44 / 44.98 |
+| REES46 | 51.89 / 74.96 | 51.87 / 74.96 | 9.75 / 27.55 | 9.80 / 27.40 |
+| Groceries | 2.90 / 11.85 | 2.85 / 11.77 | 2.04 / 14.29 | 4.08 / 14.29 |
+
+Only KuaiRand loses clearly, at 20. It is the only log whose tuning sets a `head_limit` (0.23), which now also binds the first 20 results
+([answers-16](answers-16-head-limit-small-counts.md)). That is the likely cause, but no run isolated it.
