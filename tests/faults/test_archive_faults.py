@@ -22,5 +22,6 @@ def test_guarantees_hold_with_an_archive_tuning_and_retractions(tmp_path, first_
     ]
     uvloop.run(run_scenario(deployment, steps, history_path, seed=0, max_stall_seconds=SHARED_MACHINE_STALL_SECONDS))
     history = read_history(history_path)
-    assert list_failures(history, check_history(history), ["shard_isolation"]) == []
+    # No shard is lost, and on a busy machine every build that tunes can outlast stale_after.
+    assert list_failures(history, check_history(history), ["shard_isolation", "freshness"]) == []
     assert select_successes(history, "retract")

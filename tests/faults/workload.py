@@ -50,7 +50,7 @@ class Workload:
         self._saved_batches, self._abandoned_batches, self._live_indexes = [], [], []
         self._deletable_batches, self._retried_batches, self._deleted_batches = [], [], []
         self._completed_request_id = 0
-        self._is_stopping = self._has_rolled_back = False
+        self._is_stopping = self._has_rolled_back = self._has_retracted = False
         self._dated_indexes, self._list_indexes = [], itertools.count()
         self._write_locks = defaultdict(asyncio.Lock)  # By the function that `_repeat_write` calls.
 
@@ -90,10 +90,17 @@ class Workload:
                 for write, interval in intervals.items():
                     writers.create_task(self._repeat_write(write, interval))
                 yield
+                await self._wait_for_commands()
                 self._is_stopping = True
             await self._read_final_state()
             for loop in loops:
                 loop.cancel()
+
+    async def _wait_for_commands(self):
+        """Faults can fail every rollback or retraction of a short scenario, and their checks need a case."""
+        async with asyncio.timeout(BUILD_TIMEOUT):
+            while not self._has_rolled_back or (self._config.log.archive and not self._has_retracted):
+                await asyncio.sleep(_RETRY_DELAY)
 
     async def _repeat_request(self, tasks, send_request, rate):
         """Send open-loop, so that a paused server doesn't delay requests to the others."""
@@ -216,6 +223,7 @@ class Workload:
             await asyncio.sleep(_OBSERVATION_SECONDS)
             bounds = dict.fromkeys(("first_offset", "last_offset"), result["offset"])
             await self._write_until_saved("retract", key, "/v1/retractions", bounds, timeout=15)
+            self._has_retracted = True
 
     async def _delete_user(self, _index):
         """Prefer a batch with an abandoned attempt, which must not restore the user."""
