@@ -13,3 +13,6 @@ The fixes of answers-6, answers-7, answers-16, serving-6 and serving-7 change ra
 
 Only KuaiRand loses clearly, at 20. It is the only log whose tuning sets a `head_limit` (0.23), which now also binds the first 20 results
 ([answers-16](answers-16-head-limit-small-counts.md)). That is the likely cause, but no run isolated it.
+
+The fixed splits agree with that. Against the manual's figures for 0.5.0, recall@20 falls from 18.75 to 17.76 on Gowalla (`head_limit` 0.18)
+and from 15.45 to 15.41 on Tmall (0.055), with the same recall@200. DeskDrop rises from 30.94 / 67.3 to 31.13 / 67.5, and TikTok and MovieLens are unchanged.
