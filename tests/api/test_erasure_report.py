@@ -49,15 +49,15 @@ async def purge_log(config, deletion_offset, retained_offset):
         return not has_ids and (await read_erasure_state(log.etcd)).purged_offset >= deletion_offset
 
     async def is_measured():
-        return (await read_log_status(log.etcd)).deletion_offset >= offset
+        return (status := await read_log_status(log.etcd)).deletion_offset >= offset and status.erasure
 
     async with open_log(config) as log:
         await wait_until_async(is_purged, "the purge")
         await wait_until_async(log.has_only_committed_files, "the deletion of the replaced files")
         for _ in range(2):  # The first pass may have listed the files earlier.
             offset = await log.writer.append_deletions(["unknown"])
-            await wait_until_async(is_measured, "a pass")
-        return (await read_log_status(log.etcd)).erasure.erased_offset
+            erasure = await wait_until_async(is_measured, "a pass")
+        return erasure.erased_offset
 
 
 def test_repeated_deletion_is_reported_as_erased_only_when_no_file_has_the_user(cluster):

@@ -1,9 +1,10 @@
 """A whole cluster gives up a segment that has no intact copy."""
 
+import signal
+
 from coengage import Client
 from tests.api.test_erasure_report import cluster  # noqa: F401
 from tests.support.cluster import run_cli
-from tests.support.damaged_log import flip_bit
 from tests.support.waiting import wait_until
 
 
@@ -16,13 +17,17 @@ def test_builds_backups_exports_and_a_restarted_server_work_again(cluster, tmp_p
         return [segment["name"] for segment in (client.get_status()["log"] or {}).get("damaged_segments", ())]
 
     with Client(cluster.url) as client:
+        cluster.signal_node("controller-0", signal.SIGSTOP)  # No merge may replace the segment.
         old_names = {path.name for path in cluster.data_directory.glob("storage-*/files/log/*")}
         client.send_events([{"user_id": "lost", "item_id": "item-0"}])
         paths = wait_until(find_copies, "all copies")
         client.send_events([{"user_id": "later", "item_id": "item-0"}])
-        cluster.stop()
         for path in paths:
-            path.write_bytes(flip_bit(path.read_bytes(), 0))
+            path.write_bytes(b"truncated")
+        cluster.signal_node("controller-0", signal.SIGCONT)
+        cluster.stop()
+        for path in paths:  # A repair may have overlapped the first damage.
+            path.write_bytes(b"truncated")
         cluster.start()
         [name] = wait_until(get_damaged_names, "the report", 180)
         assert f"coengage recover --without-segment {name}" in str(client.get_status()["problems"])

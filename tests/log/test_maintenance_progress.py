@@ -19,6 +19,7 @@ from coengage.log.status import read_log_status
 from coengage.publication.commands import read_status
 from coengage.roles.controller.schedule import FIRST_BUILD_MAX_DELAY, Schedule
 from coengage.roles.server.app.health import ClusterState, list_problems
+from coengage.roles.server.app.status import read_cluster_status
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.store import FileStore
 from tests.support.damaged_log import run_fast_maintenance
@@ -82,10 +83,14 @@ async def test_storage_node_merges_while_no_controller_leads(log, monkeypatch):
 
 
 async def test_pending_count_includes_the_deletions_since_the_last_pass(log, monkeypatch):
+    async def read_served_log_status():
+        return (await read_cluster_status(log)).log
+
     async with run_fast_maintenance(log, monkeypatch):
         await wait_until_async(lambda: read_log_status(log.etcd), "the status")
     await log.writer.append_deletions(["first", "second"])
     assert (await read_log_status(log.etcd)).erasure.pending_deletion_count == 2
+    assert (await wait_until_async(read_served_log_status, "the status")).erasure is None  # No controller leads.
 
 
 async def test_repeated_merge_failures_are_a_problem(log, monkeypatch):
