@@ -86,6 +86,8 @@ async def test_pending_count_includes_the_deletions_since_the_last_pass(log, mon
     async def read_served_log_status():
         return (await read_cluster_status(log)).log
 
+    log.get_degradation_cause = lambda: None
+    monkeypatch.setattr("coengage.roles.server.app.status._get_transport", lambda _: None)
     async with run_fast_maintenance(log, monkeypatch):
         await wait_until_async(lambda: read_log_status(log.etcd), "the status")
     await log.writer.append_deletions(["first", "second"])
