@@ -15,3 +15,6 @@ loss. A block is dropped only if every storage node answers that it lacks it.
 **Cost.** Readers of the segment still fail until the operator decides. The log's status has format version 2.
 
 **Test.** tests/log/test_unreadable_segments.py, and tests/api/test_segment_give_up.py on a whole cluster.
+
+**Rerun.** The original case still fails, because it gives nothing up. With that command added, 3 of 3 builds, the
+backup, the export and the restarted server worked.

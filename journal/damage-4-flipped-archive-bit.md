@@ -16,3 +16,6 @@ damaged segment and is then repeated instead of completed. The segment can be gi
 format version 2.
 
 **Test.** tests/archive/test_archive_damage.py and tests/controller/test_lost_segments.py.
+
+**Rerun.** The damage was reported, the intact bundle was erased, and the graph had 11,580 events instead of 50. The
+original check expects the damaged block's events too, so it still fails.

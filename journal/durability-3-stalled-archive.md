@@ -14,3 +14,6 @@ for a stalled thread.
 **Cost.** One small read per reread. A stalled thread can't be stopped.
 
 **Test.** tests/archive/test_archive_moves.py and tests/controller/test_lost_segments.py.
+
+**Rerun.** With a deadline of 60 s, the event was in a version after 72 s with a directory and a retraction, and after
+85 s with S3 and an empty worker.

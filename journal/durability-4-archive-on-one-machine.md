@@ -15,3 +15,6 @@ members returns the same state, bundles and pin.
 **Cost.** Each archived byte is read twice more with three storage nodes. Storage nodes have a new route.
 
 **Test.** tests/archive/test_archive_moves.py.
+
+**Rerun.** The original case times out, because it waits for the bundle. Waiting for its refusal instead, all three
+storage nodes had the events after the machine's replacement.
