@@ -13,6 +13,7 @@ from coengage.index.histories import (
     TYPES_SHIFT,
     get_appendix,
     get_detail,
+    get_earned_factor,
     get_entry_time,
     get_fingerprints,
     get_history_items,
@@ -56,7 +57,6 @@ from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
 # the counters falls with its square.
 ACTIVITY_PERIOD = 900
 BUSY_ACTIVITY = 64
-_MIN_EARNED_FACTOR = 1 / 8  # A new account weighs at least the square of this.
 _MAX_SEARCHED_ITEMS = 32  # Of the live events, and of the history, for an event's previous items.
 _WEIGHTS = np.expm1(STRENGTHS)  # By level.
 
@@ -142,9 +142,12 @@ def _has_stored_copy(writer: UserWriter, user: Lookup, profile: Profile, row: in
     length = view_history_header(history, 0).length
     if row == length < HISTORY_LIMIT:
         return False
-    fingerprints = get_fingerprints(get_history_appendix(writer.graph, user, profile))
-    if len(fingerprints) or row == length:
-        return find_key(fingerprints, 0, len(fingerprints), event.fingerprint) < len(fingerprints)
+    count = len(get_fingerprints(get_history_appendix(writer.graph, user, profile)))
+    if count != 0:
+        padded_fingerprints = get_fingerprints(get_appendix(history, len(history)))  # `find_key` reads past `count`.
+        return find_key(padded_fingerprints, 0, count, event.fingerprint) < count
+    if row == length:
+        return False
     detail = get_detail(history, row)  # Before format version 5, only the newest event of a pair can be recognized.
     return (detail >> TYPES_SHIFT) & event.event_type.mask != 0 and has_entry_time(
         history, detail, event.time_ms // 1000
@@ -196,9 +199,8 @@ def _append_event(writer: UserWriter, user: Lookup, profile: Profile, activity: 
 @compile_inline
 def _get_level_factor(writer: UserWriter, profile: Profile, established_degree: int) -> float:
     """Return the square root of the user's influence. It is earned by the history that the version has read."""
-    earned_factor = max(view_history_header(profile.history, 0).length, 1) / established_degree
     activity = writer.event.user_activity
-    return min(max(earned_factor, _MIN_EARNED_FACTOR), 1.0) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
+    return get_earned_factor(profile.history, established_degree) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
 
 
 @compile_inline
