@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from coengage.config import load_config
+from coengage.roles.storage.etcd_binary import install_program
 
 CHART = Path(__file__).parents[2] / "deploy/helm"
 APPS = {"groupVersion": "apps/v1", "version": "v1"}
@@ -21,11 +21,13 @@ DISCOVERY = {
     "/apis/apps/v1": APPS | {"resources": [{"name": "statefulsets", "kind": "StatefulSet", "namespaced": True}]},
 }
 
-pytestmark = pytest.mark.skipif(shutil.which("helm") is None, reason="helm is not on PATH")
-
 
 def render_chart(*arguments):
-    return subprocess.run(["helm", "template", "coengage", CHART, *arguments], capture_output=True, text=True)
+    return subprocess.run(
+        [install_program("helm", "kubernetes-helm"), "template", "coengage", CHART, *arguments],
+        capture_output=True,
+        text=True,
+    )
 
 
 def test_scenarios_keep_their_names():

@@ -102,13 +102,16 @@ def test_reload_replaces_a_hung_request_process(cluster, context, tmp_path):
     wait_for_key(cluster, new_context, "new")
 
 
-def test_edit_of_a_generated_file_is_refused(cluster, context):
-    content = (path := cluster.data_directory / "config/server-0.toml").read_text()
-    write_security(cluster, {"api_keys": {"admin": ["other"]}}, path)
-    with expect_log_entry(cluster, "make the change in"):
-        os.kill(get_server_pid(cluster), signal.SIGHUP)
-    path.write_text(content)
-    wait_for_key(cluster, context, "current")
+def test_edit_of_a_generated_file_outlasts_a_restart(cluster, context):
+    write_security(cluster, {"api_keys": {"admin": ["other" * 8]}}, "config/server-0.toml")
+    os.kill(get_server_pid(cluster), signal.SIGHUP)
+    wait_for_key(cluster, context, "other")
+    cluster.stop()
+    cluster.start()
+    wait_for_key(cluster, context, "other")
+    write_security(cluster, {"api_keys": {"admin": ["newest" * 8]}})
+    os.kill(get_server_pid(cluster), signal.SIGHUP)
+    wait_for_key(cluster, context, "newest")
 
 
 def test_restarted_server_survives_an_early_sighup_and_keeps_the_reloaded_key(cluster, context):

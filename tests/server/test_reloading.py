@@ -33,7 +33,7 @@ def test_sighup_replaces_keys_and_certificate_unless_they_are_invalid(tmp_path):
     )
 
     def reload_security(security, expected_text):
-        path = tmp_path / "config.toml"
+        path = cluster.data_directory / "config" / "server-0.toml"
         values = tomllib.loads(path.read_text())
         path.write_text(tomli_w.dumps(values | {"security": values["security"] | security}))
         cluster.signal_node("server-0", signal.SIGHUP)

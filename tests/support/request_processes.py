@@ -28,7 +28,7 @@ from tests.support.waiting import wait_until
 STREAM_CHUNK = bytes(range(256)) * 256
 
 
-async def _echo_request(_, request: HttpRequest):
+async def _echo_request(_, request: HttpRequest, query: dict):
     """Return the decoded body, or the number of chunks that the parameter `chunk_count` gives."""
     name, _, value = request.query.partition(b"=")
     chunks = [STREAM_CHUNK] * int(value) if name == b"chunk_count" else [request.decode_body(MAX_BODY_BYTES)]

@@ -1,14 +1,16 @@
 """Generated configuration files, and their source, from which the servers of `up` reload their keys."""
 
+import contextlib
 import os
 from pathlib import Path
 
 import msgspec
 import tomli_w
 
-from coengage.config import Config, is_setting_variable
+from coengage.config import Config, is_setting_variable, load_config
 from coengage.core.files import write_atomically
 
+RELOADED_FIELDS = {"api_keys", "tls_certificate", "tls_key"}
 _SOURCE_VARIABLE = "COENGAGE_CONFIG_SOURCE"
 
 
@@ -31,3 +33,18 @@ def read_config_source() -> ConfigSource | None:
 def write_config(path: Path, config: Config) -> None:
     values = config.model_dump(mode="json", exclude_unset=True, exclude_none=True)
     write_atomically(path, [tomli_w.dumps(values).encode()])
+
+
+def regenerate_config(path: Path, config: Config) -> Config:
+    """Write a node's file for `up`. An edit of a reloaded field in that file holds until `config` changes the field."""
+    source_path = path.with_suffix(".source")
+    values = config.security.model_dump(mode="json", include=RELOADED_FIELDS)
+    with contextlib.suppress(FileNotFoundError):
+        previous_values = msgspec.json.decode(source_path.read_bytes())
+        if path.exists():
+            edited = load_config(path).security
+            kept = {name: getattr(edited, name) for name in values if values[name] == previous_values.get(name)}
+            config = config.model_copy(update={"security": config.security.model_copy(update=kept)})
+    write_config(path, config)
+    write_atomically(source_path, [msgspec.json.encode(values | {"format_version": 1})])
+    return config

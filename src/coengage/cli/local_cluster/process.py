@@ -10,9 +10,9 @@ import time
 from pathlib import Path
 
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
-from coengage.cli.node_files import write_config
 from coengage.config import Config, is_setting_variable
 from coengage.config.cluster import Role
+from coengage.config.source import regenerate_config
 
 MAX_LOG_BYTES = 16 << 20
 
@@ -23,11 +23,11 @@ class NodeProcess:
     process: subprocess.Popen[bytes]
 
     def __init__(self, role: Role, config: Config, directory: Path) -> None:
-        self.role, self.config = role, config
+        self.role = role
         self.log_path = directory / "logs" / f"{config.node.name}.log"
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
-        write_config(self._config_path, config)
+        self.config = regenerate_config(self._config_path, config)
 
     def start(self) -> None:
         """Start the node. It exits when this process does, because that closes its stdin."""
