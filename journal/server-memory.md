@@ -13,7 +13,35 @@ reserve: `serving.live_memory` is 8 GiB on any machine, and an hour at 463,000 e
 Two versions are resident at a switch. The served one may use 70% of what their files and other live state leave, because the next one
 holds only the events since its cut. The request is conditional in etcd, so all servers together cause one build. By the measured file
 sizes, 8 shards of 19.6 GiB now replicate everything up to about 1.7B events, with builds that are then nearly continuous.
-That figure is derived: the limit has unit tests, and was not reached in a run.
+That figure is derived.
+
+## The account
+
+That limit counted only the events' arena, and [got servers killed](serving-2-replay-exceeds-memory.md). A version's account now has its image,
+the allocated pages of its live state, and its activity log. Its event bytes are the part that a build frees: what events after the log cut
+added, and activities before the pool window. Buffers and private arrays are covered by a check of the available memory before each chunk of the log.
+
+| Condition | Effect |
+| --- | --- |
+| Event bytes at half of their limit | A build is requested |
+| Event bytes at their limit | Events are dropped, with the flag |
+| A load beside an older version would leave under 128 MiB | The load fails, and is retried |
+| A chunk would leave under 64 MiB | Its events and upserts are dropped, with the flag, and [replayed later](serving-1-brief-shortage-degrades-shards.md) |
+
+## A run under a memory limit
+
+`python -m tests.faults.memory_run` has 2 shards with 2 replicas, each in its own cgroup, and a build every minute. It sends up to 2,400 events and
+2 deletions a second, and up to 2,000 reads a second to one server. Another is paused for a fifth of the run. Then one shard gets a peak of new users with 256-byte IDs.
+The machine was shared, with a load of 35 to 75 on 32 cores. **No run of 30 minutes has passed.**
+
+| Limit, MiB | Peak's users | Minutes | Result |
+| --- | --- | --- | --- |
+| 1,536 | 600,000 | 30 | **Failed:** two servers were killed while they retried a refused version. The margins and the immediate release came from this run |
+| 2,048 | 800,000 | 21 of 30 | **Stopped.** No kill, with at most 1,928 MiB. The dropped events ended with the next version, after 26 s, and the flag after 58 s. But the peak's shard refused all later versions: it served one of 654 MiB, and `compute_version_memory` gives this size 460 |
+| 2,048, with `live_memory` at 128 | 400,000 | 11 | No kill, with at most 1,464 MiB. The flag ended with the version that had read the peak, 93 s after it. 0 of 463 probes were degraded before the peak, and 0 of 507 after that version. **The check of growth failed:** one server's mean rose from 830 to 883 MiB in the last tenth |
+
+The last run was shorter than the pool window, within which the activity logs still grow, and its periods were about one version long.
+Whether that explains the rise was not established, so no run shows yet that memory levels off.
 
 ## The floor
 

@@ -23,4 +23,6 @@ nothing, but also delays hides and deletions.
 
 **Test.** tests/server/test_live_memory.py and tests/controller/test_server_recovery.py, which fail with the fix reverted.
 `test_limit_follows_the_memory` had required a full arena at 102 MiB of available memory. It now requires that events are kept there, and dropped at 51 MiB.
+The tester's script pauses a request process for longer than [that now survives](followup-6-hung-request-process.md), and ends with an error. In a variant that left the served version 43 MiB
+while events arrived, the server dropped events, and all three servers were healthy at the first probe, 30 s later, with one more version.
 See also [the run under a memory limit](server-memory.md#a-run-under-a-memory-limit).

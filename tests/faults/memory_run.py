@@ -31,6 +31,7 @@ from tests.support.waiting import wait_until
 CONFIG = {
     "build": {"refresh_interval": "60s", "history_window": "300s", "quality_gate": False},
     "ranking": {"tune": False},
+    "serving": {"live_memory": "128MiB"},  # A peak that fills it leaves a graph of which two versions fit.
 }
 PAUSED_SERVER, BUSY_SERVER_INDEX = "server-0", 1
 PERIOD_COUNT = 10
@@ -110,7 +111,7 @@ def run_phases(cluster, client, duration):
     sleep_until(0.3)
     cluster.signal_node(PAUSED_SERVER, signal.SIGCONT)
     sleep_until(0.4)
-    peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, 800_000), time.monotonic()
+    peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, 400_000), time.monotonic()
     wait_until(lambda: any(map(has_dropped_events, endpoints)), "a full live state")
     version = wait_for_offset(endpoints, offset, duration)
     print(f"{version=} has read the peak, {time.monotonic() - peak_end_time:.0f} s after its end")
