@@ -11,7 +11,7 @@ from tests.faults.workload import Workload
 
 
 class FloodWorkload(Workload):
-    """Records the flood as a fault, and requests no build during it. So the servers must recover by themselves."""
+    """Records the flood as a fault, and requests no build during it. So the cluster must recover by itself."""
 
     async def _change_version(self, index):
         if index == 2:

@@ -1,0 +1,6 @@
+# weakened-20: `test_resizing_fails_no_request` failed once on 2 cores
+
+**Found by** an independent model-run audit of the tests at 304adf9. The failure's output was not kept.
+
+**Not reproduced, so the cause is unknown.** The test and its predecessor passed 3 of 3 runs with all processes pinned to 2 cores of a machine with a load of
+about 60 on 32 cores. Each run took about 130 s. The test and its limits are unchanged.
