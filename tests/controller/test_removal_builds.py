@@ -37,8 +37,11 @@ def test_empty_window_gets_the_served_events_without_the_removed_ones(tmp_path):
     def is_window_empty():
         return client.get_status()["graph_age_seconds"] > 22
 
-    def wait_for_event_count(count):
-        wait_until(lambda: client.get_status()["event_count"] == count, f"event_count={count}", 120)
+    def wait_for_event_counts(counts):
+        def list_counts():
+            return [graph["event_count"] for graph in client.get_status()["build"]["recent_graphs"]]
+
+        wait_until(lambda: list_counts()[-len(counts) :] == counts, f"last graphs with event counts {counts}", 120)
 
     config = {"build": {"history_window": "20s"}}
     with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
@@ -48,9 +51,10 @@ def test_empty_window_gets_the_served_events_without_the_removed_ones(tmp_path):
         wait_until(lambda: client.get_status()["version"], "the first version", 600)
         wait_until(is_window_empty, "an empty window")
         client.retract_events(first_offset=offset)
-        wait_for_event_count(4)
+        wait_for_event_counts([4])
         client.delete_users(["bo"])
-        assert [client.build()["event_count"] for _ in range(2)] == [2, 2]  # The previous graph is replaced too.
+        client.send_request("POST", "/v1/builds")  # Scheduled builds may replace both graphs before this one starts.
+        wait_for_event_counts([2, 2])
         assert client.get_similar_items("tent").items == ["item-of-ana"] and is_window_empty()
         with pytest.raises(CoengageError, match="no event was saved"):
             client.build()
