@@ -28,6 +28,7 @@ from coengage.log.backup.verification import ReportProgress, read_segment
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.hash_key import get_hash_key
 from coengage.log.location import Location
+from coengage.log.losses import read_loss_offsets
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import KEY_COLUMNS, RecordType
 from coengage.log.restore_state import check_no_restore
@@ -45,15 +46,23 @@ async def back_up_log(
     location = Location(destination)
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         cluster_id = await etcd.read_cluster_id()
-        _read_own_manifest(location, cluster_id)
+        loss_offsets = await read_loss_offsets(etcd)
+        _check_no_lost_writes(_read_own_manifest(location, cluster_id), loss_offsets)
         generation = start_generation(location)
         store = _SegmentStore(location, generation, _read_own_manifest(location, cluster_id))
         copier = _LogCopier(config, etcd, files, store, report_progress)
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
         hash_key, backup_files = await copier.copy_log(catalog)
+        _check_no_lost_writes(store.previous, await read_loss_offsets(etcd))
     manifest = BackupManifest(
-        cluster_id, generation, catalog.revision, hash_key, backup_files, published_time_ms=published_time_ms
+        cluster_id,
+        generation,
+        catalog.revision,
+        hash_key,
+        backup_files,
+        published_time_ms=published_time_ms,
+        loss_keys=tuple(loss_offsets),
     )
     write_manifest(location, manifest)
     newest = _read_own_manifest(location, cluster_id)
@@ -71,6 +80,18 @@ def _read_own_manifest(location: Location, cluster_id: str) -> BackupManifest:
     if backup and backup.manifest.cluster_id != cluster_id:
         raise InvalidInputError("the destination holds the backup of another cluster: choose a new destination")
     return backup.manifest if backup else BackupManifest(cluster_id, "", 0, b"", [])
+
+
+def _check_no_lost_writes(previous: BackupManifest, loss_offsets: dict[str, int]) -> None:
+    """Raise InvalidInputError if `previous` may be the only copy of some writes."""
+    last_offset = max((file.segment.last_offset for file in previous.files), default=-1)
+    new_offsets = (offset for key, offset in loss_offsets.items() if key not in previous.loss_keys)
+    # A key is absent if the cluster continues from a disk that missed that recovery. Their offsets aren't comparable.
+    if any(offset <= last_offset for offset in new_offsets) or set(previous.loss_keys) - loss_offsets.keys():
+        raise InvalidInputError(
+            "the backup at the destination may be the only copy of writes that `coengage recover` has given up: "
+            "keep it, and choose a new destination"
+        )
 
 
 class _SegmentStore:

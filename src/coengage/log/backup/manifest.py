@@ -51,6 +51,7 @@ class BackupManifest(msgspec.Struct, frozen=True):
     files: list[BackupFile]  # Those of one record type are in offset order.
     format_version: int = _FORMAT_VERSION
     published_time_ms: int | None = None  # The cut time of the source's version, or 0. Unknown before format version 3.
+    loss_keys: tuple[str, ...] = ()  # Of the recoveries and given-up segments that preceded this backup.
 
     @property
     def backup_id(self) -> str:

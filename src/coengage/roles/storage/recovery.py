@@ -10,7 +10,7 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Delete, EtcdClient, Operation, Put
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.losses import encode_loss
+from coengage.log.losses import encode_loss, encode_recovery
 from coengage.log.maintenance.listing import list_segment_files
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
@@ -76,4 +76,4 @@ async def prepare_recovery(
     writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count, now_ms)))]
     if cluster_id := await etcd.get(CLUSTER_ID_KEY):  # Its new revision fences and restarts every running node.
         writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))
-    return [*writes, MARK_CHANGED]
+    return [*writes, await encode_recovery(etcd), MARK_CHANGED]
