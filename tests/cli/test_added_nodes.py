@@ -63,3 +63,20 @@ def test_relative_certificate_path_stays_relative(tmp_path):
     run_init(tmp_path, "--servers", "new")
     sections = [read_config_values(path)["security"] for path in tmp_path.glob("hosts/*/server-*.toml")]
     assert [section["tls_certificate"] for section in sections] == ["own.pem"] * 3
+
+
+def test_added_server_checks_the_settings_of_a_repeated_config_option(tmp_path):
+    (path := tmp_path / "settings.toml").write_text("security.api_keys.admin = ['revoked-key']")
+    run_init(tmp_path, *ROLE_ARGUMENTS, "--config", path)
+    edit_files(tmp_path, "hosts/*/server-*.toml", security=NEW_KEYS)
+    edit_files(tmp_path, "cluster.toml", security=NEW_KEYS)
+    run_init(tmp_path, "--servers", "new", "--config", path)
+    assert load_config(tmp_path / "hosts/new/server-2.toml").node.check_settings
+
+
+def test_different_certificate_names_matter_only_for_an_added_server(tmp_path):
+    run_init(tmp_path, *ROLE_ARGUMENTS)
+    edit_files(tmp_path, "hosts/*/server-1.toml", security={"tls_certificate": "own.pem"})
+    run_init(tmp_path, "--workers", "new")
+    with pytest.raises(InvalidInputError, match="tls_certificate differs"):
+        run_init(tmp_path, "--servers", "new")

@@ -25,7 +25,9 @@ def read_node_configs(output_directory: Path) -> dict[Path, Config]:
     return {path: parse_config(read_config_values(path)) for path in sorted(output_directory.glob("hosts/*/*.toml"))}
 
 
-def read_current_settings(output_directory: Path, nodes: dict[Path, Config], overrides: Config) -> Config:
+def read_current_settings(
+    output_directory: Path, nodes: dict[Path, Config], overrides: Config, adds_servers: bool
+) -> Config:
     """Return the shared file with the later changes of all `nodes`.
 
     Raise InvalidInputError if the current value of a setting is ambiguous, unless `overrides` sets it.
@@ -36,7 +38,7 @@ def read_current_settings(output_directory: Path, nodes: dict[Path, Config], ove
     settings = {path: list_changed_settings(config) for path, config in nodes.items()}
     for name in sorted(set(shared).union(*settings.values())):
         section_name, _, key = name.partition(".")
-        roles = ("server",) if name in _CERTIFICATE_SETTINGS else get_sharing_roles(name)
+        roles = ("server",) if adds_servers and name in _CERTIFICATE_SETTINGS else get_sharing_roles(name)
         node_values: dict[Path, Any] = {
             path: None if (value := settings[path].get(name)) in get_certificate_names(config.node) else value
             for path, config in nodes.items()
@@ -50,7 +52,7 @@ def read_current_settings(output_directory: Path, nodes: dict[Path, Config], ove
         if other_paths or any(path.stat().st_mtime_ns <= shared_path.stat().st_mtime_ns for path in changed_paths):
             raise InvalidInputError(
                 f"{name} differs between {changed_paths[0]} and {[*other_paths, shared_path][0]}: "
-                "give both the current value, or delete the file of a removed node"
+                "give both the current value, set it in --config, or delete the file of a removed node"
             )
         values.setdefault(section_name, {})[key] = value
         if value is None:

@@ -16,7 +16,6 @@ from coengage.cli.current_settings import get_certificate_names, get_role, read_
 from coengage.cli.node_files import SHARED_CONFIG_NAME, override_config, remove_unused_settings, write_config
 from coengage.config import Config, parse_config, read_config_values
 from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope
-from coengage.config.usage import compute_setting_digests
 from coengage.core.errors import InvalidInputError
 from coengage.transport.credentials import (
     CertifiedKey,
@@ -93,15 +92,12 @@ def command(
     elif hosts_by_role["storage"]:
         raise InvalidInputError(f"{shared_path} exists, and a cluster's storage nodes are fixed: omit --storage")
     else:
-        current = read_current_settings(output_directory, existing_configs, base)
+        current = read_current_settings(output_directory, existing_configs, base, bool(hosts_by_role["server"]))
         if current != parse_config(read_config_values(shared_path)):
             write_config(shared_path, current)
             click.echo(f"Copied the changed settings of the existing nodes to {shared_path}.", err=True)
-        shared = override_config(current, **base.model_dump(mode="json", exclude_unset=True))
-        if all(
-            compute_setting_digests(shared, role) == compute_setting_digests(current, role) for role in get_args(Role)
-        ):
-            shared = override_config(shared, node={"check_settings": True})
+        shared = override_config(current, node={"check_settings": True})
+        shared = override_config(shared, **base.model_dump(mode="json", exclude_unset=True))
     shared = override_config(shared, security={"secrets_directory": _SECRETS_NAME})
     existing_nodes = [config.node for config in existing_configs.values()]
     configs = list(_plan_nodes(shared, hosts_by_role, existing_nodes))
