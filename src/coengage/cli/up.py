@@ -4,6 +4,8 @@ import contextlib
 import os
 import queue
 import signal
+import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +17,7 @@ from coengage.cli.options import config_option
 from coengage.config.source import export_config_source
 
 _SIGNAL_CHECK_INTERVAL = 0.5
+_HANGUP_TIMEOUT = 3.0  # A later SIGHUP is not that of the closed terminal.
 _POSITIVE = click.IntRange(min=1)
 
 
@@ -66,6 +69,14 @@ def _queue_reload_signals() -> queue.SimpleQueue[int]:
             raise KeyboardInterrupt
         requests.put(signal_number)
 
+    def discard_closed_terminal() -> None:
+        """After `disown` or `setsid`, the terminal closes without a signal."""
+        while terminal_descriptors and all(map(os.isatty, terminal_descriptors)):
+            time.sleep(_SIGNAL_CHECK_INTERVAL)
+        time.sleep(_HANGUP_TIMEOUT)
+        terminal_descriptors.clear()
+
+    threading.Thread(target=discard_closed_terminal, name="terminal-monitor", daemon=True).start()
     signal.signal(signal.SIGHUP, handle_signal)
     return requests
 

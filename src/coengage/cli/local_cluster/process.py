@@ -12,7 +12,9 @@ from pathlib import Path
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
 from coengage.config import Config, is_setting_variable
 from coengage.config.cluster import Role
-from coengage.config.source import regenerate_config
+from coengage.config.source import read_config_source, regenerate_config
+from coengage.core.errors import InvalidInputError
+from coengage.roles.server.reloading import update_generated_file
 
 MAX_LOG_BYTES = 16 << 20
 
@@ -28,6 +30,13 @@ class NodeProcess:
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
         self.config = regenerate_config(self._config_path, config)
+        edited, source = self.config.security, config.security
+        lacks_keys = any(source.api_keys.values()) and not any(edited.api_keys.values())
+        if lacks_keys or (source.tls_certificate and not edited.tls_certificate):
+            name = "api_keys" if lacks_keys else "tls_certificate"
+            raise InvalidInputError(
+                f"an edit of {self._config_path} disables security.{name}: delete that file, and edit that of --config"
+            )
 
     def start(self) -> None:
         """Start the node. It exits when this process does, because that closes its stdin."""
@@ -43,6 +52,13 @@ class NodeProcess:
                 env=environment | SINGLE_THREAD_ENVIRONMENT,
                 process_group=0,
             )
+
+    def reload_security(self) -> None:
+        """Update a server's file before the signal, which is lost if the server has exited or has just started."""
+        if source := read_config_source():
+            with contextlib.suppress(InvalidInputError, OSError):  # The server gets the same error, and logs it.
+                update_generated_file(self._config_path, self.config, source)
+        self.process.send_signal(signal.SIGHUP)
 
     def rotate_log(self) -> None:
         """Move a full log's content to NAME.log.1. The node keeps its descriptor, which appends."""

@@ -7,7 +7,6 @@ import functools
 import http.client
 import json
 import os
-import signal
 import ssl
 import threading
 import time
@@ -116,7 +115,7 @@ class Supervisor:
     def reload_servers(self) -> None:
         for node in self._nodes:
             if node.role == "server":
-                node.process.send_signal(signal.SIGHUP)
+                node.reload_security()
 
     def stop(self) -> None:
         self._is_stopping.set()

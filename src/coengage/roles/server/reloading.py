@@ -28,7 +28,7 @@ def _load_security(source: ConfigSource, initial: SecurityConfig) -> SecurityCon
     return initial.model_copy(update={name: getattr(loaded, name) for name in RELOADED_FIELDS})
 
 
-def _update_generated_file(config_path: Path, config: Config, source: ConfigSource) -> None:
+def update_generated_file(config_path: Path, config: Config, source: ConfigSource) -> None:
     """Copy valid changes from the file of `up --config` to the server's, which a restart reads too."""
     read_public_certificate(security := _load_security(source, config.security))
     regenerate_config(config_path, load_config(config_path).model_copy(update={"security": security}))
@@ -47,7 +47,7 @@ async def reload_on_signal(
             reload_requested.clear()
             try:
                 if source := read_config_source():
-                    _update_generated_file(config_path, config, source)
+                    update_generated_file(config_path, config, source)
                 security = _load_security(ConfigSource(str(config_path), dict(os.environ)), config.security)
                 await pool.set_security(security, read_public_certificate(security))
                 registration.set_config(config.model_copy(update={"security": security}))
