@@ -6,12 +6,14 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import urlencode, urlsplit
 
 import pytest
@@ -160,6 +162,16 @@ def test_refusals_affect_no_other_request(replica_cluster, configure, first_port
                 assert send_request(first_port, "/v1/recommendations?user_id=1&min_version=1").status == 200
         finally:
             replica_cluster.signal_node("storage-0", signal.SIGCONT)
+
+
+def test_two_unreachable_servers_fail_no_request_behind_nginx(replica_cluster, first_port, tmp_path):
+    with socket.socket() as first_socket, socket.socket() as second_socket:
+        servers = SimpleNamespace(endpoints=list(replica_cluster.endpoints))
+        for closed_socket in first_socket, second_socket:
+            closed_socket.bind(("127.0.0.1", 0))
+            servers.endpoints.append(f"http://127.0.0.1:{closed_socket.getsockname()[1]}")
+        with run_proxy(lambda _, *rest: configure_nginx(servers, *rest), replica_cluster, first_port, tmp_path):
+            assert {send_request(first_port, *request).status for request in REQUESTS * 8} == {200}
 
 
 def test_chart_has_a_service_with_the_servers_that_refuse_reads():
