@@ -16,7 +16,7 @@ from click.testing import CliRunner
 from prometheus_client.parser import text_string_to_metric_families
 
 from coengage.cli.consume import command
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError
 from coengage.events.read_options import ReadOptions
 from coengage.kafka.consumer import TopicConsumer
 from coengage.kafka.properties import read_properties
@@ -260,3 +260,16 @@ def test_signal_stops_a_consumer_whose_broker_is_silent(kafka, start_consumer):
         with broker.accept()[0]:
             consumer.terminate()
             assert consumer.wait(60) == 0
+
+
+def test_batch_is_retried_if_a_server_refuses_a_cached_event_type(monkeypatch):
+    monkeypatch.setattr("coengage.kafka.consumer.RETRY_INTERVAL_SECONDS", 0)
+    client, message, consumer, stop_event, letters = mock.Mock(), mock.Mock(), mock.Mock(), threading.Event(), []
+    client.get_event_types = lambda refresh=False: ["click"] if client.send_events.called else ["click", "view"]
+    client.send_events.side_effect = InvalidEventError(0, "event_type", "unknown types ['view']")
+    message.value.return_value, message.timestamp.return_value = INVALID_VALUES[2], (0, MESSAGE_TIME)
+    message.error.return_value, consumer.consume.return_value = None, [message]
+    consumer.list_topics.return_value.topics = {"events": mock.Mock(error=None)}
+    consumer.store_offsets = lambda _: stop_event.set()
+    TopicConsumer(consumer, client, ReadOptions(), letters.extend, backfill=False).consume_topic("events", stop_event)
+    assert len(letters) == 1

@@ -8,7 +8,7 @@ import structlog
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message
 
 from coengage.client.blocking_client import Client
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import InvalidEventError, UnavailableError
 from coengage.events.messages import decode_messages
 from coengage.events.read_options import ReadOptions
 from coengage.kafka.dead_letters import DeadLetter
@@ -79,7 +79,13 @@ class TopicConsumer:
         if has_unknown_type and (event_types := self._client.get_event_types(refresh=True)) != cached_types:
             events, causes = decode_messages(values, timestamps, self._options, event_types)
         if events:
-            SAVED_EVENTS.inc(self._client.send_events(events, backfill=self._backfill).accepted)
+            try:
+                SAVED_EVENTS.inc(self._client.send_events(events, backfill=self._backfill).accepted)
+            except InvalidEventError as error:
+                if error.field != "event_type":
+                    raise
+                # Another server may accept the type. If none does, it leaves the cache within EVENT_TYPE_CACHE_SECONDS.
+                raise UnavailableError(f"a server lacks an event type that the status listed: {error}") from error
         if letters := [DeadLetter(messages[index], cause) for index, cause in sorted(causes.items())]:
             if self._write_dead_letters:
                 self._write_dead_letters(letters)
