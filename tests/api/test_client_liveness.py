@@ -9,13 +9,14 @@ import sys
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
 import psutil
 import pyarrow as pa
 import pytest
 
-from coengage import AsyncClient, Client, CoengageError
+from coengage import AsyncClient, Client, CoengageError, UnavailableError
 from coengage.cli.import_events import run_import
 from coengage.core.results import ImportProgress
 from coengage.events.decoding import decode_events
@@ -192,3 +193,29 @@ def test_generators_and_callbacks_run_in_the_callers_thread(client):
     client.hide_items(filter(read_status, ["tent"]))
     client.send_events(filter(read_status, [EVENT] * 2), on_progress=read_status)
     assert threads == [threading.current_thread()] * 4
+
+
+@pytest.mark.parametrize("backfill", [False, True, None])
+def test_requests_of_one_write_share_its_timeout(server, client, monkeypatch, backfill):
+    def advance_clock(path, *_):
+        paths.append(path)
+
+    paths = []
+    server.on_request = lambda path, *_: 500 if path == "/v1/items/hide" else 200
+    with pytest.raises(CoengageError):
+        client.hide_items("tent")
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 31 * len(paths))
+    monkeypatch.setattr("coengage.client.failover.time", clock)
+    server.on_request = advance_clock
+    with pytest.raises(UnavailableError, match="timeout=60"):
+        client.hide_items("tent") if backfill is None else client.send_events(EVENT, backfill=backfill)
+    assert set(paths) <= {"/v1/time", "/v1/writes/cancel"}
+
+
+def test_backfill_ends_when_its_write_id_expires(server, monkeypatch):
+    for module in ("async_client", "write_order"):
+        monkeypatch.setattr(f"coengage.client.{module}.MAX_WRITE_SECONDS", 0.5)
+    attempts = itertools.count()  # The backoff of 12 attempts takes over 1 s.
+    server.on_request = lambda path, *_: 503 if path == "/v1/events" and next(attempts) < 12 else 200
+    with pytest.raises(UnavailableError):
+        Client(server.url, timeout=3600).send_events(EVENT, backfill=True)

@@ -225,31 +225,34 @@ class AsyncClient:
         `read_options` are the keywords of ReadOptions. Events without a timestamp get the cluster's time, or with
         `backfill` the value for "unknown", before the first attempt, so that a retry counts once.
         """
-        timeout = self._bulk_timeout if backfill else self._timeout
-        responsive_endpoints: list[Endpoint | None] = []  # The server that reported the time gets the first batch.
+        timeout = min(self._bulk_timeout, MAX_WRITE_SECONDS) if backfill else self._timeout
+        # The next batch goes to the server that reported the time, and shares that request's timeout.
+        time_requests: list[tuple[Endpoint | None, float]] = []
 
         async def read_time() -> int:
-            time_ms, endpoint = await self._write_order.read_time(timeout, WRITE_HEDGE_SECONDS)
-            responsive_endpoints.append(endpoint)
+            started_at = time.monotonic()
+            time_ms, endpoint = await self._write_order.read_time(timeout, WRITE_HEDGE_SECONDS, started_at)
+            time_requests.append((endpoint, started_at))
             return time_ms or time.time_ns() // 1_000_000
 
-        async def send_hedged(request: Request, endpoint: Endpoint | None) -> bytes:
+        async def send_hedged(request: Request, endpoint: Endpoint | None, started_at: float) -> bytes:
             if backfill and len(request.body) >= MIN_BULK_BYTES:
                 request = request._replace(is_bulk=True)
-                return (await self._pool.send(request, timeout, PROBE_INTERVAL_SECONDS, endpoint)).body
+                return (await self._pool.send(request, timeout, PROBE_INTERVAL_SECONDS, endpoint, started_at)).body
             # All servers share the log, so hedging while the log is slow only multiplies its load.
             hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
-            body, attempt = await self._pool.send(request, timeout, hedge_delay, endpoint)
+            body, attempt = await self._pool.send(request, timeout, hedge_delay, endpoint, started_at)
             is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
             self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2
             return body
 
         async def send_batch(request: Request) -> bytes:
+            endpoint, started_at = time_requests.pop() if time_requests else (None, time.monotonic())
             if backfill:  # A late copy would be outside the offsets that retract the import.
-                async with self._write_order.start_write(request, timeout, WRITE_HEDGE_SECONDS) as write:
-                    return await send_hedged(*write)
-            await self._write_order.cancel_failed_writes(timeout)
-            return await send_hedged(request, responsive_endpoints.pop() if responsive_endpoints else None)
+                async with self._write_order.start_write(request, timeout, WRITE_HEDGE_SECONDS, started_at) as write:
+                    return await send_hedged(*write, started_at)
+            await self._write_order.cancel_failed_writes(timeout, started_at)
+            return await send_hedged(request, endpoint, started_at)
 
         if not IS_FULL_DISTRIBUTION:
             return await send_json_events(send_batch, events, backfill, on_progress, read_options, read_time)
@@ -445,14 +448,14 @@ class AsyncClient:
     async def _send_ordered(
         self, request: Request, timeout: float | None = None, hedge_delay: float = math.inf
     ) -> bytes:
-        timeout = timeout or self._timeout
-        async with self._write_order.start_write(request, timeout, READ_HEDGE_SECONDS) as (write, endpoint):
-            return (await self._pool.send(write, min(timeout, MAX_WRITE_SECONDS), hedge_delay, endpoint)).body
+        timeout, started_at = min(timeout or self._timeout, MAX_WRITE_SECONDS), time.monotonic()
+        async with self._write_order.start_write(request, timeout, READ_HEDGE_SECONDS, started_at) as (write, endpoint):
+            return (await self._pool.send(write, timeout, hedge_delay, endpoint, started_at)).body
 
     async def _send_version_command(self, target: str) -> dict[str, Any]:
         """The request is never retried, because another server can't tell what its first copy has done."""
-        request = Request("POST", target)
-        async with self._write_order.start_write(request, self._timeout, READ_HEDGE_SECONDS) as (write, first):
+        request, now = Request("POST", target), time.monotonic()
+        async with self._write_order.start_write(request, self._timeout, READ_HEDGE_SECONDS, now) as (write, first):
             endpoint = first or await self._find_responsive_endpoint()
             response = endpoint.send(write)
             await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))

@@ -110,10 +110,18 @@ class EndpointPool:
             endpoint.close()
 
     async def send(
-        self, request: Request, timeout: float, hedge_delay: float = math.inf, first: Endpoint | None = None
+        self,
+        request: Request,
+        timeout: float,
+        hedge_delay: float = math.inf,
+        first: Endpoint | None = None,
+        started_at: float | None = None,
     ) -> Result:
-        """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds."""
-        deadline, is_read = time.monotonic() + timeout, is_retrieval(request)
+        """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds.
+
+        Requests with the same monotonic time in `started_at` share `timeout`.
+        """
+        deadline, is_read = (started_at or time.monotonic()) + timeout, is_retrieval(request)
         semaphore = self._semaphores.get_value()[is_read]  # Refused reads must not block writes.
         if is_read and self._retry_budget.is_nearly_spent and semaphore.locked():
             raise OverloadError("the servers are overloaded, and this client is at its limit of outstanding reads")

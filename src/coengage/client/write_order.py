@@ -7,6 +7,7 @@ still be under way, so the client has the cluster cancel that ID before it sends
 import contextlib
 import mmap
 import os
+import time
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -57,32 +58,35 @@ class WriteOrder:
     def __init__(self, pool: EndpointPool) -> None:
         self._pool, self._failed_ids = pool, SharedIdSet()
 
-    async def read_time(self, timeout: float, hedge_delay: float) -> tuple[int | None, Endpoint | None]:
+    async def read_time(
+        self, timeout: float, hedge_delay: float, started_at: float
+    ) -> tuple[int | None, Endpoint | None]:
         """Return the cluster's time in Unix milliseconds, and the server that answered. Before 0.5.1, none does."""
         try:
-            body, attempt = await self._pool.send(Request("GET", "/v1/time"), timeout, hedge_delay)
+            body, attempt = await self._pool.send(Request("GET", "/v1/time"), timeout, hedge_delay, None, started_at)
         except InvalidInputError as error:
             if error.status != 404:
                 raise
             return None, None
         return msgspec.json.decode(body, type=CurrentTime).time_ms, attempt.endpoint
 
-    async def cancel_failed_writes(self, timeout: float) -> None:
+    async def cancel_failed_writes(self, timeout: float, started_at: float | None = None) -> None:
         failed_ids = self._failed_ids.list_ids()
         for start in range(0, len(failed_ids), MAX_CANCELLED_IDS):
             write_ids = failed_ids[start : start + MAX_CANCELLED_IDS]
             request = Request("POST", "/v1/writes/cancel", msgspec.json.encode({"write_ids": write_ids}))
-            await self._pool.send(request, timeout, _CANCEL_HEDGE_SECONDS)
+            await self._pool.send(request, timeout, _CANCEL_HEDGE_SECONDS, None, started_at)
             self._failed_ids.remove_ids(write_ids)
 
     @contextlib.asynccontextmanager
     async def start_write(
-        self, request: Request, timeout: float, hedge_delay: float
+        self, request: Request, timeout: float, hedge_delay: float, started_at: float
     ) -> AsyncIterator[tuple[Request, Endpoint | None]]:
-        """Yield `request` with a write ID that is valid for `timeout` seconds, and a responsive server."""
-        await self.cancel_failed_writes(timeout)
-        time_ms, endpoint = await self.read_time(timeout, hedge_delay)
-        write_id = generate_write_id(time_ms + int(1000 * min(timeout, MAX_WRITE_SECONDS))) if time_ms else ""
+        """Yield `request` with a write ID that expires `timeout` seconds after `started_at`, and a responsive server."""
+        await self.cancel_failed_writes(timeout, started_at)
+        time_ms, endpoint = await self.read_time(timeout, hedge_delay, started_at)
+        remaining_seconds = min(started_at + timeout - time.monotonic(), MAX_WRITE_SECONDS)
+        write_id = generate_write_id(time_ms + int(1000 * remaining_seconds)) if time_ms else ""
         try:
             yield request._replace(write_id=write_id), endpoint
         except BaseException:
