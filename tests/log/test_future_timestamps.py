@@ -14,6 +14,7 @@ from coengage.events.validation import normalize_events
 from coengage.log.archive.bundle import describe_bundle
 from coengage.log.records import RecordType, remove_superseded
 from coengage.log.tombstones import Tombstones, add_future_events, create_deletions
+from coengage.log.write.user_scan import UserScan
 from coengage.roles.server.app.event_routes import EventsQuery, send_events
 from coengage.roles.server.http.parser import HttpRequest
 from tests.support.clocks import emulate_suspend, shift_clock
@@ -46,6 +47,21 @@ async def test_copy_of_an_event_beyond_the_scan_limit_is_dropped(log, monkeypatc
     await log.delete_user("user")
     await log.writer.append_events(events)
     assert await log.read_all_rows() == log.get_expected_rows()
+
+
+@pytest.mark.xfail(strict=True, reason="writes1-3: a deletion misses the events between its scan and its commit")
+async def test_copy_of_an_event_that_was_saved_during_the_deletion_is_dropped(log, monkeypatch):
+    async def append_after_scan(*arguments):
+        found_events = await find_events(*arguments)
+        monkeypatch.setattr(UserScan, "find_events", find_events)
+        await log.writer.append_events(events)
+        return found_events
+
+    events, find_events = log.generate_events(1, "user", timestamp=FUTURE_MS), UserScan.find_events
+    monkeypatch.setattr(UserScan, "find_events", append_after_scan)
+    await log.delete_user("user")
+    await log.writer.append_events(events)
+    assert await log.read_all_rows() == []
 
 
 async def test_server_with_a_wrong_clock_keeps_a_returning_users_event_after_a_pause(log, monkeypatch):
