@@ -82,7 +82,7 @@ class WriteOrder:
     async def start_write(
         self, request: Request, timeout: float, hedge_delay: float, started_at: float
     ) -> AsyncIterator[tuple[Request, Endpoint | None]]:
-        """Yield `request` with a write ID that expires `timeout` seconds after `started_at`, and a responsive server."""
+        """Yield `request` with a write ID that expires at `started_at + timeout`, and a responsive server."""
         await self.cancel_failed_writes(timeout, started_at)
         time_ms, endpoint = await self.read_time(timeout, hedge_delay, started_at)
         remaining_seconds = min(started_at + timeout - time.monotonic(), MAX_WRITE_SECONDS)
