@@ -20,7 +20,7 @@ from coengage.index.formats import (
     ROW_PADDING,
     ItemCounts,
 )
-from coengage.index.histories import create_history_entries, encode_histories
+from coengage.index.histories import create_history_entries, encode_histories, mark_bots
 from coengage.index.lists import choose_index_bits, encode_lists
 from coengage.jit.arrays import as_int64
 from coengage.jit.intrinsics import compile_entry
@@ -73,10 +73,12 @@ def encode_user_lists(
 ) -> Arrays:
     offsets, items, weights, times_ms, type_masks, *_ = histories
     entries = create_history_entries(offsets, items, np.log1p(weights / weight_unit), times_ms, type_masks)
+    encoded_histories = encode_histories(entries, fingerprints)
+    mark_bots(encoded_histories, np.searchsorted(offsets, np.flatnonzero(histories.strengths == 0), "right") - 1)
     return _name_tables(
         first_index,
         len(histories.offsets) - 1,
-        histories=encode_histories(entries, fingerprints),
+        histories=encoded_histories,
         user_lists=encode_lists(user_neighbors, user_count),
     )
 

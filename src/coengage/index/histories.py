@@ -8,7 +8,7 @@ each, and then the fingerprints of all the user's engagements. Rows from before 
 """
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from coengage.core.array_file import Arrays
 from coengage.core.rows import compute_offsets
@@ -18,10 +18,11 @@ from coengage.index.formats import ROW_PADDING
 from coengage.index.strengths import quantize_strength
 from coengage.jit.arrays import as_uint32, define_view
 from coengage.jit.intrinsics import compile_entry, compile_inline
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_size
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_field_offset, get_size
 from coengage.jit.vectors import find_last_lane
 
 HISTORY_LIMIT = 10_000
+BOT_MARKER = 0xFFFF
 MAX_TIME_MS = 1000 * 0xFFFFFFFF
 LEVEL_MASK = 0xFF
 TYPES_SHIFT = 8
@@ -34,7 +35,7 @@ class HistoryHeader(Struct):
     newest_time: UInt32  # Unix seconds.
     length: UInt16
     max_level: UInt16
-    unused: UInt16
+    bot_marker: UInt16  # BOT_MARKER if the item counts omit the user. Format version 4 has a smaller number here.
     total_length: UInt16  # In format version 4, it includes further entries, for types with a weight of 0 or less.
 
 
@@ -160,3 +161,8 @@ def encode_histories(entries: HistoryEntries, fingerprints: EventFingerprints | 
     values = Array.convert(UInt32, fingerprints.values if fingerprints else [])
     _pack_histories(Array(UInt8, data), Array(int, row_offsets), entries, values)
     return {"offsets": row_offsets, "data": data}
+
+
+def mark_bots(histories: Arrays, rows: NDArray[np.int64]) -> None:
+    positions = histories["offsets"][rows] + get_field_offset(HistoryHeader, "bot_marker")
+    histories["data"].view(np.uint16)[positions // get_size(UInt16)] = BOT_MARKER

@@ -2,6 +2,7 @@
 
 from coengage.index.formats import NO_INDEX
 from coengage.index.histories import (
+    BOT_MARKER,
     LEVEL_MASK,
     get_detail,
     get_earned_factor,
@@ -55,6 +56,8 @@ def _add_pool_removal(writer: UserWriter, profile: Profile, cluster: int, flags:
 def _add_stored_removal(writer: UserWriter, profile: Profile, key: int, detail: int) -> None:
     activity = add_activity(writer, profile, key, REMOVAL | IN_VERSION | FIRST_OF_PAIR)
     strength = STRENGTHS[detail & LEVEL_MASK] * get_earned_factor(profile.history, writer.established_degree) ** 2
+    if view_history_header(profile.history, 0).bot_marker == BOT_MARKER:
+        strength = STRENGTHS[1]  # Negligible. With level 0, the checksum would omit the removal.
     activity.event_time, activity.count_level = get_entry_time(profile.history, detail), quantize_strength(strength)
 
 
