@@ -80,6 +80,17 @@ def _get_head_quota(context: Context, result_count: int) -> int:
 
 
 @compile_helper
+def lower_target_count(context: Context, request: RequestState) -> None:
+    """End the selection once further results can't change the first `options.count` of `spread_head_items`."""
+    count, other_count = request.options.count, 0
+    if count <= request.result_count < request.target_count:
+        for rank in range(request.result_count):
+            other_count += not is_bit_set(context.head_items, request.result_keys[rank])
+        if other_count >= count - _get_head_quota(context, count):
+            request.target_count = count
+
+
+@compile_helper
 def spread_head_items(context: Context, request: RequestState) -> None:
     """Defer head items so that each prefix of the first DEFAULT_COUNT results keeps `head_limit`, while others remain.
 

@@ -28,7 +28,7 @@ from coengage.retrieval.scoring.accumulator import (
     sum_entries,
 )
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
-from coengage.retrieval.scoring.filters import remove_mismatches, select_filtered, spread_head_items
+from coengage.retrieval.scoring.filters import lower_target_count, remove_mismatches, select_filtered, spread_head_items
 from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
 from coengage.retrieval.scoring.item_order import sort_by_item
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE, get_result_position
@@ -111,6 +111,7 @@ def _append_tier(context: Context, request: RequestState) -> None:
         request.result_count += _select_within_limits(context, request, max_count, keys, values[start:])
     for row in range(start, request.result_count if start else 0):
         values[row] = 1 << SOURCE_BIT_COUNT | values[row] & ALL_SOURCES
+    lower_target_count(context, request)
 
 
 @compile_helper
@@ -122,6 +123,7 @@ def _append_rescored_tier(context: Context, request: RequestState) -> None:
     if conditions.limited_attributes != 0:
         keys = request.result_keys[: request.result_count]
         request.result_count = admit_entries(conditions, keys, request.result_values, count)
+    lower_target_count(context, request)
 
 
 @compile_helper
