@@ -37,6 +37,7 @@ from coengage.log.future_events import FutureEvents
 from coengage.log.item_records import ItemRecords, read_record_file
 from coengage.log.records import RecordType
 from coengage.log.tombstones import Tombstones, add_future_events, create_deletions, generate_hash_key
+from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options, parse_scenarios
 from coengage.retrieval.requests import DEFAULT_COUNT, Request
@@ -106,6 +107,7 @@ class Recommender:
         with create_private_image(files, directory) as image_path:
             self._engine = LocalEngine(manifest, image_path)
             self._file_contents = dict(zip(files, map_files(files, image_path), strict=True))
+        self._completeness = CompletenessCheck(self._engine.engines[0].shard.live)
         self._offset = manifest.log_offset
         self._tombstones: Tombstones | None = None
         self._last_deletion_ms = 0
@@ -240,13 +242,14 @@ class Recommender:
             requests = [Request(user_id.encode(), **fields) for user_id in ids]
             result = self._engine.rank(requests, _read_time_ms(self._clock))
             item_ids = self._engine.read_item_ids(result.items)
-            yield create_table(ids, np.diff(result.offsets), item_ids, result.scores, result.sources)
+            lengths, is_degraded = np.diff(result.offsets), self._lacks_records(fields)
+            yield create_table(ids, lengths, item_ids, result.scores, result.sources, is_degraded=is_degraded)
 
     def get_similar_items(
         self, item_id: Id, count: int | None = None, **options: Unpack[FilterKeywords]
     ) -> SimilarItems:
         fields = parse_options(format_options(count, options, FilterKeywords), self._scenarios)
-        is_degraded = self._engine.engines[0].shard.live.status.has_inexact_removal
+        is_degraded = self._lacks_records(fields)
         return SimilarItems(
             0, False, is_degraded, *self._engine.find_similar_items(format_id(item_id).encode(), **fields)
         )
@@ -348,6 +351,10 @@ class Recommender:
             chunk = users[start : start + chunk_size]
             if ids := self._engine.read_user_ids(chunk) if isinstance(chunk, range) else chunk:
                 yield ids
+
+    def _lacks_records(self, fields: Mapping[str, Any]) -> bool:
+        with self._request_lock:  # The check has scratch arrays.
+            return self._completeness.lacks_records(Request(**fields))
 
     def _answer(self, requests: Sequence[Request]) -> list[Recommendations]:
         return [_DECODER.decode(body) for body in self._engine.recommend(requests, _read_time_ms(self._clock))]

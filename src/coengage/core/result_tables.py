@@ -25,17 +25,19 @@ def create_table(
     scores: NDArray[np.float32],
     sources: NDArray[np.uint8],
     responses: Sequence[Recommendations] = (),
+    is_degraded: bool = False,
 ) -> pa.Table:
     """The next `lengths[i]` elements of `item_ids`, `scores` and `sources` belong to `user_ids[i]`, best first.
 
-    Their version and flags are those of `responses[i]`. Without `responses`, they are 0 and false.
+    Their version and flags are those of `responses[i]`. Without `responses`, they are 0, false and `is_degraded`.
     """
     user_rows = np.repeat(np.arange(len(user_ids)), lengths)
     ranks = np.arange(1, len(user_rows) + 1) - (np.cumsum(lengths) - lengths)[user_rows]
     users = pa.array(user_ids, pa.string()).dictionary_encode().take(user_rows)
     columns = [users, ranks.astype(np.int16), item_ids, scores, sources]
     for name, column_type in _RESPONSE_TYPES.items():
-        values = [getattr(response, name) for response in responses] or np.zeros(len(user_ids), np.int8)
+        default = is_degraded and name == "pool_degraded"
+        values = [getattr(response, name) for response in responses] or np.full(len(user_ids), default, np.int8)
         columns.append(pa.array(values).cast(column_type).take(user_rows))
     return pa.table(columns, schema=RECOMMENDATION_SCHEMA)
 
