@@ -70,7 +70,14 @@ class Responder:
         try:
             result = await self._forwarder.forward_batch(batch, _decode_min_version(min_version))
         except UnavailableError:
-            self._answer_by_version(batch)
+            # The other server refuses the whole batch if one request misspells an attribute.
+            snapshot, size = self._retriever.get_snapshot(min_version=0), batch.size
+            if snapshot:
+                batch = self._refuse_misspelled_names(batch, snapshot.loaded.engine.shard.live.attributes)
+            if batch.size == size:
+                self._answer_by_version(batch)
+            elif batch.size:
+                await self._forward_requests(batch, min_version)
             return
         self._sender.send_copies(batch, result.responses)
         self._metrics.increment(Counter.FORWARDED_READS, batch.size)
