@@ -12,7 +12,8 @@ The fixes of answers-6, answers-7, answers-16, serving-6 and serving-7 change ra
 | Groceries | 2.90 / 11.85 | 2.85 / 11.77 | 2.04 / 14.29 | 4.08 / 14.29 |
 
 Only KuaiRand loses clearly, at 20. It is the only log whose tuning sets a `head_limit` (0.23), which now also binds the first 20 results
-([answers-16](answers-16-head-limit-small-counts.md)). That is the likely cause, but no run isolated it.
+([answers-16](answers-16-head-limit-small-counts.md)). That is the cause: with `head_limit = 1`, one run at 48dfad8 gave 18.86 / 58.73, and
+17.67 / 45.78 for new users. Tuning weighs a limit's cost only on users with a history.
 
 The fixed splits agree with that. Against the manual's figures for 0.5.0, recall@20 falls from 18.75 to 17.76 on Gowalla (`head_limit` 0.18)
 and from 15.45 to 15.41 on Tmall (0.055), with the same recall@200. DeskDrop rises from 30.94 / 67.3 to 31.13 / 67.5, and TikTok and MovieLens are unchanged.
