@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_binary import find_etcd
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_process import StartMode, raise_on_exit, run_etcd
+from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
 from coengage.roles.storage.etcd_verification import LogVerifier
 from coengage.roles.storage.etcd_wal import read_log_position
 from coengage.transport.addresses import ETCD_PEER_PORT_OFFSET, bind_port
@@ -75,6 +76,12 @@ async def test_only_an_exit_without_a_resource_error_counts_as_damage(config):
     write_damaged_log(config)
     with pytest.raises(CorruptFileError):
         await run_until_exit()
+
+
+async def test_exit_by_sighup_is_no_damage():
+    code = "from signal import *; signal(SIGHUP, SIG_DFL); pthread_sigmask(SIG_SETMASK, []); raise_signal(SIGHUP)"
+    with pytest.raises(MemberStoppedError):
+        await raise_on_exit(await asyncio.create_subprocess_exec(sys.executable, "-c", code))
 
 
 def test_lack_of_file_descriptors_is_neither_a_damaged_nor_an_empty_log(config, monkeypatch):

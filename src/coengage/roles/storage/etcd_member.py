@@ -23,6 +23,7 @@ from coengage.roles.storage.etcd_binary import select_member_etcd
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, check_etcd_ports
 from coengage.roles.storage.etcd_supervisor import EtcdSupervisor
+from coengage.roles.storage.etcd_verification import SNAPSHOT_DAMAGE
 from coengage.roles.storage.etcd_wal import read_member_id
 from coengage.roles.storage.peers import PeerReport, StoragePeers
 from coengage.roles.storage.recovery import check_recovery
@@ -125,7 +126,7 @@ class EtcdMember:
 
     async def _take_step(self) -> StartMode | None:
         if self._disk.damage:
-            self._discard_member(is_intact=False)
+            self._discard_member(is_intact=self._disk.damage.endswith(SNAPSHOT_DAMAGE))
         was_running, is_starting = self._peers.is_running, False
         try:
             reports = await self._peers.collect_reports(needs_position=True)

@@ -161,7 +161,7 @@ async def raise_on_exit(process: asyncio.subprocess.Process) -> NoReturn:
         with contextlib.suppress(OSError):
             print(chunk.decode(errors="replace"), end="", file=sys.stderr, flush=True)
     exit_code = await process.wait()
-    if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
+    if -exit_code in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         raise MemberStoppedError("etcd was killed")
     fatal_text = "".join(_FATAL_LINE.findall(output.decode(errors="replace")))
     if message := next((message for message in _RESOURCE_MESSAGES if message in fatal_text), None):

@@ -16,6 +16,7 @@ from coengage.roles.storage.etcd_wal import (
     list_log_files,
 )
 
+SNAPSHOT_DAMAGE = "the newest snapshot file is missing or fails its checksum"  # Implies intact log files.
 _CPU_SHARE, _MAX_INTERVAL = 0.002, 30.0
 _READ_BYTES = 1 << 20
 _RETRY_DELAY = 0.5  # A file may have been in the middle of its creation or removal.
@@ -54,8 +55,7 @@ class LogVerifier:
             (self._directory / "member/snap/db").lstat()  # etcd opens it to send its database to another member.
             snapshot_path = max(self._directory.glob("member/snap/*.snap"), default=None)
             self._has_snapshot_file |= snapshot_path is not None
-            if self._has_snapshot_file and not (snapshot_path and is_snapshot_intact(snapshot_path)):
-                return "the newest snapshot file is missing or fails its checksum"
+            lacks_snapshot = self._has_snapshot_file and not (snapshot_path and is_snapshot_intact(snapshot_path))
         except (OSError, CorruptFileError) as error:
             if isinstance(error, OSError) and error.errno in RESOURCE_ERRORS:
                 raise
@@ -68,7 +68,7 @@ class LogVerifier:
         for path, cursor, first, required in zip(paths, cursors, first_indexes, required_indexes, strict=True):
             if max(cursor.position.entry_index, first - 1) < required:
                 return f"{path.name} is intact up to entry_index={cursor.position.entry_index}, expected {required}"
-        return None
+        return SNAPSHOT_DAMAGE if lacks_snapshot else None
 
 
 def _extend_prefix(path: Path, prefix: _VerifiedPrefix) -> _VerifiedPrefix:
