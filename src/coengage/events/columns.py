@@ -88,11 +88,13 @@ class ColumnMatcher:
             is_entity, is_exact = f"{parent}.id" in self._column_names.values(), bool(match[1])
             if not is_nested or parent + LIST_SUFFIX in names or self._is_event(parent):
                 aliases.append(name)
+                if is_nested and is_entity and not self._is_event(parent) and "creat" in match[0]:
+                    uncertain_names.append(name)  # The list may hold items or users, instead of events.
             elif is_exact and not is_entity:
                 nested_names.append(name)
             elif is_exact or not is_entity:  # Beside `user.id`, `user.created_at` certainly describes the user.
                 uncertain_names.append(name)
-        if uncertain_names and not aliases and not nested_names:
+        if uncertain_names and set(aliases) <= set(uncertain_names) and not nested_names:
             advice = f"set {describe_option(field.column_option)} to it, or to {IGNORED_COLUMN} for none"
             raise InvalidEventError(None, field.name, f"{uncertain_names[0]!r:.100} may not be the event's; {advice}")
         return aliases + nested_names

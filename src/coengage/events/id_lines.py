@@ -29,12 +29,13 @@ _ADVICE = (
 
 
 def format_lines(item_ids: Sequence[str]) -> list[str]:
-    has_columns = _has_common_separator(item_ids)
-    return [_format_line(item_id, has_columns) for item_id in item_ids]
+    lines = [_format_line(item_id, False) for item_id in item_ids]
+    return [_format_line(item_id, True) for item_id in item_ids] if _has_common_separator(lines) else lines
 
 
 def _has_common_separator(lines: Collection[str]) -> bool:
-    return any(all(separator in line for line in lines) for separator in _SEPARATORS)
+    """Return whether most lines have one separator. A table's title, rules and footer may lack it."""
+    return any(2 * sum(separator in line for line in lines) > len(lines) for separator in _SEPARATORS)
 
 
 def _format_line(item_id: str, has_columns: bool) -> str:

@@ -165,7 +165,7 @@ class DelimitedReader:
         """Drop empty rows, and the repeated headers of concatenated files. Other empty cells become null."""
         is_empty = {field: pc.equal(pc.binary_length(chunk.columns[field]), 0) for field in self._cell_names}
         is_dropped = functools.reduce(pc.and_, is_empty.values()).fill_null(False).to_numpy(zero_copy_only=False)
-        is_dropped[self._find_repeated_headers(chunk)] = True
+        is_dropped[self._find_repeated_headers(block, chunk)] = True
         if len(self._header.names) == 1:  # With more columns, such a line is ragged.
             is_count = pc.match_substring_regex(chunk.columns[next(iter(is_empty))], f"^{ROW_COUNT_PATTERN}$")
             is_dropped[pc.indices_nonzero(is_count).to_numpy()] = True
@@ -178,7 +178,14 @@ class DelimitedReader:
                 chunk.columns[field] = pc.if_else(mask, None, chunk.columns[field])
         return chunk.take(np.flatnonzero(~is_dropped)) if is_dropped.any() else chunk
 
-    def _find_repeated_headers(self, chunk: Chunk) -> list[int]:
+    def _is_item_header(self, record: str, id_cell: bytes, normalized_names: set[str]) -> bool:
+        """An ID such as `Country` names the column `country` only if another cell of `record` is a name too."""
+        text = id_cell.decode(errors="replace").removeprefix("\ufeff")
+        id_names = {normalize_name(self._header.columns[field]) for field in self._selector.id_fields}
+        name_count = len(normalized_names.intersection(map(normalize_name, record.split(self._delimiter))))
+        return text in self._header.names or normalize_name(text) in id_names or name_count > 1
+
+    def _find_repeated_headers(self, block: str, chunk: Chunk) -> list[int]:
         def normalize_cell(field: str, index: int) -> str:
             return normalize_name((chunk.columns[field][index].as_py() or b"").decode(errors="replace"))
 
@@ -197,6 +204,13 @@ class DelimitedReader:
             for index in candidates
             if len({normalize_cell(field, index) for field in id_fields} & names) == len(id_fields)
         ]
+        if indexes and len(id_fields) == 1:
+            records = self._dialect.split_records(block)
+            indexes = [
+                index
+                for index in indexes
+                if self._is_item_header(records[index][0], chunk.columns[id_fields[0]][index].as_py(), names)
+            ]
         for index in indexes:
             if any(normalize_cell(field, index) != normalize_name(name) for field, name in self._cell_names.items()):
                 cause = "a second header has other columns; pass the files without concatenating them"

@@ -17,6 +17,7 @@ import pyarrow as pa
 from pyarrow import fs
 
 from coengage.core.errors import InvalidInputError, describe_option
+from coengage.events.readers.compressed_streams import StreamSequenceReader
 
 SAMPLE_BYTES = 1 << 12
 ZIP_SIGNATURE = b"PK\x03\x04"
@@ -58,10 +59,10 @@ class InputFile:
             self._text_source = None if is_seekable else source
             if self.member:
                 stream: Any = zipfile.ZipFile(source).open(self.member)  # noqa: SIM115
-            elif signature.startswith(_XZ_SIGNATURE):
-                stream = lzma.LZMAFile(source)  # noqa: SIM115
-            elif codec == "bz2":  # Arrow fails on an empty part of a concatenated file.
-                stream = bz2.BZ2File(pa.input_stream(source, None, buffer_size=1 << 22))
+            elif codec == "bz2" or signature.startswith(_XZ_SIGNATURE):  # Arrow fails on an empty bzip2 stream.
+                decompressor_type = bz2.BZ2Decompressor if codec else lzma.LZMADecompressor
+                buffered_source = pa.input_stream(source, None, buffer_size=1 << 22)
+                stream = io.BufferedReader(StreamSequenceReader(buffered_source, decompressor_type))
             elif codec or not is_seekable:
                 stream = pa.input_stream(source, codec, buffer_size=1 << 22)  # The buffer keeps reads from S3 large.
             else:

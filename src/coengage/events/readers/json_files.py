@@ -18,8 +18,19 @@ from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.records import RecordConverter, read_records
 
 _VALUE_START = re.compile(r"[^\s,]")
-_VALUE_END = re.compile(r"\n|\}(?=[ \t]*\{)")  # Of a line, or of one of concatenated objects.
+_VALUE_END = re.compile(r"\n|\}(?=[ \t]*(,?)[ \t]*\{)|[\[\]]")
 _DECODER = json.JSONDecoder()
+
+
+def _find_value_end(block: str, start: int) -> int:
+    """Return the end of a malformed line, or of one of concatenated objects. A comma within an array ends none."""
+    array_depth = 0
+    for match in _VALUE_END.finditer(block, start):
+        if match[0] in "[]":
+            array_depth += 1 if match[0] == "[" else -1
+        elif array_depth <= 0 or not match[1]:
+            return match.end()
+    return len(block)
 
 
 def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
@@ -36,8 +47,7 @@ def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
             if not is_final and getattr(error, "pos", 0) >= len(block):
                 return values, start
             values[start] = ValueError(f"JSON is malformed: {getattr(error, 'msg', error)}")
-            boundary = _VALUE_END.search(block, start)
-            position = boundary.end() if boundary else len(block)
+            position = _find_value_end(block, start)
     return values, len(block)
 
 

@@ -5,6 +5,7 @@ import glob
 import os
 import re
 import warnings
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -68,8 +69,17 @@ def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
 
 
 def sort_paths(paths: Iterable[str]) -> list[str]:
-    """Compare numbers by value, so that an item's row in part-10 replaces that in part-2."""
-    return sorted(paths, key=lambda path: (re.sub(r"\d+", lambda digits: digits[0].zfill(32), path), path))
+    """Compare numbers by value, so that an item's row in part-10 replaces that in part-2.
+
+    Paths whose words have equal widths keep their text order: the digits of a ULID or a hexadecimal counter are no
+    numbers by themselves.
+    """
+    layouts = {path: re.sub("[0-9A-Za-z]", "x", path) for path in sorted(paths)}
+    paths_by_layout: defaultdict[str, deque[str]] = defaultdict(deque)
+    for path, layout in layouts.items():
+        paths_by_layout[layout].append(path)
+    numeric_order = sorted(layouts, key=lambda path: re.sub(r"\d+", lambda digits: digits[0].zfill(32), path))
+    return [paths_by_layout[layouts[path]].popleft() for path in numeric_order]
 
 
 def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
