@@ -1,6 +1,7 @@
 """The order within a commit, and which writes conflict."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -90,3 +91,22 @@ async def test_delayed_build_request_can_follow_another_but_no_rollback(log):
     await log.writer.save_command(REQUEST, origin=WriteOrigin())
     with pytest.raises(UnavailableError, match="a later change"):
         await log.writer.save_command(REQUEST, origin=origin, is_build=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="journal-21: one overtaken item refuses its whole batch"
+)
+async def test_slow_upsert_saves_the_items_that_were_not_overtaken(log):
+    await upsert_items(log.writer, [{"item_id": "tent", "stock": "new"}])
+    items = [{"item_id": item_id, "stock": "old"} for item_id in ("tent", "stove")]
+    await upsert_items(log.writer, items, origin=create_origin(5))
+    assert (await read_item(log.config, log.etcd, log.files, "stove")).attributes == {"stock": ["old"]}
+
+
+@pytest.mark.xfail(strict=True, reason="journal-33: writes within 0.3 s count as concurrent")
+async def test_write_does_not_replace_one_that_arrived_just_after_it(log):
+    earlier_origin, later_origin = WriteOrigin((now := read_clock()) - 0.01), WriteOrigin(now)
+    await upsert_items(log.writer, [{"item_id": "tent", "stock": "new"}], origin=later_origin)
+    with contextlib.suppress(UnavailableError):
+        await upsert_items(log.writer, [{"item_id": "tent", "stock": "old"}], origin=earlier_origin)
+    assert (await read_item(log.config, log.etcd, log.files, "tent")).attributes == {"stock": ["new"]}
