@@ -12,3 +12,6 @@ arrived later at all.
 **Cost.** None.
 
 **Test.** `test_client_can_half_close_after_a_write` in tests/server/test_write_order.py.
+
+**A regression.** The first version compared the lowest estimate of the write's age, so an abandoned write was saved after a pause of
+just over 0.3 s, and `test_write_whose_client_disconnected_during_a_pause_is_dropped` failed. The highest estimate now decides.

@@ -132,7 +132,8 @@ async def test_count_cannot_add_parameters(client, servers):
     assert count_requests(servers) == 0
 
 
-async def test_highest_version_is_sent_as_min_version(servers):
+async def test_highest_version_is_sent_as_min_version(servers, monkeypatch):
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)  # A hedge would add a request.
     server = servers[0]
     async with AsyncClient(server.url, api_key="secret") as client:
         for server.version in (3, 9, 4, 4):

@@ -20,6 +20,7 @@ def date_write(request: HttpRequest, connection: HttpConnection) -> None:
 def check_client(request: HttpRequest, connection: HttpConnection) -> None:
     """A client that has closed its side may wait for the response, or may have given up and sent other writes."""
     if connection.has_client_closed():
-        if read_clock() > request.concurrent_until:
+        # `received_at` may be two ticks late, and a write that may have waited this long must not be saved.
+        if read_clock() > request.concurrent_until - 2 * _KERNEL_TICK_SECONDS:
             raise UnavailableError("the write was delayed, and its client has closed the connection: send it again")
         request.concurrent_until = request.received_at

@@ -1,0 +1,21 @@
+# What the fixes of 0.5.1 cost together
+
+Release 0.5.0 (304adf9) and 9a21310 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC vCPUs. The fixes
+were not timed one by one, and those after 9a21310 are not included.
+
+    python -m benchmarks.serving --nodes 1000000 --rate 60000 --seconds 5
+    python -m benchmarks.ingest --seconds 10
+
+| Figure of each run | 0.5.0 | 9a21310 |
+| --- | --- | --- |
+| Responses per CPU-second | 11,565; 10,866; 11,171 | 11,189; 10,868; 12,668 |
+| Read p99, ms | 11.7; 15.7; 10.7 | 9.0; 10.4; 8.5 |
+| Request processes, µs per response | 70.5; 74.7; 73.1 | 68.3; 70.5; 60.6 |
+| Main processes, µs per response | 11.8; 12.8; 12.4 | 16.4; 16.8; 14.3 |
+| Acknowledgement p50 at 1.4M events/s, ms | 72; 77; 73 | 77; 79; 75 |
+| Acknowledgement p99, ms | 170; 171; 194 | 194; 206; 194 |
+| Servers' main processes, µs per event | 3.27; 3.31; 3.32 | 3.46; 3.32; 3.48 |
+
+The total cost of a response is unchanged within the runs' spread. The main processes, which apply live events, take a third more by
+the medians; the cause was not isolated. The median p99 of an acknowledgement rose by 23 ms. In every run, 100 of 100 sampled responses
+equaled the reference, no batch was refused, and the log held every acknowledged event.
