@@ -9,8 +9,10 @@ import pytest
 from coengage.build.executors.connectivity import select_isolated_workers
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import start_scheduler
+from coengage.etcd.membership import Registration
 from coengage.roles.worker import node
 from coengage.transport.files.client import FileClient
+from coengage.transport.files.service import FileService
 from coengage.transport.hedging import PeerError
 from tests.support.publication_cluster import cancel_task, create_node_config
 
@@ -28,6 +30,21 @@ def test_the_largest_side_remains(unreachable_peers, expected_workers):
     assert select_isolated_workers(unreachable_peers) == set(expected_workers)
 
 
+@pytest.mark.parametrize(
+    ("unreachable_peers", "expected_workers"),
+    [
+        ({"a": "ST", "b": ""}, ""),
+        ({"a": "b", "b": "aS"}, "b"),
+        ({"a": "b"}, "b"),
+        ({"a": "bc", "b": "aST", "c": "aST"}, "bc"),
+        ({"a": "bc", "b": "aX", "c": "aX"}, "bc"),
+        ({"a": "bc", "b": "aS", "c": "aS"}, "a"),
+    ],
+)
+def test_remaining_workers_reach_servers_and_storage(unreachable_peers, expected_workers):
+    assert select_isolated_workers(unreachable_peers, [{"S", "T"}, {"X"}]) == set(expected_workers)
+
+
 def write_number(store, _, index):
     return store.write_arrays(f"numbers/{index}", {"number": np.array([index + 1])})
 
@@ -42,7 +59,7 @@ def run_shuffle(executor):
 
 async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd, tmp_path, first_port, monkeypatch):
     def send_request(client, method, address, *arguments, **options):
-        if {client._own_address, address} == separated_workers:
+        if {client._own_address, address} in (separated_workers, separated_from_server):
             raise PeerError(f"{address} is unreachable")
         return original_request(client, method, address, *arguments, **options)
 
@@ -50,11 +67,13 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
         await scheduler.wait_for_workers()
         return await DaskExecutor(scheduler, build_id, lambda _: None).run_build(run_shuffle)
 
-    names, original_request = ("controller", "first", "second"), FileClient._request
-    controller, *workers = (
+    names, original_request = ("controller", "server", "first", "second"), FileClient._request
+    controller, server, *workers = (
         create_node_config(etcd_config, tmp_path, name, first_port + 10 * index) for index, name in enumerate(names)
     )
     separated_workers = {worker.node.address for worker in workers}
+    faulty_worker = max(separated_workers)  # Without the server, a tie removes the lowest address.
+    separated_from_server = {faulty_worker, server.node.address}
     monkeypatch.setattr(FileClient, "_request", send_request)
     monkeypatch.setattr(node, "_retain_freed_memory", lambda: None)
     monkeypatch.setattr(node.gc, "freeze", lambda: None)
@@ -62,6 +81,10 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
     async with contextlib.AsyncExitStack() as stack, asyncio.timeout(200):
         files = await stack.enter_async_context(FileClient(controller))
         scheduler = await stack.enter_async_context(start_scheduler(controller, etcd, files))
+        await stack.enter_async_context(FileService(server, tmp_path / "server"))
+        registration = Registration(etcd, server, "server")
+        stack.push_async_callback(cancel_task, asyncio.create_task(registration.run()))
+        await registration.is_registered.wait()
         for worker in workers:
             worker.node.data_directory.mkdir()
             stack.push_async_callback(cancel_task, asyncio.create_task(node.run_node(worker)))
@@ -69,6 +92,6 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
             await asyncio.sleep(0.1)
         with pytest.raises(FilesLostError):
             await run_build("first")
-        assert await run_build("second") == [3] and len(scheduler.isolated_workers) == 1
+        assert await run_build("second") == [3] and scheduler.isolated_workers == {faulty_worker}
         separated_workers.clear()
         assert await run_build("third") == [3] and not scheduler.isolated_workers

@@ -27,14 +27,29 @@ def list_unreachable_peers(store: Store, peers: Sequence[str], index: int) -> li
     return [peer for peer, probe in probes.items() if not probe.result()]
 
 
-def select_isolated_workers(unreachable_peers: Mapping[str, Collection[str]]) -> set[str]:
-    """Remove the worker with the most broken links, until none is left."""
+def select_isolated_workers(
+    unreachable_peers: Mapping[str, Collection[str]], role_addresses: Collection[set[str]] = ()
+) -> set[str]:
+    """Remove workers until no link between workers is broken.
+
+    `role_addresses` has the addresses of each other role that a build needs. Workers that reach none of a role's
+    are removed first, then those with the most broken links, then those that reach the fewest `role_addresses`.
+    """
+
+    def get_priority(worker: str) -> tuple[bool, int, int]:
+        unreachable = other_nodes.intersection(unreachable_peers.get(worker, other_nodes))
+        lacks_role = worker in unreachable_peers and any(nodes <= unreachable for nodes in role_addresses if nodes)
+        return lacks_role, link_counts[worker], len(unreachable)
+
+    other_nodes = set(chain.from_iterable(role_addresses))
     links = {
-        frozenset((worker, peer)) for worker, peers in unreachable_peers.items() for peer in peers if peer != worker
+        frozenset((worker, peer))
+        for worker, peers in unreachable_peers.items()
+        for peer in set(peers) - other_nodes - {worker}
     }
     isolated_workers = set()
     while links:
-        [(worker, _)] = Counter(sorted(chain.from_iterable(links))).most_common(1)
-        isolated_workers.add(worker)
+        link_counts = Counter(chain.from_iterable(links))
+        isolated_workers.add(worker := max(sorted(link_counts), key=get_priority))
         links = {link for link in links if worker not in link}
     return isolated_workers

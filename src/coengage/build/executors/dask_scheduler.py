@@ -76,12 +76,15 @@ class BuildScheduler:
         while registered - self.get_responsive_workers().keys() and time.monotonic() < deadline:
             await asyncio.sleep(POLL_INTERVAL)
         if self.has_failed_read and (workers := list(self.get_responsive_workers())):
-            self.isolated_workers = connectivity.select_isolated_workers(await self._probe_links(workers))
+            nodes = await list_nodes(self.etcd)
+            role_addresses = [{node.address for node in nodes if node.role == role} for role in ("server", "storage")]
+            unreachable_peers = await self._probe_links(workers, sorted(set(workers).union(*role_addresses)))
+            self.isolated_workers = connectivity.select_isolated_workers(unreachable_peers, role_addresses)
             self.has_failed_read = False
 
-    async def _probe_links(self, workers: list[str]) -> dict[str, list[str]]:
-        """Return the unreachable peers of each worker that answers in time."""
-        task = zlib.compress(pickle.dumps((connectivity.list_unreachable_peers, workers)))
+    async def _probe_links(self, workers: list[str], peers: list[str]) -> dict[str, list[str]]:
+        """Return the unreachable `peers` of each worker that answers in time."""
+        task = zlib.compress(pickle.dumps((connectivity.list_unreachable_peers, peers)))
         stage = Stage(connectivity.PROBE_DIRECTORY, task)
         probes = {worker: self.start_attempt(Attempt(0, worker, time.monotonic()), stage) for worker in workers}
         try:
