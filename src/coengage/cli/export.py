@@ -1,6 +1,7 @@
 """The `export` command."""
 
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -13,13 +14,14 @@ from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.status import require_version
 from coengage.client.blocking_client import Client
-from coengage.core.errors import CorruptFileError, InvalidInputError
+from coengage.core.errors import CorruptFileError, InvalidInputError, NoFileHolderError
 from coengage.core.files import FileReference, compute_checksum, write_atomically
 from coengage.core.manifest import Manifest
 from coengage.core.resources import read_core_count
 
 TABLES = ("edges", "records", "neighbors", "embeddings", "codes")
 _MAX_THREADS = 8  # Each holds a few hundred MB.
+WORKER_RESTART_TIMEOUT, RETRY_INTERVAL = 60.0, 1.0
 
 
 def fetch_manifest(client: Client, include_deleted: bool) -> Manifest:
@@ -28,12 +30,23 @@ def fetch_manifest(client: Client, include_deleted: bool) -> Manifest:
     return Manifest.model_validate_json(client.send_request("GET", target))
 
 
+def _fetch_file(client: Client, name: str) -> bytes:
+    deadline = time.monotonic() + WORKER_RESTART_TIMEOUT
+    while True:
+        try:
+            # The request for the manifest has checked the deletions. A later one doesn't abort the export.
+            return client.send_request("GET", f"/v1/export/files/{quote(name)}?include_deleted=true")
+        except NoFileHolderError:
+            if time.monotonic() >= deadline:
+                raise
+        time.sleep(RETRY_INTERVAL)
+
+
 def download_file(client: Client, directory: Path, file: FileReference) -> None:
     path = (directory / file.name).resolve()
     if not path.is_relative_to(directory.resolve()):
         raise CorruptFileError(f"the manifest lists an invalid file name {file.name!r}")
-    # The request for the manifest has checked the deletions. One that follows the export's start doesn't abort it.
-    data = client.send_request("GET", f"/v1/export/files/{quote(file.name)}?include_deleted=true")
+    data = _fetch_file(client, file.name)
     if compute_checksum([data]) != file.checksum:
         raise CorruptFileError(f"downloaded file {file.name} does not match checksum={file.checksum}")
     write_atomically(path, [data], sync=False)

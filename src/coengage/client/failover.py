@@ -19,6 +19,7 @@ from coengage.core.errors import (
     CoengageError,
     InvalidEventError,
     InvalidInputError,
+    NoFileHolderError,
     OverloadError,
     PermissionDeniedError,
     UnavailableError,
@@ -72,6 +73,8 @@ def create_error(response: Response, url: str) -> CoengageError:
         error = AuthenticationError(f"missing or unknown API key; set {describe_option('api_key')} or COENGAGE_API_KEY")
     elif problem.get("type") == InvalidEventError.problem_type:
         error = InvalidEventError(problem.get("row"), problem.get("field"), detail.partition(": ")[2])
+    elif problem.get("type") == NoFileHolderError.problem_type:
+        error = NoFileHolderError(detail)
     else:
         error = ERROR_TYPES.get(response.status, InvalidInputError if response.status < 500 else CoengageError)(detail)
     error.status = response.status

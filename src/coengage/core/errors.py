@@ -94,5 +94,12 @@ class OverloadError(UnavailableError):
     problem_type = "urn:coengage:overload"
 
 
+class NoFileHolderError(InvalidInputError):
+    """All workers with an export file have left the cluster. A worker that restarts has left it until it returns."""
+
+    status = 410
+    problem_type = "urn:coengage:no-file-holder"
+
+
 class CorruptFileError(CoengageError):
     """A stored file is truncated, fails its checksum or has an unsupported format version."""

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.errors import CoengageError, NoFileHolderError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.cut import has_deletions
@@ -131,7 +131,12 @@ async def get_exported_file(context: ServerContext, name: str, query: ExportQuer
         has_holder = any(
             node.role == "worker" and node.address in file.addresses for node in members.live + members.down
         )
-        if has_holder and not isinstance(error, MissingFileError):
+        if not has_holder:
+            raise NoFileHolderError(
+                f"the workers {', '.join(file.addresses)}, which held {name}, have left the cluster: "
+                "start them, or run `coengage build` and export again"
+            ) from error
+        if not isinstance(error, MissingFileError):
             raise
         raise HttpError(
             410,
