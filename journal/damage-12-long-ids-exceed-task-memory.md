@@ -19,3 +19,7 @@ upgrade doesn't know the stored IDs' lengths yet.
 
 **Result.** In one run of the same case, the worker grew by 127 MiB up to `aggregate`, where the report has 51 to 58 MiB with short IDs.
 It reached 262 MiB while `lists` and `quality` ran beside the training. The causes of both excesses were not determined.
+
+**Still open.** A repetition gave 123 and 261 MiB. With IDs of 10 bytes it gave 59 and 243 MiB, so the later excess hardly depends on
+the IDs. In a small build with 4 MiB, the arrays of `train`, `quality` and `encode` exceed the limit with either length, and those of
+`pagerank` and `lists` with short IDs. tests/build/test_task_memory.py has the expected failure. No fix was tried.
