@@ -82,6 +82,21 @@ async def test_server_resumes_after_a_shortage_and_requests_a_complete_version(
     assert await list_requests(server) == [expected_request]
 
 
+async def test_refused_replay_is_followed_by_a_build_request_and_another_replay(set_memory, cluster, monkeypatch):
+    monkeypatch.setattr(live_memory, "_MIN_REPAIR_INTERVAL", 0)
+    server = await cluster.start_server(1)
+    set_memory(10 * MIB)
+    await server.apply_log([create_chunk(["dropped"], 1, SECOND_SHARD_USERS[:1])], 1)
+    set_memory(9 * GIB)
+    host = Mock(get_feed=lambda _: server.feed, get_shared_bytes=server.feed.account.get_shared_bytes, refusal_time=0)
+    monitor = live_memory.LiveMemoryMonitor(host, None, available_memory.AvailableMemory(), request_replay := Mock())
+    for replay_version, build_count in (1, 0), (0, 1), (1, 1):
+        await monitor.check_version(1)
+        request_replay.assert_called_with(replay_version)
+        assert live_memory.request_successor.call_count == build_count
+        host.refusal_time = float("inf")
+
+
 async def test_dropped_upsert_sets_the_flag(set_memory, cluster):
     server = await cluster.start_server(1)
     set_memory(10 * MIB)

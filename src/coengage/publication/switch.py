@@ -121,7 +121,9 @@ class SwitchStateMachine:
 
     def _detect_lost_shard(self, publication: PublicationState) -> bool:
         current = publication.current
-        return current is not None and any(
+        if current is None or self._covers_all_shards(self._group_load_states(current)):
+            return False  # Also if the servers refuse a replay, for lack of memory.
+        return any(
             group and all(load_state.error and load_state.phase == "loading" for load_state in group)
             for record in (current, publication.pending)
             if record and record.graph == current.graph

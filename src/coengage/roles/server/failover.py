@@ -121,7 +121,8 @@ class ReadForwarder:
                 self._has_probe_result.clear()
             start_task(self._probe_servers(self._urls))
         await self._has_probe_result.wait()
-        if not self._current_urls:  # A server may have caught up since its last probe.
+        # A server may have caught up since its last probe.
+        if not self._current_urls and not self._silent_urls.issuperset(self._urls):
             self._next_recheck = self._next_recheck or asyncio.create_task(self._recheck_servers())
             await asyncio.shield(self._next_recheck)
         if not self._current_urls:

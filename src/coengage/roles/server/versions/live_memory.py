@@ -46,6 +46,7 @@ class LiveMemoryMonitor:
         """`request_replay` asks for a new version of the given version's graph. 0 withdraws the request."""
         self._host, self._etcd, self._memory, self._request_replay = host, etcd, memory, request_replay
         self._repaired_at, self._repair_interval = -2 * _MAX_REPAIR_INTERVAL, 0.0
+        self._last_repair = 0, ""  # The version and the remedy.
 
     async def run(self, get_served_version: Callable[[], int]) -> NoReturn:
         while True:
@@ -55,7 +56,7 @@ class LiveMemoryMonitor:
                 await self.check_version(get_served_version())
 
     async def check_version(self, version: int) -> None:
-        if self._host.refusal_time > self._repaired_at:
+        if was_refused := self._host.refusal_time > self._repaired_at:
             self._request_replay(0)
         if (feed := self._host.get_feed(version)) is None:
             return
@@ -70,7 +71,8 @@ class LiveMemoryMonitor:
         if 2 * account.get_event_bytes() >= limit or feed.has_inexact_removal():
             await request_successor(self._etcd, version)
         if self._is_repair_due(feed) and account.get_event_bytes() < _MAX_REPLAYED_SHARE * limit:
-            if spare_bytes >= account.dropped_bytes:
+            was_replay_refused = was_refused and self._last_repair == (version, "replay")
+            if spare_bytes >= account.dropped_bytes and not (was_replay_refused and account.has_dropped_unread_events):
                 self._record_repair(version, "replay")
                 self._request_replay(version)
             elif account.has_dropped_unread_events:
@@ -87,3 +89,4 @@ class LiveMemoryMonitor:
         is_repeated = read_clock() - self._repaired_at < 2 * max(self._repair_interval, 6 * _MIN_REPAIR_INTERVAL)
         interval = min(2 * self._repair_interval, _MAX_REPAIR_INTERVAL) if is_repeated else _MIN_REPAIR_INTERVAL
         self._repaired_at, self._repair_interval = read_clock(), interval
+        self._last_repair = version, remedy
