@@ -219,3 +219,12 @@ def test_backfill_ends_when_its_write_id_expires(server, monkeypatch):
     server.on_request = lambda path, *_: 503 if path == "/v1/events" and next(attempts) < 12 else 200
     with pytest.raises(UnavailableError):
         Client(server.url, timeout=3600).send_events(EVENT, backfill=True)
+
+
+def test_failed_deletion_is_cancelled_before_the_next_event_is_dated(server, client):
+    server.on_request, paths = lambda path, *_: 500 if path == "/v1/users/delete" else 200, []
+    with pytest.raises(CoengageError):
+        client.delete_users("ana")
+    server.on_request = lambda path, *_: paths.append(path)
+    client.send_events(EVENT)
+    assert paths[0] == "/v1/writes/cancel"

@@ -231,6 +231,7 @@ class AsyncClient:
 
         async def read_time() -> int:
             started_at = time.monotonic()
+            await self._write_order.cancel_failed_writes(timeout, started_at)  # No failed deletion may follow the time.
             time_ms, endpoint = await self._write_order.read_time(timeout, WRITE_HEDGE_SECONDS, started_at)
             time_requests.append((endpoint, started_at))
             return time_ms or time.time_ns() // 1_000_000

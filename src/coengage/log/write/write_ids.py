@@ -58,6 +58,14 @@ class WriteIdCheck:
         return [Compare(key, "version", "==", 0) for key in self._keys.values()]
 
     def create_operations(self, segment: Segment | None) -> list[Operation]:
+        # A deletion with a later time would erase the events that its client dates after the call's timeout.
+        refusals: dict[int, int | Exception] = {
+            index: UnavailableError("the write ID's deadline passed before the commit")
+            for index, key in self._keys.items()
+            if segment is not None and segment.acknowledged_at > _get_deadline_ms(key.removeprefix(_IDS_PREFIX))
+        }
+        if refusals:
+            raise SettledWritesError(refusals)
         return [*(Put(key, _SAVED) for key in self._keys.values()), self._expiry] if self._keys else []
 
     async def refresh_conditions(self) -> bool:
