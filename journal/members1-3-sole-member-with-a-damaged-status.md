@@ -7,6 +7,12 @@
 
 **Cause.** The client port opens only if every value is intact, and only a client could overwrite the damaged one.
 
-**Open.** No fix was tried. The check could omit values that nodes rewrite, if their readers tolerated the damage.
+**Fix.** Before its client port opens, a sole member deletes damaged values under `/nodes/` and `/known-nodes/`, and a damaged
+`/log/status`. It revokes the affected node's lease, so that a running node registers again. It then checks all values again, so
+any other damage still keeps the port closed. Omitting these keys from the check would have left their readers failing.
 
-**Test.** `test_sole_member_with_a_damaged_status_value_serves_the_other_keys`, an expected failure.
+**Cost.** About 2 s per damaged value at the start. A node that is down is unlisted until it starts, as after its removal. The
+build status and the servers' reports are not deleted, because builds and version switches depend on them. No format changes.
+
+**Tests.** `test_sole_member_with_a_damaged_status_value_serves_the_other_keys` and
+`test_sole_member_deletes_a_damaged_registration_and_revokes_its_lease`.

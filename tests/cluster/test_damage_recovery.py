@@ -2,10 +2,13 @@
 
 import shutil
 
+import msgspec
 import pytest
 
 from coengage.core.errors import UnavailableError
+from coengage.etcd.checksums import add_checksum
 from coengage.etcd.client import EtcdClient
+from coengage.etcd.membership import KNOWN_NODES_PREFIX, NODES_PREFIX, NodeInfo
 from coengage.log.status import STATUS_KEY
 from coengage.roles.storage.etcd_wal import list_log_files
 from tests.cluster.test_etcd_database import alter_database, append_entries, flip_bit
@@ -58,7 +61,6 @@ async def test_flipped_bit_in_a_needed_log_costs_no_write_if_the_other_disk_rema
         assert await log.read_all_rows() == expected_rows
 
 
-@pytest.mark.xfail(strict=True, reason="members1-2: an excluded node can't decide between two members that differ")
 async def test_damaged_lease_id_needs_no_operator_once_the_excluded_node_returns(storage_cluster):
     cluster = storage_cluster
     cluster.kill_node(2)
@@ -69,9 +71,27 @@ async def test_damaged_lease_id_needs_no_operator_once_the_excluded_node_returns
         await alter_database(cluster, client, 1, b"leased value\x30\x01", b"leased value\x30\x03")
         cluster.restart_nodes(range(3))
         await client.put("/other", b"", timeout=30)
+        assert (await client.get("/key", timeout=30)).lease == 1
+    wait_until(lambda: cluster.count_log_entries("readmitted", [1]), "the repair", 90)
+    cluster.wait_until_ready()
+    assert not cluster.count_log_entries("readmitted", [0])
 
 
-@pytest.mark.xfail(strict=True, reason="members1-3: a sole member with any damaged value serves nothing")
+@pytest.mark.xfail(strict=True, reason="members1-2: an excluded node can't decide between two members that differ")
+async def test_damaged_key_version_needs_no_operator_once_the_excluded_node_returns(storage_cluster):
+    cluster = storage_cluster
+    cluster.kill_node(2)
+    cluster.wait_for_exclusion([2])
+    async with EtcdClient(cluster.config) as client:
+        for _ in range(3):
+            await client.put("/key", b"value", timeout=30)
+        version, value = (await client.get("/key", timeout=30)).version, add_checksum(b"/key", b"value")
+        old, new = (bytes([0x20, number, 0x2A, len(value)]) + value for number in (version, version - 1))
+        await alter_database(cluster, client, 1, old, new)
+        cluster.restart_nodes(range(3))
+        await client.put("/other", b"", timeout=30)
+
+
 async def test_sole_member_with_a_damaged_status_value_serves_the_other_keys(tmp_path):
     with StorageCluster(tmp_path, node_count=1) as cluster:
         async with EtcdClient(cluster.config) as client:
@@ -80,3 +100,20 @@ async def test_sole_member_with_a_damaged_status_value_serves_the_other_keys(tmp
             await alter_database(cluster, client, 0, b"status value", b"status valud")
             cluster.restart_nodes([0])
             assert (await client.get("/key", timeout=15)).value == b"value"
+
+
+async def test_sole_member_deletes_a_damaged_registration_and_revokes_its_lease(tmp_path):
+    value = msgspec.json.encode(NodeInfo("server-9", "server", "127.0.0.1:1", 0.0))
+    key = KNOWN_NODES_PREFIX + "server-9"
+    stored_value = add_checksum(key.encode(), value)
+    with StorageCluster(tmp_path, node_count=1) as cluster:
+        async with EtcdClient(cluster.config) as client:
+            await client.call("lease/grant", {"ID": "1", "TTL": 600}, "write", 30)
+            await client.put(NODES_PREFIX + "server-9", value, lease=1, timeout=30)
+            await client.put(key, value, timeout=30)
+            await client.put(STATUS_KEY, b"status value", timeout=30)
+            await alter_database(cluster, client, 0, stored_value, stored_value[:-1] + b"|")
+            cluster.restart_nodes([0])
+            assert await client.get(key, timeout=60) is None
+            assert not await client.renew_lease(1, timeout=30)
+            assert (await client.get(STATUS_KEY, timeout=30)).value == b"status value"

@@ -20,6 +20,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_process import get_peer_url
+from coengage.roles.storage.etcd_status_repair import delete_damaged_status_values
 from coengage.roles.storage.peers import StoragePeers
 from coengage.transport.security import create_tls_context, get_tls_files
 
@@ -65,6 +66,9 @@ async def verify_database(config: Config, members: list[EtcdClient], peers: Stor
         return comparison
     try:
         damage = await _find_damaged_value(members[peers.own_index])
+        if damage and len(members) == 1:
+            await delete_damaged_status_values(members[0], _TIMEOUT)
+            damage = await _find_damaged_value(members[0])
     except UnavailableError:
         return Comparison(Verdict.UNKNOWN)
     return Comparison(Verdict.DISPUTED, damage) if damage else comparison
@@ -102,6 +106,10 @@ async def _compare_once(config: Config, members: list[EtcdClient], peers: Storag
             reports = await peers.collect_reports()
             copied_indexes -= {index for index, report in reports.items() if not report.is_unconfirmed_copy}
     verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
+    if verdict is Verdict.DISPUTED and not damages:
+        with contextlib.suppress(UnavailableError):  # Unless all members answer, the dispute remains.
+            damages = {index: damage for index in hashes if (damage := await _find_damaged_lease_id(members[index]))}
+            verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
     differing_addresses = [addresses[index] for index, value in sorted(hashes.items()) if value != own_hash.value]
     if verdict in (Verdict.INTACT, Verdict.UNKNOWN):
         return Comparison(verdict, is_confirmed=len(hashes) - len(differing_addresses) > majority)
@@ -160,4 +168,20 @@ async def _find_damaged_value(member: EtcdClient) -> str:
         if CHECKSUM_FAILURE not in str(error):
             raise
         return f"etcd's database is damaged: {error}"
+    return ""
+
+
+async def _find_damaged_lease_id(member: EtcdClient) -> str:
+    """etcd deletes a lease and its keys atomically, so a key's lease exists between two reads that return both."""
+
+    async def read_leased_keys() -> set[tuple[str, int]]:
+        result = await member.range("\0", end="\0", keys_only=True, timeout=_TIMEOUT)
+        return {(item.key, item.lease) for item in result.items if item.lease}
+
+    leased_keys = await read_leased_keys()
+    response = await member.call("lease/leases", {}, timeout=_TIMEOUT)
+    lease_ids = {int(lease["ID"]) for lease in response.get("leases", ())}
+    for key, lease_id in sorted(leased_keys & await read_leased_keys()):
+        if lease_id not in lease_ids:
+            return f"etcd's database is damaged: {key!r} has {lease_id=}, which does not exist"
     return ""
