@@ -8,9 +8,11 @@
 the same fault.
 
 **Fix.** Merges and the first build are also due by the segments' acknowledgement times. An epoch whose uncommitted file
-has been listed for 15 s is ended, instead of after 180 s.
+has been listed for 15 s is ended, instead of after 180 s. That timeout also restarted with each leader, so a file in a
+leader's first listing now gets 2 s: its second pass ends the epoch, and any later pass deletes the file.
 
-**Cost.** A commit that is over 15 s late is rejected. With terms under about 25 s, a killed writer's file still delays
-erasure.
+**Cost.** A commit that is over 15 s late is rejected and repeated, as is one that spans a leader's first two passes.
+Some term must last for two passes, about 5 s.
 
-**Test.** tests/log/test_maintenance_progress.py.
+**Test.** tests/log/test_maintenance_progress.py. With three terms of 12 s, a killed writer's file stayed before the
+second change, and was deleted in the first term after it.

@@ -1,8 +1,10 @@
 """A whole cluster gives up a segment that has no intact copy."""
 
+import contextlib
 import signal
 
 from coengage import Client
+from coengage.core.errors import UnavailableError
 from tests.api.test_erasure_report import cluster  # noqa: F401
 from tests.support.cluster import run_cli
 from tests.support.waiting import wait_until
@@ -15,6 +17,10 @@ def test_builds_backups_exports_and_a_restarted_server_work_again(cluster, tmp_p
 
     def get_damaged_names():
         return [segment["name"] for segment in (client.get_status()["log"] or {}).get("damaged_segments", ())]
+
+    def is_served():
+        with contextlib.suppress(UnavailableError):
+            return client.recommend("later").items
 
     with Client(cluster.url) as client:
         cluster.signal_node("controller-0", signal.SIGSTOP)  # No merge may replace the segment.
@@ -33,6 +39,7 @@ def test_builds_backups_exports_and_a_restarted_server_work_again(cluster, tmp_p
         assert f"coengage recover --without-segment {name}" in str(client.get_status()["problems"])
         assert cluster.run_command("recover", "--without-segment", name)["without"] == [name]
         wait_until(lambda: not get_damaged_names(), "the end of the report")
+        wait_until(is_served, "a response before any build")  # A new version would hide a blocked replay.
         client.build()
         assert client.get_status()["rows_read"]["lost_count"] == 1
         assert client.recommend("later").items

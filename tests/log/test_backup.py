@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import queue
 import random
@@ -10,7 +11,7 @@ import pytest
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.log.backup import creation
-from coengage.log.backup.manifest import read_backup
+from coengage.log.backup.manifest import read_backup, start_generation
 from coengage.log.catalog import read_catalog
 from coengage.log.location import Location
 from tests.support.backups import back_up, check_backup, flip_bit, read_backup_events
@@ -151,3 +152,19 @@ async def test_overlapping_and_killed_backups_leave_a_restorable_backup(log, tmp
             verification = check_backup(tmp_path)
             assert verification.damaged_names == [] and verification.manifest.offset >= max(offsets)
     assert set(causes) == {"killed", "another backup"} and len(offsets) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal-19: an overlapped backup deletes no file")
+async def test_backups_that_always_overlap_erase_a_deleted_user(log, tmp_path, monkeypatch):
+    async def start_next_backup(etcd):
+        start_generation(Location(str(tmp_path)))
+        return await read_catalog(etcd)
+
+    await log.append_events(10, user_id="deleted")
+    (file,) = (await back_up(log, tmp_path)).files
+    await log.delete_user("deleted")
+    monkeypatch.setattr(creation, "read_catalog", start_next_backup)
+    for _ in range(4):
+        with contextlib.suppress(CoengageError):
+            await back_up(log, tmp_path)
+    assert not (tmp_path / file.name).exists()

@@ -1,6 +1,8 @@
 """Merges and erasure advance, and their status is true, whatever happens to the leader or lies beside the segments."""
 
 import shutil
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -63,6 +65,17 @@ async def test_file_of_a_killed_writer_leaves_before_its_epoch_times_out(log, mo
     file = describe_file((await start_epoch(log.etcd)).get_next_name("log"), [b"events"])
     await log.files.put(log.addresses[0], file, [b"events"], sync=False)
     await wait_until_async(log.has_only_committed_files, "the deletion by a series of new leaders")
+
+
+async def test_file_of_a_killed_writer_is_deleted_although_each_leader_runs_two_passes(log, monkeypatch):
+    file = describe_file((await start_epoch(log.etcd)).get_next_name("log"), [b"events"])
+    await log.files.put(log.addresses[0], file, [b"events"], sync=False)
+    for is_file_expected in True, False:
+        collector = garbage.GarbageCollector(log.etcd, log.files, ())
+        for now in 0, schedule.PASS_INTERVAL:
+            monkeypatch.setattr(garbage, "time", SimpleNamespace(monotonic=lambda now=now: now))
+            await collector.collect_garbage(await log.list_files())
+        assert (file.name in (await log.list_files())[log.addresses[0]]) == is_file_expected
 
 
 def test_first_build_is_due_by_the_age_of_the_log():
@@ -152,3 +165,16 @@ def test_old_merged_directory_is_emptied_only_if_the_new_one_has_equal_copies(tm
     shutil.copy(old / "segment", new)
     check_merged_location(config, None)
     assert (list_stray_paths(owners), (new / "segment").read_bytes()) == ((str(foreign),), b"events")
+
+
+def test_second_mount_of_the_merged_directory_is_neither_emptied_nor_reported(tmp_path, monkeypatch):
+    old, new = tmp_path / "data/files/merged", tmp_path / "storage"
+    node = {"name": "storage", "data_directory": str(tmp_path / "data")}
+    old.mkdir(parents=True)
+    (old / "segment").write_bytes(b"events")
+    new.symlink_to(old)
+    monkeypatch.setattr(Path, "samefile", lambda *_: False)  # A FUSE or NFS mount has its own device number.
+    monkeypatch.setattr(Path, "resolve", lambda path, **_: path)
+    check_merged_location(parse_config({"node": node, "log": {"merged_directory": str(tmp_path)}}), None)
+    assert not list_stray_paths({tmp_path / "data": DirectoryOwner(ClusterIdentity("id"), merged_directory=str(new))})
+    assert list(old.iterdir()) == [old / "segment"]

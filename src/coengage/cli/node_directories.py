@@ -61,6 +61,19 @@ def restore_owner_files(owners: dict[Path, DirectoryOwner]) -> None:
                 write_owner(directory, owner)
 
 
+def _share_files(directory: Path, other: Path) -> bool:
+    """Return whether a new file in one directory appears in the other. `samefile` misses a FUSE or NFS mount."""
+    if not directory.exists() or not other.exists():
+        return False
+    if directory.samefile(other):
+        return True
+    for source, target in (directory, other), (other, directory):  # A union mount may write to another branch.
+        with tempfile.NamedTemporaryFile(dir=source, suffix=TEMPORARY_SUFFIX) as probe:
+            if (target / Path(probe.name).name).exists():
+                return True
+    return False
+
+
 def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
     """If log.merged_directory has changed, delete the old directory's segments, which erasure would not reach.
 
@@ -82,6 +95,8 @@ def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
             f"log.merged_directory or node.name has changed: move the {len(names)} segments in {old_directory} "
             f"to {directory}, or undo the change"
         )
+    if copied_names and _share_files(old_directory, directory):
+        return
     for name in copied_names:
         for path in directory / name, directory:  # `cp` doesn't sync.
             sync_directory(path)
@@ -110,6 +125,7 @@ def list_stray_paths(owners: dict[Path, DirectoryOwner]) -> tuple[str, ...]:
             paths += (
                 path for parent in (written, current) for path in parent.glob("*") if not is_valid_name(path.name)
             )
-            if not current.resolve().is_relative_to(merged.resolve()) and list_stored_names(merged):
+            is_replaced = not current.resolve().is_relative_to(merged.resolve())
+            if is_replaced and list_stored_names(merged) and not _share_files(merged, current):
                 paths.append(merged)
     return tuple(bytes(path.absolute()).decode(errors="replace") for path in sorted(set(paths))[:_MAX_STRAY_PATHS])

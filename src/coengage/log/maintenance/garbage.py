@@ -16,6 +16,7 @@ from coengage.transport.files.client import FileClient
 
 EPOCH_TIMEOUT = 180.0  # An epoch without a commit for this long is ended. It exceeds the timeout of a merge.
 UNCOMMITTED_FILE_TIMEOUT = 15.0  # For an epoch whose writer has uploaded a file, which delays erasure.
+_INHERITED_FILE_TIMEOUT = 2.0  # For such a file in the first pass, because a leader's term may be short.
 _NAMES_PER_READ = 250
 
 logger = structlog.get_logger(__name__)
@@ -28,7 +29,8 @@ class GarbageCollector:
         """The caller keeps `merge_output_names` current. Any other uncommitted output of a merge is abandoned."""
         self._etcd, self._files, self._merge_output_names = etcd, files, merge_output_names
         self._first_seen_times: dict[int, float] = {}  # By the revision of an epoch.
-        self._upload_times: dict[int, float] = {}  # When an epoch's uncommitted file was first listed.
+        self._commit_deadlines: dict[int, float] = {}  # By the revision of an epoch that has an uncommitted file.
+        self._file_timeout = min(_INHERITED_FILE_TIMEOUT, UNCOMMITTED_FILE_TIMEOUT)
 
     async def collect_garbage(self, listings: Mapping[str, Collection[str]]) -> Catalog:
         """Delete the garbage among the file names of each address. Return the catalog that was read for it."""
@@ -53,14 +55,15 @@ class GarbageCollector:
 
     async def _end_idle_epochs(self, epochs: list[Epoch], listings: Mapping[str, Collection[str]]) -> None:
         now = time.monotonic()
-        upload_times, self._upload_times = self._upload_times, {}
+        deadlines, self._commit_deadlines = self._commit_deadlines, {}
+        file_timeout, self._file_timeout = self._file_timeout, UNCOMMITTED_FILE_TIMEOUT
         self._first_seen_times = {epoch.revision: self._first_seen_times.get(epoch.revision, now) for epoch in epochs}
         for epoch in epochs:
             name = epoch.get_next_name(MERGED_DIRECTORY)
             is_abandoned = name not in self._merge_output_names and any(name in names for names in listings.values())
             if any(epoch.get_next_name(WRITTEN_DIRECTORY) in names for names in listings.values()):
-                self._upload_times[epoch.revision] = upload_times.get(epoch.revision, now)
-                is_abandoned |= now - self._upload_times[epoch.revision] >= UNCOMMITTED_FILE_TIMEOUT
+                self._commit_deadlines[epoch.revision] = deadlines.get(epoch.revision, now + file_timeout)
+                is_abandoned |= now >= self._commit_deadlines[epoch.revision]
             if is_abandoned or now - self._first_seen_times[epoch.revision] >= EPOCH_TIMEOUT:
                 await end_epoch(self._etcd, epoch)
 
