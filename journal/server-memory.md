@@ -39,8 +39,13 @@ The machine was shared, with a load of 35 to 75 on 32 cores. **No run of 30 minu
 | 1,536 | 600,000 | 30 | **Failed:** two servers were killed while they retried a refused version. The margins and the immediate release came from this run |
 | 2,048 | 800,000 | 21 of 30 | **Stopped.** No kill, with at most 1,928 MiB. The dropped events ended with the next version, after 26 s, and the flag after 58 s. But the peak's shard refused all later versions: it served one of 654 MiB, and `compute_version_memory` gives this size 460 |
 | 2,048, with `live_memory` at 128 | 400,000 | 11 | No kill, with at most 1,464 MiB. The flag ended with the version that had read the peak, 93 s after it. 0 of 463 probes were degraded before the peak, and 0 of 507 after that version. **The check of growth failed:** one server's mean rose from 830 to 883 MiB in the last tenth |
+| The same, at 369fe5f | 400,000 | 30 | **Failed.** No kill, with at most 1,787 MiB. The flag ended 79 s after the peak, but returned: 874 of 1,694 later probes were degraded, and 0 of 1,243 earlier ones. Two servers' means still rose by 6% in the last tenth |
 
-The last run was shorter than the pool window, within which the activity logs still grow, and its periods were about one version long.
+The flag probably returned because that run's history window (300 s) is shorter than the pool window (900 s). The peak's users then leave the graph,
+but are still replayed, and each needs a block again. A unit test shows this mechanism; no fix was tried yet. An independent model-run review
+(limits1) judged the smaller peak weaker than the first run's, because it no longer reaches the refusals during which servers were killed.
+
+The third run was shorter than the pool window, within which the activity logs still grow, and its periods were about one version long.
 Whether that explains the rise was not established, so no run shows yet that memory levels off.
 
 ## The floor

@@ -2,6 +2,8 @@
 
 import tracemalloc
 
+import pytest
+
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
@@ -44,6 +46,13 @@ def test_events_that_the_version_has_read_take_no_event_memory(deploy):
     deployment.send_events([("reader", "item-0")], offset=6, event_type="purchase")
     response = deployment.recommend("reader")
     assert "item-0" not in response["items"] and not response["pool_degraded"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="answers-1: a user whom the graph lacks needs a block")
+def test_read_events_of_users_who_left_the_graph_take_no_event_memory(deploy):
+    deployment = deploy(engine_options={"live_bytes": 1 << 16}, log_offset=5)
+    deployment.send_events([(f"{number:0200}", "item-0") for number in range(1500)], NOW_MS - 400_000, offset=5)
+    assert not deployment.recommend("reader")["pool_degraded"]
 
 
 def test_read_events_still_make_their_user_busy(deploy):
