@@ -44,6 +44,7 @@ The machine was shared, with a load of 35 to 75 on 32 cores. **No run of 30 minu
 The flag probably returned because that run's history window (300 s) is shorter than the pool window (900 s). The peak's users then leave the graph,
 but are still replayed, and each needs a block again. A unit test shows this mechanism; no fix was tried yet. An independent model-run review
 (limits1) judged the smaller peak weaker than the first run's, because it no longer reaches the refusals during which servers were killed.
+So the command has the first run's sizes again. They have not been rerun since the margins were added.
 
 The third run was shorter than the pool window, within which the activity logs still grow, and its periods were about one version long.
 Whether that explains the rise was not established, so no run shows yet that memory levels off.

@@ -31,7 +31,6 @@ from tests.support.waiting import wait_until
 CONFIG = {
     "build": {"refresh_interval": "60s", "history_window": "300s", "quality_gate": False},
     "ranking": {"tune": False},
-    "serving": {"live_memory": "128MiB"},  # A peak that fills it leaves a graph of which two versions fit.
 }
 PAUSED_SERVER, BUSY_SERVER_INDEX = "server-0", 1
 PERIOD_COUNT = 10
@@ -111,7 +110,7 @@ def run_phases(cluster, client, duration):
     sleep_until(0.3)
     cluster.signal_node(PAUSED_SERVER, signal.SIGCONT)
     sleep_until(0.4)
-    peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, 400_000), time.monotonic()
+    peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, 600_000), time.monotonic()
     wait_until(lambda: any(map(has_dropped_events, endpoints)), "a full live state")
     version = wait_for_offset(endpoints, offset, duration)
     print(f"{version=} has read the peak, {time.monotonic() - peak_end_time:.0f} s after its end")
@@ -165,7 +164,7 @@ def print_memory(samples):
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--minutes", default=30)
-@click.option("--limit-mib", default=2048)
+@click.option("--limit-mib", default=1536)
 def main(minutes, limit_mib):
     samples, causes = [], Counter()
     with (
