@@ -53,7 +53,7 @@ def test_empty_window_gets_the_served_events_without_the_removed_ones(tmp_path):
         client.retract_events(first_offset=offset)
         wait_for_event_counts([4])
         client.delete_users(["bo"])
-        client.send_request("POST", "/v1/builds")  # Scheduled builds may replace both graphs before this one starts.
+        assert [client.build()["event_count"] for _ in range(2)] == [2, 2]  # The previous graph is replaced too.
         wait_for_event_counts([2, 2])
         assert client.get_similar_items("tent").items == ["item-of-ana"] and is_window_empty()
         with pytest.raises(CoengageError, match="no event was saved"):
