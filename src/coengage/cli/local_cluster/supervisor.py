@@ -32,6 +32,7 @@ from coengage.core.directory_owner import lock_directory
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
+from coengage.publication.commands import read_status
 from coengage.retrieval.options import parse_scenarios
 from coengage.roles.server.storage_outage import StorageOutageCheck
 from coengage.transport.addresses import bind_port
@@ -43,6 +44,7 @@ __all__ = ["LocalClusterOptions", "Supervisor", "run_local_cluster"]
 _POLL_INTERVAL = 0.1
 _START_TIMEOUT = 280.0
 _OUTAGE_REPORT_DELAY = 15.0
+_LOAD_TIMEOUT = 10.0  # A version may be too large, lost or refused as stale, and writes work without it.
 _MAX_START_FAILURES = 3
 _MIN_SECONDS_BETWEEN_STARTS = 2.0
 
@@ -99,6 +101,20 @@ class Supervisor:
                 if time.monotonic() > deadline:
                     raise CoengageError(f"start-up exceeded {_START_TIMEOUT} s: see {node.log_path.parent}")
                 time.sleep(_POLL_INTERVAL)
+        self._wait_for_version()
+
+    def _wait_for_version(self) -> None:
+        """Wait until the servers have loaded any published version. Before that, only some shards' users are served."""
+
+        async def has_version() -> bool:
+            async with EtcdClient(self._nodes[0].config) as etcd:
+                return (await read_status(etcd)).current is not None
+
+        deadline = time.monotonic() + _LOAD_TIMEOUT
+        with contextlib.suppress(CoengageError):
+            for endpoint in self.endpoints if asyncio.run(has_version()) else ():
+                while time.monotonic() < deadline and not _is_healthy(endpoint, "/readyz"):
+                    time.sleep(_POLL_INTERVAL)
 
     def _check_start_failures(self) -> None:
         for node, exit_count in self._exit_counts.items():
@@ -191,13 +207,13 @@ class Supervisor:
         write_atomically(self._description_path, [description.encode()], sync=False)
 
 
-def _is_healthy(endpoint: str) -> bool:
+def _is_healthy(endpoint: str, path: str = "/healthz") -> bool:
     # The probe carries no secret, and the certificate names the public host rather than this address.
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
     try:
-        opener.open(f"{endpoint}/healthz", timeout=2).close()
+        opener.open(endpoint + path, timeout=2).close()
     except (OSError, http.client.HTTPException):
         return False
     return True
