@@ -7,9 +7,13 @@ skipped.
 
 **Cause.** The reader accepted commas between objects, but resumed only at `}{` or a newline.
 
-**Fix.** It also resumes at `},{` outside an array. An object that is cut off before its closing brace still takes its successor
-with it, or the rest of the line if it is cut inside an array.
+**Fix.** It also resumes at `},{` outside an array. An object that is cut off before its closing brace may take its
+successors as its own parts. Among other objects on a line, that is now an error that can't be skipped. A line that is one
+unclosed object as a whole is skipped and counted as one row, as in any file with one object per line.
 
-**Cost.** None.
+**Rejected.** Resuming at a `{` that follows no `:`, `[` or `,` would read unescaped JSON inside a string as an event.
 
-**Test.** tests/events/test_unusual_files.py: `test_comma_separated_objects_continue_after_a_malformed_one`.
+**Cost.** Such a file must be repaired before `--skip-invalid-rows` reads it.
+
+**Test.** tests/events/test_unusual_files.py: `test_comma_separated_objects_continue_after_a_malformed_one` and
+`test_truncated_object_among_others_on_a_line_is_refused`.

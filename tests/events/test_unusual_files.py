@@ -103,7 +103,10 @@ def test_comma_separated_objects_continue_after_a_malformed_one(tmp_path):
     assert (len(pairs), report.skipped_counts.total()) == (4, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="inputs1-8: a truncated object also drops its successor on the same line")
-def test_concatenated_objects_continue_after_a_truncated_one(tmp_path):
-    path = write_file(tmp_path / "a.json", json.dumps(PAIR) + '{"user_id": 1, "it' + 2 * json.dumps(PAIR))
-    assert read_events(path, skip_invalid_rows=True) == [EVENT] * 3
+@pytest.mark.parametrize("separator", ["", " ", ", "])
+def test_truncated_object_among_others_on_a_line_is_refused(tmp_path, separator):
+    valid, source = json.dumps(PAIR), json.dumps({"tags": [1, {"a": 2}], **PAIR})
+    for length in range(1, len(source)):
+        path = write_file(tmp_path / "a.json", separator.join([valid, source[:length], valid, valid]))
+        with pytest.raises(InvalidInputError, match="is not closed"):
+            read_events(path, skip_invalid_rows=True)

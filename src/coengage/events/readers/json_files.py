@@ -33,8 +33,21 @@ def _find_value_end(block: str, start: int) -> int:
     return len(block)
 
 
+def _check_single_row(block: str, start: int, end: int) -> None:
+    """Raise InvalidInputError if the malformed `block[start:end]` is neither a whole line nor certainly one object."""
+    text = block[start:end]
+    if not text.startswith("{") or text.count("{") <= max(text.count("}"), 1):
+        return
+    has_predecessor = block[block.rfind("\n", 0, start) + 1 : start].strip(" \t,")
+    if has_predecessor or (end < len(block) and not text.endswith("\n")):
+        raise InvalidInputError(
+            f"JSON is malformed: the object {text[:80]!r} is not closed, so the objects after it on its line may be "
+            "rows or parts of it. Close or remove it, or put each object on its own line"
+        )
+
+
 def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
-    """Return the values by their position, and the position of an incomplete last value or else the block's end.
+    """Return the values by their position, and the position from which the next block must repeat this one.
 
     A malformed object gives a ValueError as its value. Unlike msgspec, `json` reports positions and accepts NaN.
     """
@@ -45,9 +58,11 @@ def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
             values[start], position = _DECODER.raw_decode(block, start)
         except (ValueError, RecursionError) as error:
             if not is_final and getattr(error, "pos", 0) >= len(block):
-                return values, start
+                # A predecessor on the same line stays with it, for _check_single_row.
+                return values, values.popitem()[0] if values and "\n" not in block[position:start] else start
             values[start] = ValueError(f"JSON is malformed: {getattr(error, 'msg', error)}")
             position = _find_value_end(block, start)
+            _check_single_row(block, start, position)
     return values, len(block)
 
 
