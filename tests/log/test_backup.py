@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import json
 import queue
 import random
@@ -11,7 +10,7 @@ import pytest
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.log.backup import creation
-from coengage.log.backup.manifest import read_backup, start_generation
+from coengage.log.backup.manifest import read_backup
 from coengage.log.catalog import read_catalog
 from coengage.log.location import Location
 from tests.support.backups import back_up, check_backup, flip_bit, read_backup_events
@@ -154,17 +153,32 @@ async def test_overlapping_and_killed_backups_leave_a_restorable_backup(log, tmp
     assert set(causes) == {"killed", "another backup"} and len(offsets) > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal-19: an overlapped backup deletes no file")
 async def test_backups_that_always_overlap_erase_a_deleted_user(log, tmp_path, monkeypatch):
-    async def start_next_backup(etcd):
-        start_generation(Location(str(tmp_path)))
+    paused_runs = asyncio.Queue()
+
+    async def pause_backup(etcd):
+        paused_runs.put_nowait(resumption := asyncio.Event())
+        await resumption.wait()
         return await read_catalog(etcd)
 
+    async def start_backup():
+        return asyncio.create_task(back_up(log, tmp_path)), await paused_runs.get()
+
     await log.append_events(10, user_id="deleted")
-    (file,) = (await back_up(log, tmp_path)).files
+    await log.append_events(5, user_id="kept")
+    file, _ = (await back_up(log, tmp_path)).files
+    abandoned_path = Path(shutil.copy(tmp_path / file.name, tmp_path / "tmp12345678.partial"))
     await log.delete_user("deleted")
-    monkeypatch.setattr(creation, "read_catalog", start_next_backup)
+    monkeypatch.setattr(creation, "read_catalog", pause_backup)
+    task, resumption = await start_backup()
     for _ in range(4):
-        with contextlib.suppress(CoengageError):
-            await back_up(log, tmp_path)
-    assert not (tmp_path / file.name).exists()
+        next_run = await start_backup()
+        resumption.set()
+        with pytest.raises(CoengageError, match="another backup"):
+            await task
+        assert check_backup(tmp_path).damaged_names == []
+        task, resumption = next_run
+    remaining_paths = [path for path in (tmp_path / file.name, abandoned_path) if path.exists()]
+    resumption.set()
+    await task
+    assert (remaining_paths, check_backup(tmp_path).damaged_names) == ([], [])

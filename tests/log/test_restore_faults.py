@@ -107,6 +107,17 @@ async def test_backup_with_an_outdated_listing_deletes_no_file_of_a_later_one(lo
     assert check_backup(tmp_path).damaged_names == []
 
 
+async def test_backup_whose_listing_lacks_a_running_one_deletes_no_file(log, tmp_path, files, monkeypatch):
+    slow_location, location, previous = Location(str(tmp_path)), Location(str(tmp_path)), check_backup(tmp_path)[0]
+    slow = msgspec.structs.replace(previous, generation=manifests.start_generation(slow_location), files=[])
+    monkeypatch.setattr(slow_location, "list_files", location.list_files().copy)
+    manifests.record_base(location, manifests.start_generation(location), previous)
+    manifests.write_manifest(slow_location, slow)
+    manifests.record_base(location, manifests.start_generation(location), slow)
+    assert not manifests.finish_generation(slow_location, slow)
+    assert all(path.exists() for path in files)
+
+
 @pytest.mark.parametrize(("published_count", "expected_count"), [(0, 3), (1, 2), (None, 1)])
 async def test_first_cut_after_a_restore_omits_expired_published_events(log, tmp_path, published_count, expected_count):
     for _ in range(3):

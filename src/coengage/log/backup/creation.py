@@ -21,6 +21,7 @@ from coengage.log.backup.manifest import (
     find_backup,
     finish_generation,
     get_generation,
+    record_base,
     start_generation,
     write_manifest,
 )
@@ -50,6 +51,7 @@ async def back_up_log(
         _check_no_lost_writes(_read_own_manifest(location, cluster_id), loss_offsets)
         generation = start_generation(location)
         store = _SegmentStore(location, generation, _read_own_manifest(location, cluster_id))
+        record_base(location, generation, store.previous)
         copier = _LogCopier(config, etcd, files, store, report_progress)
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
@@ -66,7 +68,7 @@ async def back_up_log(
     )
     write_manifest(location, manifest)
     newest = _read_own_manifest(location, cluster_id)
-    if not finish_generation(location, newest) or newest.offset < catalog.revision:
+    if not finish_generation(location, newest, store.initial_names) or newest.offset < catalog.revision:
         raise CoengageError(
             "another backup to this destination overlapped this one, so replaced files remain: "
             "let it finish, or back up again"
@@ -101,7 +103,8 @@ class _SegmentStore:
         self.previous = previous
         self._location, self._generation = location, generation
         self._names = {file.segment.checksum: file.name for file in previous.files}
-        for name in sorted(location.list_files()):
+        self.initial_names = sorted(location.list_files())
+        for name in self.initial_names:
             if name.endswith(SEGMENT_SUFFIX) and get_generation(name) > previous.generation:
                 self._names[name.removesuffix(SEGMENT_SUFFIX).rpartition("-")[2]] = name
 

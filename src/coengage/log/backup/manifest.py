@@ -2,8 +2,9 @@
 
 Each run takes a generation above all that it sees, and writes a marker before it reads a manifest. Its files' names
 start with that generation, so no run overwrites another's. The intact manifest of the highest generation is the backup.
-A run deletes files only if it sees no higher generation after that manifest was written. Any later run then starts
-from that manifest, and reuses only its files and those of higher generations.
+A run reuses only the files of the manifest that it read, its base, and those of higher generations. It copies its base
+into its marker. After writing its manifest, a run deletes the files that no higher generation may reuse. A run that
+starts later has at least that manifest as its base.
 
 An NFS client's listings can be outdated. So a directory also has the newest generation in a file, whose lock a run
 holds while it takes a generation and while it deletes.
@@ -14,7 +15,7 @@ import fcntl
 import os
 import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO, Literal, NamedTuple
@@ -35,6 +36,7 @@ LOCK_NAME = ".coengage-lock"
 _GENERATION_PATTERN = re.compile(r"\d{10}-[0-9a-f]{8}(?=.*\.coengage-\w+$)")
 _TEMPORARY_PATTERN = re.compile(rf"tmp\w{{8}}{re.escape(TEMPORARY_SUFFIX)}")
 _FORMAT_VERSION = 3
+_DECODING_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, CorruptFileError)
 
 
 class BackupFile(msgspec.Struct, frozen=True):
@@ -104,7 +106,7 @@ def _lock_generation(location: Location) -> Iterator[BinaryIO]:
 def start_generation(location: Location) -> str:
     with _lock_generation(location) as file:
         newest = _find_newest_generation([*location.list_files(), file.read().decode(errors="replace")])
-        generation = f"{int(newest.partition('-')[0] or 0) + 1:010d}-{secrets.token_hex(4)}"
+        generation = f"{_get_generation_number(newest) + 1:010d}-{secrets.token_hex(4)}"
         location.write_file(generation + _MARKER_SUFFIX, b"")
         file.seek(0)
         file.write((generation + _MARKER_SUFFIX).encode())
@@ -123,7 +125,7 @@ def find_backup(location: Location) -> Backup | None:
     for name in filter(_is_manifest, sorted(location.list_files())):
         try:
             manifests.append(_decode_manifest(location.read_file(name)))
-        except (msgspec.DecodeError, UnicodeDecodeError, CorruptFileError) as error:
+        except _DECODING_ERRORS as error:
             causes[name] = f"{name}: {error}"
     if causes and not manifests:
         raise CorruptFileError(f"{location.directory} has no intact manifest ({'; '.join(causes.values())})")
@@ -140,20 +142,55 @@ def write_manifest(location: Location, manifest: BackupManifest) -> None:
     location.write_file(manifest.generation + _MANIFEST_SUFFIX, _encode_manifest(manifest))
 
 
-def finish_generation(location: Location, manifest: BackupManifest) -> bool:
-    """Duplicate the written `manifest`, and delete the files that it doesn't name. Return False if a run is newer."""
+def record_base(location: Location, generation: str, base: BackupManifest) -> None:
+    """Let overlapping runs delete the files that `generation` won't reuse."""
+    content = _encode_manifest(msgspec.structs.replace(base, format_version=_FORMAT_VERSION))
+    location.write_file(generation + _MARKER_SUFFIX, content)
+
+
+def finish_generation(location: Location, manifest: BackupManifest, initial_names: Collection[str] = ()) -> bool:
+    """Duplicate the written `manifest`, and delete the files that neither it nor a newer run needs.
+
+    Return False if a run is newer. A temporary file may then be that run's, unless it is in `initial_names`.
+    """
     with _lock_generation(location) as lock_file:
         # A listing can miss a generation that another run replaces meanwhile, so both of two listings count.
         names = location.list_files()
         marker_name = lock_file.read().decode(errors="replace")
-        if _find_newest_generation([*names, *location.list_files(), marker_name]) != manifest.generation:
+        generations = set(map(get_generation, [*names, *location.list_files(), marker_name]))
+        if (bases := _read_newer_bases(location, manifest.generation, generations)) is None:
+            return False
+        if _find_newest_generation(list(filter(_is_manifest, names))) > manifest.generation:
             return False
         location.write_file(_MANIFEST_COPY_NAME, _encode_manifest(manifest))
-        kept_names = {manifest.generation + _MANIFEST_SUFFIX, *(file.name for file in manifest.files)}
+        kept_names = {file.name for kept in [manifest, *bases] for file in kept.files}
+        kept_names.add(manifest.generation + _MANIFEST_SUFFIX)
+        last_generation = min(kept.generation for kept in [manifest, *bases])
         for name in sorted(set(names) - kept_names, key=_is_manifest, reverse=True):
-            if get_generation(name) or name.endswith(SEGMENT_SUFFIX) or _TEMPORARY_PATTERN.fullmatch(name):
+            is_abandoned = _TEMPORARY_PATTERN.fullmatch(name) and (not bases or name in initial_names)
+            if "" < get_generation(name) <= last_generation or _is_version_1_segment(name) or is_abandoned:
                 location.delete_file(name)
-    return True
+    return not bases
+
+
+def _read_newer_bases(location: Location, generation: str, generations: set[str]) -> list[BackupManifest] | None:
+    """Return the bases of the `generations` above `generation`, or None if one is unknown."""
+    newer = sorted(other for other in generations if other > generation)
+    numbers = set(map(_get_generation_number, [generation, *newer]))
+    if max(numbers) - min(numbers) >= len(numbers):  # An outdated listing lacks a run.
+        return None
+    try:
+        return [_decode_manifest(location.read_file(other + _MARKER_SUFFIX)) for other in newer]
+    except _DECODING_ERRORS:
+        return None
+
+
+def _get_generation_number(generation: str) -> int:
+    return int(generation.partition("-")[0] or 0)
+
+
+def _is_version_1_segment(file_name: str) -> bool:
+    return file_name.endswith(SEGMENT_SUFFIX) and not get_generation(file_name)
 
 
 def _find_newest_generation(file_names: list[str]) -> str:
