@@ -22,7 +22,7 @@ class ServingConfig(Section):
     pool_max_lag: Duration = 1.0
     """Lag behind the log after which responses report a degraded pool."""
     live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20, le=64 << 30)
-    """Limit on a server's live events and new IDs per version. Beyond it, responses report a degraded pool."""
+    """Limit on a server's live events and new IDs per version, 64MiB to 64GiB. Beyond it, the pool is degraded."""
     replicated_memory: ByteSize | None = None
     """The most bytes of one version that every server holds, such as "4GiB". Unset, it follows their memory."""
     standby_duration: Duration = 900.0
