@@ -11,7 +11,7 @@ batches of its group.
 a common key are refused, and the others are committed.
 
 **Cost.** A writer that is over 0.3 s late reads the large segments that overtook it. Markers have format version 2. A slow upsert
-that shares an item with a later one still gets 503.
+that shares an item with a later one got 503 until the fix of journal-21.
 
 **Test.** `test_only_writes_of_the_same_id_conflict` in tests/log/test_commit_order.py.
 

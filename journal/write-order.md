@@ -20,15 +20,14 @@ Only the last was built. The others were rejected on paper.
 | --- | --- |
 | A write is dated when it reached the host. | `roles/server/write_arrival.py` |
 | A commit's batches are in that order. | `log/write/direct_queues.py` |
-| A write follows no write of the same ID that arrived 0.3 s later. | `log/write/conflict_check.py` |
+| A write follows no write of the same ID that certainly arrived later. | `log/write/conflict_check.py` |
 | A write ID is saved once, and never after its deadline or its cancellation. | `log/write/write_ids.py` |
 | A client cancels the IDs of failed calls before its next write. | `client/write_order.py` |
 
 The deadline is part of the ID, so that one range deletion expires the keys, and no copy outlives its key. It is on the cluster's
 clock, which the client reads in the round trip that it already made to find a responsive server.
 
-The 0.3 s remain between different clients. Without them, each commit would have to read every concurrent marker and repeat its
-transaction, and concurrent writes of one item would often get 503.
+Between different clients, only the measured errors of the times remain ([journal-33](journal-33-writes-within-0.3-s.md)).
 
 A deletion stores the upper bound of the cluster's time, and its acknowledgement waits until that time has passed. So every
 timestamp from after the acknowledgement is later, without any server's wall clock. A slow round trip would widen the bounds and

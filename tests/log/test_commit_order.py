@@ -14,6 +14,7 @@ from coengage.log.retractions import EventRange
 from coengage.log.write.origin import WriteOrigin
 from coengage.roles.server.app import retraction_routes
 from tests.log.test_attributes import upsert_items
+from tests.support.clocks import remove_clock_error
 
 REQUEST = Put("/log/test-request", b"")
 
@@ -93,9 +94,6 @@ async def test_delayed_build_request_can_follow_another_but_no_rollback(log):
         await log.writer.save_command(REQUEST, origin=origin, is_build=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal-21: one overtaken item refuses its whole batch"
-)
 async def test_slow_upsert_saves_the_items_that_were_not_overtaken(log):
     await upsert_items(log.writer, [{"item_id": "tent", "stock": "new"}])
     items = [{"item_id": item_id, "stock": "old"} for item_id in ("tent", "stove")]
@@ -103,8 +101,8 @@ async def test_slow_upsert_saves_the_items_that_were_not_overtaken(log):
     assert (await read_item(log.config, log.etcd, log.files, "stove")).attributes == {"stock": ["old"]}
 
 
-@pytest.mark.xfail(strict=True, reason="journal-33: writes within 0.3 s count as concurrent")
-async def test_write_does_not_replace_one_that_arrived_just_after_it(log):
+async def test_write_does_not_replace_one_that_arrived_just_after_it(log, monkeypatch):
+    remove_clock_error(monkeypatch)
     earlier_origin, later_origin = WriteOrigin((now := read_clock()) - 0.01), WriteOrigin(now)
     await upsert_items(log.writer, [{"item_id": "tent", "stock": "new"}], origin=later_origin)
     with contextlib.suppress(UnavailableError):

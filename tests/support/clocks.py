@@ -5,6 +5,9 @@ import functools
 import selectors
 import time
 
+from coengage.core.clock import read_clock
+from coengage.transport.cluster_clock import ClusterClock, ClusterTime
+
 
 class _SkippingSelector(selectors.DefaultSelector):
     """Adds each timeout to `now` instead of waiting."""
@@ -51,6 +54,12 @@ def shift_clock(monkeypatch, seconds):
     read_time, read_time_ns = time.time, time.time_ns
     monkeypatch.setattr(time, "time", lambda: read_time() + seconds)
     monkeypatch.setattr(time, "time_ns", lambda: read_time_ns() + seconds * 10**9)
+
+
+def remove_clock_error(monkeypatch):
+    """Give each ClusterClock of this process equal bounds, however slow its round trips are."""
+    offset = time.time() - read_clock()
+    monkeypatch.setattr(ClusterClock, "convert_time", lambda _, now: ClusterTime(*3 * [int(1000 * (now + offset))]))
 
 
 def emulate_suspend(monkeypatch, seconds):

@@ -64,6 +64,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     committed_rows: CommittedRows | None = None  # Set by a merge of events. Until then, the segment has all its rows.
     # Of its events, or of those that its deletions list. None before release 0.5.1.
     max_timestamp: int | None = None
+    omitted_rows: tuple[bytes, ...] = ()  # Per block, a bitmap of the rows that later writes overtook.
+    time_error_ms: int = 0  # A writer's `acknowledged_at` is at most this much after the true time.
 
     @property
     def record_type(self) -> RecordType:
@@ -183,6 +185,22 @@ def encode_blocks(
     return [encode_parquet(batch[start:end]) if end > start else b"" for start, end in pairwise(bounds.tolist())]
 
 
+def omit_rows(segment: Segment, slots: NDArray[np.uint8], is_omitted: NDArray[np.bool_]) -> Segment:
+    """Return a descriptor of the same file that hides some rows. The arrays describe the input of `encode_blocks`."""
+    block_indexes = slots.astype(np.uint16) // segment.block_width
+    bounds = np.bincount(block_indexes, minlength=SLOT_COUNT // segment.block_width).cumsum()
+    masks = np.split(is_omitted[np.argsort(block_indexes, kind="stable")], bounds[:-1])
+    bitmaps = tuple(np.packbits(mask).tobytes() if mask.any() else b"" for mask in masks)
+    return msgspec.structs.replace(segment, omitted_rows=bitmaps, row_count=len(slots) - int(is_omitted.sum()))
+
+
+def _mark_omitted_rows(block: Block, row_count: int) -> NDArray[np.bool_]:
+    bitmaps = block.segment.omitted_rows
+    if not bitmaps or not (bitmap := bitmaps[block.first_slot // block.segment.block_width]):
+        return np.zeros(row_count, np.bool_)
+    return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=row_count).view(np.bool_)
+
+
 class MergedSegmentEncoder:
     """Encodes a merged segment in parts, whose slot ranges must be consecutive and cover all slots."""
 
@@ -249,8 +267,10 @@ def decode_blocks(blocks: Sequence[Block], contents: Sequence[Buffer], slots: ra
     for name in SPARSE_FIELDS:
         if name in columns and segments[0].record_type == RecordType.EVENT:
             rows = rows.append_column(name, columns[name])
-    row_slots = columns["slot"].to_numpy()
-    if row_slots.min() >= slots.start and row_slots.max() < slots.stop:
+    if any(segment.omitted_rows for segment in segments):
+        rows = rows.filter(~np.concatenate(list(map(_mark_omitted_rows, blocks, row_counts.tolist()))))
+    row_slots = rows["slot"].to_numpy()
+    if not rows or (row_slots.min() >= slots.start and row_slots.max() < slots.stop):
         return rows
     return rows.filter((row_slots >= slots.start) & (row_slots < slots.stop))
 

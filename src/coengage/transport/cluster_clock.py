@@ -98,6 +98,7 @@ class ClusterClock:
         self._offsets = _Offsets(0.0, 0.0, 0.0)
         self._agreed_offsets: _Offsets | None = None
         self._synced_at = self._agreed_at = -math.inf
+        self.continuous_since = -math.inf  # The `read_clock` time by which all processes have seen the last step.
 
     async def read_time(self) -> ClusterTime:
         """Raise UnavailableError if no majority answers, and none has in the last seconds.
@@ -121,6 +122,11 @@ class ClusterClock:
                 "s, and no majority agrees: correct the clocks, or start the other storage nodes"
             )
         return now
+
+    async def has_stepped(self) -> bool:
+        """Synchronize, and return whether other processes may still store times from before a step of the clocks."""
+        await asyncio.shield(self._start_synchronization())
+        return read_clock() <= self.continuous_since
 
     def convert_time(self, clock_time: float) -> ClusterTime:
         """Return the time at a `read_clock` value. A read of the time must precede this."""
@@ -156,7 +162,10 @@ class ClusterClock:
         if _compute_skew(medians) > _MAX_SKEW:
             own_offsets = self._agreed_offsets and self._agreed_offsets.add_drift(now - self._agreed_at)
             agreed_offsets = _break_tie(medians, [own_offsets, *(sample.agreed_offsets for sample in samples)])
-        self._offsets, self._synced_at = agreed_offsets or bounds, now
+        offsets = agreed_offsets or bounds
+        if self._offsets.add_drift(now - self._synced_at).measure_skew(offsets) > 0:
+            self.continuous_since = now + 2 * _MAX_SYNC_AGE
+        self._offsets, self._synced_at = offsets, now
         if agreed_offsets:
             self._agreed_offsets, self._agreed_at = agreed_offsets, now
 

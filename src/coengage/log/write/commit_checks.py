@@ -1,18 +1,25 @@
 """The conditions that order a transaction among other writes."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import Protocol
 
 from coengage.etcd.client import Compare, Operation
 from coengage.log.segment import Segment
 
 
-class CommitCheck(Protocol):
+class CommitCheck(ABC):
+    @abstractmethod
     def get_conditions(self) -> list[Compare]: ...
+
+    def revise_segment(self, segment: Segment) -> Segment:
+        """Return the descriptor for the next transaction."""
+        return segment
 
     def create_operations(self, segment: Segment | None) -> list[Operation]:
         """This precedes `get_conditions`. `segment` has its name and time, or is None for a command."""
+        return []
 
+    @abstractmethod
     async def refresh_conditions(self) -> bool:
         """Make the conditions hold again, or raise SettledWritesError. Return False if they already held."""
 

@@ -103,24 +103,29 @@ class Committer:
         self._is_epoch_usable = False  # After a failure, the file name must not be used for other content.
         segment = msgspec.structs.replace(write.segment, name=self._epoch.get_next_name(WRITTEN_DIRECTORY))
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), [write.content])
-        segment = msgspec.structs.replace(segment, acknowledged_at=(await self._clock.read_agreed_time()).latest_ms)
+        now = await self._clock.read_agreed_time()
+        time_error_ms = now.latest_ms - now.earliest_ms
+        segment = msgspec.structs.replace(segment, acknowledged_at=now.latest_ms, time_error_ms=time_error_ms)
         recent_key = f"{self._epoch.recent_prefix}{self._commit_count % _RECENT_COUNT}"
-        operations: list[Operation] = [Put(recent_key, msgspec.msgpack.encode(segment)), Put(COMMIT_COUNTER_KEY, b"")]
+        operations: list[Operation] = [Put(COMMIT_COUNTER_KEY, b"")]
         if segment.record_type not in (RecordType.HIDE, RecordType.ATTRIBUTE):
             operations.append(Put(NEWEST_KEY, b""))
         if segment.record_type == RecordType.RETRACTION:
             operations.append(Put(NEWEST_RETRACTION_KEY, b""))
         if segment.record_type == RecordType.DELETION:
             operations.append(Put(NEWEST_DELETION_KEY, b""))
-        operations += collect_operations(write.checks, segment)
         operations += [sender.relayed_commit_operation for sender in senders]
         conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]
         offset = 0
         while not offset:
+            for check in write.checks:
+                segment = check.revise_segment(segment)
+            all_operations = [Put(recent_key, msgspec.msgpack.encode(segment)), *operations]
+            all_operations += collect_operations(write.checks, segment)
             all_conditions = conditions + collect_conditions(write.checks)
             try:
                 offset = await self._epoch.commit_segment(
-                    self._etcd, segment, operations, all_conditions, self._attach_read()
+                    self._etcd, segment, all_operations, all_conditions, self._attach_read()
                 )
             except CommitRejectedError:
                 await check_no_restore(self._etcd)

@@ -18,7 +18,15 @@ from coengage.log.segment import Segment
 from coengage.log.tombstones import add_future_events, create_deletions
 from coengage.log.write.commit_queue import Batch, CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
-from coengage.log.write.conflict_check import ConflictCheck, KeyedWrite, MarkerStore, hash_keys
+from coengage.log.write.conflict_check import (
+    ClockContinuity,
+    ConflictCheck,
+    KeyedWrite,
+    MarkerStore,
+    RowConflictCheck,
+    hash_keys,
+    hash_row_keys,
+)
 from coengage.log.write.origin import CONCURRENCY_SECONDS, SettledWritesError
 from coengage.log.write.user_scan import UserScan
 from coengage.log.write.write_ids import WriteIdCheck
@@ -76,7 +84,26 @@ class _RecordQueue(DirectQueue):
         return encode_segment(rows, self._record_type)._replace(checks=[ConflictCheck(self._markers, writes)])
 
 
-class HideQueue(_RecordQueue):
+class _KeyValueQueue(_RecordQueue):
+    """For records of which only each key's last has an effect."""
+
+    def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
+        super().__init__(committer, markers, max_batch_age)
+        self._continuity = ClockContinuity(markers)
+
+    async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
+        await self._continuity.read_start_revision()
+        return await super()._encode_batches(batches)
+
+    def _encode_records(self, batches: Sequence[Batch]) -> SegmentWrite:
+        hashes = [hash_row_keys(self._record_type, batch.rows) for batch in batches]
+        rows = add_slots(pa.concat_tables(batch.rows for batch in batches))
+        origins = [batch.origin for batch in batches]
+        check = RowConflictCheck(self._markers, self._continuity, origins, hashes, rows["slot"].to_numpy())
+        return encode_segment(rows, self._record_type)._replace(checks=[check])
+
+
+class HideQueue(_KeyValueQueue):
     _record_type = RecordType.HIDE
 
 
@@ -129,7 +156,7 @@ def _select_users(events: pa.Table, batch: Batch) -> pa.Table:
     return events and events.filter(pc.is_in(events["user_id"], batch.rows["user_id"].combine_chunks()))
 
 
-class AttributeQueue(_RecordQueue):
+class AttributeQueue(_KeyValueQueue):
     _record_type = RecordType.ATTRIBUTE
     _next_commit_time = 0.0
 

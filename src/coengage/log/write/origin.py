@@ -4,14 +4,20 @@ from dataclasses import dataclass, field
 
 from coengage.core.clock import read_clock
 
-CONCURRENCY_SECONDS = 0.3  # Requests that arrive within this time of each other are concurrent.
+# Writes are concurrent if the bounds of their arrival times overlap, but not if they may be this far apart.
+CONCURRENCY_SECONDS = 0.3
 
 
 @dataclass(frozen=True)
 class WriteOrigin:
     received_at: float = field(default_factory=read_clock)  # When the request reached this host.
     write_id: str = ""  # All copies of a request have the same. See write_ids.py.
-    concurrency_seconds: float = CONCURRENCY_SECONDS  # It must not follow a write that arrived this much later.
+    concurrency_seconds: float = CONCURRENCY_SECONDS  # It must not follow a write that may be this much later.
+
+    @property
+    def min_received_at(self) -> float:
+        """The lower bound of the arrival, of which `received_at` is the upper bound."""
+        return self.received_at + self.concurrency_seconds - CONCURRENCY_SECONDS
 
 
 class SettledWritesError(Exception):

@@ -13,11 +13,11 @@ from numpy.typing import NDArray
 
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import compute_offsets
-from coengage.etcd.client import Compare, Operation, get_prefix_end
+from coengage.etcd.client import Compare, get_prefix_end
 from coengage.log.hash_key import get_hash_key
 from coengage.log.records import RecordType
-from coengage.log.segment import Segment
 from coengage.log.tombstones import create_deletions
+from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch
 from coengage.log.write.conflict_check import MarkerStore, has_common_key, hash_keys
 from coengage.log.write.origin import CONCURRENCY_SECONDS, SettledWritesError
@@ -35,7 +35,7 @@ def find_conflict_start(batches: Sequence[Batch], clock: ClusterClock) -> int:
     return min(start_times[np.maximum.reduceat(timestamps, first_rows) > start_times].tolist(), default=0)
 
 
-class StalledEventCheck:
+class StalledEventCheck(CommitCheck):
     def __init__(self, markers: MarkerStore, start_times: Sequence[int], get_events: Callable[[int], pa.Table]) -> None:
         """`markers` are those of deletions. Each write has a result of `find_conflict_start`, and events by index."""
         self._markers, self._get_events = markers, get_events
@@ -48,9 +48,6 @@ class StalledEventCheck:
         condition = Compare(self._first_key, "mod_revision", "<", self._checked_revision + 1, self._end_key)
         return [condition] if self._start_times else []
 
-    def create_operations(self, segment: Segment | None) -> list[Operation]:
-        return []
-
     async def refresh_conditions(self) -> bool:
         if not self._start_times:
             return False
@@ -62,7 +59,7 @@ class StalledEventCheck:
             )
         refusals: dict[int, int | Exception] = {}
         for item in items:
-            deleted_hashes = await markers.read_key_hashes(item.value)
+            deleted_hashes = (await markers.read_keys(item.value)).hashes
             for index, start_ms in self._start_times.items():
                 if item.key >= markers.get_key(start_ms) and has_common_key(self._user_hashes[index], deleted_hashes):
                     refusals[index] = UnavailableError(REFUSAL_MESSAGE)

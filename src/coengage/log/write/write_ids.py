@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, Range
 from coengage.log.segment import Segment
+from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.origin import SettledWritesError
 from coengage.transport.cluster_clock import ClusterTime
 
@@ -39,7 +40,7 @@ async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:
     return (await etcd.txn([], operations, idempotent=True)).revision
 
 
-class WriteIdCheck:
+class WriteIdCheck(CommitCheck):
     def __init__(self, etcd: EtcdClient, write_ids: Sequence[str], now: ClusterTime) -> None:
         """`write_ids` has one entry per write, which is empty or distinct. Raise SettledWritesError for late ones."""
         self._etcd = etcd

@@ -1,5 +1,7 @@
 """The arrival time of a write, which a pause of the server must not change. See journal/write-order.md."""
 
+import time
+
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.log.write.origin import CONCURRENCY_SECONDS
@@ -7,20 +9,22 @@ from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
 
 _KERNEL_TICK_SECONDS = 0.01  # An input's age is too high by at most this, and a write must never be dated too early.
+_CLOCK_MONOTONIC_COARSE = 6  # Its resolution is that of an input's age.
 _MAX_BUFFERED_BYTES = 32 << 10  # A larger body may have waited for space in the socket's receive buffer.
 
 
 def date_write(request: HttpRequest, connection: HttpConnection) -> None:
     """Call this as soon as `request` is parsed."""
-    request.received_at = read_clock() - max(connection.measure_input_age() - _KERNEL_TICK_SECONDS, 0.0)
+    age, now = connection.measure_input_age(), read_clock()
+    request.received_at = now - max(age - _KERNEL_TICK_SECONDS, 0.0)
     delay = connection.measure_stall() if len(request.body) > _MAX_BUFFERED_BYTES else 0.0
-    request.concurrent_until = min(request.received_at, read_clock() - delay) + CONCURRENCY_SECONDS
+    max_age = max(age + time.clock_getres(_CLOCK_MONOTONIC_COARSE), delay)
+    request.concurrent_until = now - max_age + CONCURRENCY_SECONDS
 
 
 def check_client(request: HttpRequest, connection: HttpConnection) -> None:
     """A client that has closed its side may wait for the response, or may have given up and sent other writes."""
     if connection.has_client_closed():
-        # `received_at` may be two ticks late, and a write that may have waited this long must not be saved.
-        if read_clock() > request.concurrent_until - 2 * _KERNEL_TICK_SECONDS:
+        if read_clock() > request.concurrent_until - _KERNEL_TICK_SECONDS:
             raise UnavailableError("the write was delayed, and its client has closed the connection: send it again")
         request.concurrent_until = request.received_at

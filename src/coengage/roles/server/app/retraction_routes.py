@@ -12,7 +12,7 @@ from coengage.log.catalog import read_catalog
 from coengage.log.range_summary import RangeSummary, summarize_range
 from coengage.log.reader import SegmentReader
 from coengage.log.retractions import EventRange, Retraction, read_retractions
-from coengage.log.write.origin import CONCURRENCY_SECONDS, WriteOrigin
+from coengage.log.write.origin import WriteOrigin
 from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
@@ -53,11 +53,17 @@ async def _limit_to_arrival(context: ServerContext, events: EventRange, origin: 
     """Return `events` without those that are saved after the request's arrival."""
     catalog, clock = await read_catalog(context.etcd), context.log_writer.clock
     await clock.read_agreed_time()
-    end_ms = clock.convert_time(origin.received_at + CONCURRENCY_SECONDS).latest_ms
-    now_ms = clock.convert_time(read_clock()).latest_ms  # A later time is from a wrong clock.
-    if any(end_ms < segment.acknowledged_at <= now_ms for segment in events.select_segments(catalog.event_segments)):
+    arrival_ms, now = clock.convert_time(origin.received_at).latest_ms, read_clock()
+    now_ms = clock.convert_time(now).latest_ms  # A later time is from a wrong clock.
+    segments = events.select_segments(catalog.event_segments)
+    later = [segment for segment in segments if arrival_ms < segment.acknowledged_at - segment.time_error_ms <= now_ms]
+    if not later:
+        return events.limit_offsets(catalog.revision)
+    # After a merge, a long wait or a step of the clocks, a shorter range could miss earlier events.
+    is_suffix = later == segments[-len(later) :] and not any(segment.is_merged for segment in later)
+    if not is_suffix or now > origin.received_at + origin.concurrency_seconds or await clock.has_stepped():
         raise UnavailableError("events in the range were saved while the request waited: check it, and send it again")
-    return events.limit_offsets(catalog.revision)
+    return events.limit_offsets(later[0].first_offset - 1)
 
 
 @limit_log_scans
