@@ -1,7 +1,11 @@
 """Faults of single nodes on a cluster with an archive and tuning, while events are retracted and graphs rolled back."""
 
+import functools
+
 import uvloop
 
+from tests.faults.backups import inject_during_backups, read_restored_status
+from tests.faults.checker import check_saved_events
 from tests.faults.deployment import Deployment
 from tests.faults.history import read_history, select_successes
 from tests.faults.process_faults import kill_node, pause_node
@@ -20,8 +24,12 @@ def test_guarantees_hold_with_an_archive_tuning_and_retractions(tmp_path, first_
         Step([(kill_node, nodes["server-2"])], 2),
         Step([(pause_node, nodes["storage-0"])], 4),
     ]
-    uvloop.run(run_scenario(deployment, steps, history_path, seed=0, max_stall_seconds=SHARED_MACHINE_STALL_SECONDS))
+    inject_steps = functools.partial(inject_during_backups, tmp_path / "backup")
+    options = {"inject_steps": inject_steps, "max_stall_seconds": SHARED_MACHINE_STALL_SECONDS}
+    uvloop.run(run_scenario(deployment, steps, history_path, seed=0, **options))
     history = read_history(history_path)
     # No shard is lost, and on a busy machine every build that tunes can outlast stale_after.
     assert list_failures(history, check_history(history), ["shard_isolation", "freshness"]) == []
     assert select_successes(history, "retract")
+    status = read_restored_status(tmp_path / "backup", tmp_path / "restored")
+    assert [is_valid for case, is_valid in check_saved_events([*history, status]) if case is status] == [True]
