@@ -1,4 +1,4 @@
-# removal1-4: head_limit doesn't hold if a tier has only head items (open)
+# removal1-4: head_limit doesn't hold if a tier has only head items
 
 **Found by** an independent model-run test of the fixes of deletions and responses (removal1-4). Release 0.5.0 has it too.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Surplus head items rank last only within their tier. A visitor's first tier is the trending list, which in a large catalog can be all head items.
 
-**Not attempted.** A fix would hold those items back until after the fill. Tuning sets limits by the recall of returning users alone, so under default
-settings most of a visitor's trending items would be replaced. The smaller change of answers-16 already [cost new users much](recall-after-response-fixes.md).
+**Fix.** Surplus head items wait across all tiers, the fill included. Tuning no longer sets `head_limit`, so visitors' default responses don't change.
+[answers-16](answers-16-head-limit-small-counts.md) has the design and the cost.
 
-**Test.** `test_limit_holds_if_the_first_tier_has_only_head_items` in tests/retrieval/test_head_limit.py, an expected failure.
+**Test.** `test_limit_holds_if_the_first_tier_has_only_head_items` in tests/retrieval/test_head_limit.py.

@@ -67,6 +67,16 @@ def test_commands_read_files(cluster, tmp_path):
     assert cluster.run_command("list-hidden") == {"item_ids": []}
 
 
+def test_unhide_reads_the_listed_ids_with_padding_and_invisible_characters(cluster, tmp_path):
+    item_ids = sorted(["lamp", "A-5  ", " 12", "stove\xa0XL", "\u8336\u3000S", "a\u200db", "item_id"])
+    (path := tmp_path / "ids.txt").write_text("".join(f"{item_id}\n" for item_id in item_ids))
+    cluster.run_command("hide", "--file", path, "--id-format", "text")
+    assert cluster.run_command("list-hidden") == {"item_ids": item_ids}
+    path.write_text(run_cli("list-hidden", "--url", cluster.url).stdout)
+    cluster.run_command("unhide", "--file", path)
+    assert cluster.run_command("list-hidden") == {"item_ids": []}
+
+
 def test_invalid_row_refuses_the_whole_request(cluster):
     url = f"{cluster.url}/v1/items"
     problem = httpx.post(url, json=[{"item_id": "unsaved", "country": "DE"}, {"item_id": 1, "country": {}}]).json()

@@ -283,11 +283,20 @@ def test_surplus_head_items_rank_below_other_candidates(deploy):
     graph = create_catalog_graph()
     head = name_items(range(20), "popular")  # 1% of the items.
     graph.item_lists["seed"] = dict.fromkeys(head, 1) | dict.fromkeys(name_items(range(6)), 0.5)
+    deployment = deploy(graph, ranking=RankingConfig(soft_head_limit=3 / 200))
+    deployment.hide_items(["item-0"])
+    assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:3] + name_items(range(1, 6)) + head[3:5]
+
+
+def test_deferred_head_items_follow_the_last_other_candidate(deploy):
+    graph = create_catalog_graph()
+    head = name_items(range(20), "popular")  # 1% of the items.
+    graph.item_lists["seed"] = dict.fromkeys(head, 1) | dict.fromkeys(name_items(range(6)), 0.5)
     deployment = deploy(graph, ranking=RankingConfig(head_limit=3 / 200))
     deployment.hide_items(["item-0"])
     assert deployment.get_items("reader", count=10, sources=U2I2I) == head[:1] + name_items(range(1, 6)) + head[1:5]
     scores = deployment.recommend("reader", count=10, sources=U2I2I)["scores"]
-    assert scores[5] == scores[7] > scores[8]
+    assert scores[0] > scores[5] == scores[9]
 
 
 @pytest.mark.parametrize(("protects_new_items", "max_rank"), [(False, 20), (True, 1)])

@@ -73,6 +73,8 @@ def generate_traffic(graph, seed, event_count):
 @given(seed=st.integers(0, 1000), ranking=RANKINGS, event_count=st.sampled_from([3000, 100, 0]))
 @example(seed=0, ranking=RankingConfig(fusion=create_random_network(0), seed_age_exponent=0.5), event_count=3000)
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), head_limit=0.01), event_count=3000)
+@example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), soft_head_limit=0.01), event_count=3000)
+@example(seed=2, ranking=RankingConfig(soft_head_limit=0.01, entry_budget=256), event_count=100)
 def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count):
     graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
     manifest = write_graph(graph, directory, ranking=ranking, established_degree=[1, 2, 16][seed % 3])

@@ -465,10 +465,10 @@ class ReferenceEngine:
 
     def _demote_head_items(self, candidates, returned_items, earlier_items=()):
         """Give the head items past the limit a score of zero. Ties are broken in favor of `returned_items`."""
-        if self.ranking.head_limit == 1:
+        if self.ranking.soft_head_limit == 1:
             return
         ordered = order_items(self._list_head_items() & candidates.keys(), candidates, returned_items)
-        limit = math.ceil(self.ranking.head_limit * 200 - 1e-9) - len(self._list_head_items() & set(earlier_items))
+        limit = math.ceil(self.ranking.soft_head_limit * 200 - 1e-9) - len(self._list_head_items() & set(earlier_items))
         for item_id in ordered[max(limit, 0) :]:
             candidates[item_id] = 0, candidates[item_id][1]
 
@@ -477,16 +477,11 @@ class ReferenceEngine:
         return {self.graph.read_id(formats.ITEM_IDS, index) for index in indexes}
 
     def _check_spread_response(self, request, response, now_ms):
-        """Among the first 200 results, a head item waits until the quota of its rank admits it."""
+        """A head item waits until the quota of its rank admits it, or no tier has another item."""
         head_items, items, rows = self._list_head_items(), response["items"], {}
-        for tier, (candidates, is_rescored) in enumerate(
-            self.score_tiers(request._replace(count=max(request.count, 200)), now_ms, items)
-        ):
-            if not is_rescored:
-                returned_heads = [item for item in items if item in head_items]
-                self._demote_head_items(
-                    candidates, returned_heads[: math.ceil(self.ranking.head_limit * 200 - 1e-9)], rows
-                )
+        max_count = request.count + len(head_items)
+        tiers = self.score_tiers(request._replace(count=max_count), now_ms, items)
+        for tier, (candidates, is_rescored) in enumerate(tiers):
             for item in order_items(candidates, candidates, items):
                 score, sources = candidates[item]
                 rows[item] = (
@@ -495,14 +490,13 @@ class ReferenceEngine:
                     tier,
                     is_rescored,
                 )
-            if len(rows) >= max(request.count, 200):
+            if len(rows) >= max_count:
                 break
-        waiting, expected = list(rows)[:200], []
-        while waiting:
+        waiting, expected = list(rows), []
+        while waiting and len(expected) < request.count:
             is_full = len(head_items.intersection(expected)) >= self.ranking.head_limit * (len(expected) + 1) - 1e-9
             expected.append(next((item for item in waiting if not (is_full and item in head_items)), waiting[0]))
             waiting.remove(expected[-1])
-        expected = [*expected, *list(rows)[200:]][: request.count]
         assert len(set(items)) == len(items) == len(expected) and set(items) <= rows.keys(), request
         assert response["sources"] == [rows[item][1] for item in items], request
         tiers = [[rows[item][2] for item in order if item not in head_items] for order in (items, expected)]
@@ -527,9 +521,8 @@ class ReferenceEngine:
             end = min(request.count, start + len(expected))
             items, scores, sources = (response[name][start:end] for name in ("items", "scores", "sources"))
             if not is_rescored:
-                self._demote_head_items(
-                    expected, set(items if start else items[: sum(score > 1e-6 for score in scores)])
-                )
+                returned_items = set(items if start else items[: sum(score > 1e-6 for score in scores)])
+                self._demote_head_items(expected, returned_items, response["items"][:start])
             assert len(set(items)) == end - start, (request, len(response["items"]), end)
             assert set(items) <= expected.keys(), (request, set(items) - expected.keys())
             assert sources == [expected[item_id][1] for item_id in items], request

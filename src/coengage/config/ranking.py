@@ -52,7 +52,9 @@ class RankingConfig(Section):
     trending_min_users: int = Field(default=2, ge=1)
     """Users that an item needs to be in the trending list."""
     head_limit: float = Field(default=1.0, ge=0, le=1)
-    """Share of a response that the top 1% of items (at most 8,192) may take. Further ones rank last."""
+    """Share of a response of any count that the top 1% of items (at most 8,192) may take. It is not tuned."""
+    soft_head_limit: float = Field(default=1.0, ge=0, le=1)
+    """The same as a share of 200 results. Further top items get the lowest score. Tuned unless `head_limit` is set."""
     similar_popularity_exponent: float = Field(default=0.7, ge=0, le=2)
     """Replaces `popularity_exponent` for similar items, and applies to their degree plus 50. It is not tuned."""
     learn_fusion: bool = True
@@ -76,4 +78,6 @@ class StoredRanking(RankingConfig):
     @model_validator(mode="before")
     @classmethod
     def _convert_config(cls, value: Any) -> Any:
+        if isinstance(value, dict) and "soft_head_limit" not in value:  # Up to release 0.5.0, `head_limit` was soft.
+            return value | {"head_limit": 1.0, "soft_head_limit": value.get("head_limit", 1.0)}
         return value.model_dump() if isinstance(value, RankingConfig) else value

@@ -31,6 +31,21 @@ class Ranking(Struct):
     trending_min_users: int
     popular_weight: float
     head_limit: float
+    soft_head_limit: float
+
+
+class HeadQueue(Struct):
+    """One request's head items in rank order. Those from `start` on wait for `head_limit`."""
+
+    keys: Array[UInt32]
+    values: Array[Int32]
+    start: int
+    end: int
+    members: Bytes  # A bitmap by key.
+    appended_count: int  # The head items among the results.
+    # A copy of the candidates that are being appended.
+    input_keys: Array[UInt32]
+    input_values: Array[Int32]
 
 
 class SharedList(Struct):
@@ -109,6 +124,7 @@ class Context(Struct):
     seed_selector: SeedSelector
     conditions: Conditions
     accumulator: Accumulator
+    head_queue: HeadQueue
     source_ranges: Array[SourceRange]
     leaders: SharedList  # The best items of all half-lives, before they are summed.
     outbox: Outbox
@@ -138,7 +154,6 @@ class RequestState(Struct):
     result_keys: Array[UInt32]
     result_values: Array[Int32]
     result_count: int
-    target_count: int  # The results to select. `head_limit` needs more than `options.count`.
 
 
 class Batch(Struct):

@@ -39,6 +39,7 @@ from coengage.retrieval.routing import Router, pack_requests, route_requests
 from coengage.retrieval.scoring.accumulator import create_accumulator
 from coengage.retrieval.scoring.filters import create_head_bitmap
 from coengage.retrieval.scoring.fusion import create_fusion, take_fusion_inputs
+from coengage.retrieval.scoring.head_limit import create_head_queue
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
 from coengage.retrieval.seeds import (
     AGE_OCTAVE_COUNT,
@@ -120,6 +121,7 @@ class Engine:
             user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
             seed_selector=create_seed_selector(),
             accumulator=create_accumulator(),
+            head_queue=create_head_queue(shard.live.items),
             source_ranges=allocate_array(SourceRange, len(SOURCES)),
             leaders=_create_shared_list(SCALE_COUNT * trending.MAX_LENGTH),
             outbox=self._messages.outbox,

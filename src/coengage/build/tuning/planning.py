@@ -57,6 +57,8 @@ def _plan_from_version(
     """Reuse the ranking of the served `version`, or fit its live parameters again. Return None if neither applies."""
     if version.tuning is None or version.tuning.fingerprint != tuning.fingerprint:
         return None
+    if version.ranking.head_limit != config.ranking.head_limit:  # An earlier release stored it as the soft limit.
+        return None
     is_reusable = is_current(version.tuning, source.event_count, tuning.cut_time_ms)
     needs_replay = tuning.data == "sample" and (version.tuning.data == "sample" or not is_reusable)
     is_similar = source.event_count <= _MAX_GROWTH * version.event_count

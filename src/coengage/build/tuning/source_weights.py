@@ -58,9 +58,8 @@ def choose_live_parameters(replay: Replay, rows: Indexes, ranking: RankingConfig
     """Return values for `ranking` that suit the queries `rows`. The graph's sources keep their relative weights."""
 
     def change(sources: int, **values: Any) -> Variant:
-        return Variant(
-            ranking.model_copy(update={"head_limit": 1.0, "trending_shares": (1, 0, 0, 0), **values}), sources
-        )
+        defaults = {"head_limit": 1.0, "soft_head_limit": 1.0, "trending_shares": (1, 0, 0, 0)}
+        return Variant(ranking.model_copy(update=defaults | values), sources)
 
     graph_only = {"item_queue_weight": 0, "pool_weight": 0, "trending_weight": 0}
     trending_only = {"trending_weight": _DOMINANT_WEIGHT, "popular_weight": 0}

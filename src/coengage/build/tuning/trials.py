@@ -194,17 +194,17 @@ def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
 
 
 def _limit_head_items(group: _ServedGroup, ranking: RankingConfig) -> RankingConfig:
-    """Set the mildest `head_limit` that ends the overexposure of popular items, unless one is configured."""
+    """Set the mildest `soft_head_limit` that ends the overexposure of popular items, unless a limit is configured."""
     degrees = np.bincount(group.sample.histories.items)
     max_share = _MAX_HEAD_RATIO * compute_head_share(group.sample.histories.items, degrees)
 
     def set_limit(item_count: int) -> RankingConfig:
-        return ranking.model_copy(update={"head_limit": item_count / DEFAULT_COUNT})
+        return ranking.model_copy(update={"soft_head_limit": item_count / DEFAULT_COUNT})
 
     def measure_share(item_count: int) -> float:
         return compute_head_share(group.rank_items(set_limit(item_count), _HEAD_SHARE_USERS).items, degrees)
 
-    if "head_limit" in ranking.model_fields_set or measure_share(DEFAULT_COUNT) <= max_share:
+    if {"head_limit", "soft_head_limit"} & ranking.model_fields_set or measure_share(DEFAULT_COUNT) <= max_share:
         return ranking
     return set_limit(bisect(range(1, DEFAULT_COUNT // 2), max_share, key=measure_share))
 
@@ -212,7 +212,7 @@ def _limit_head_items(group: _ServedGroup, ranking: RankingConfig) -> RankingCon
 def finalize_ranking(
     store: Store, inputs: tuple[FileReference, Sequence[RankingConfig]], task: int
 ) -> tuple[float, RankingConfig]:
-    """Return a ranking's score, and that ranking with a `head_limit` unless that costs too much recall."""
+    """Return a ranking's score, and that ranking with a `soft_head_limit` unless that costs too much recall."""
     file, ranking = inputs[0], inputs[1][task]
     with _serve_group(store, file, [ranking]) as group, ThreadPoolExecutor(1) as pool:
         score = pool.submit(group.score_ranking, ranking)

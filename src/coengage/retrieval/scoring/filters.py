@@ -1,4 +1,4 @@
-"""Attribute filters, blocked items and the limit on head items.
+"""Attribute filters, blocked items and `soft_head_limit`.
 
 For the last two, all candidates are examined only if a selected one is affected.
 """
@@ -16,16 +16,16 @@ from coengage.retrieval.attributes.matching import filter_entries
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.live.items import LiveItems, is_bit_set
-from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT
+from coengage.retrieval.requests import DEFAULT_COUNT
 from coengage.retrieval.scoring.accumulator import Accumulator
 from coengage.retrieval.scoring.selection import SCORE_SHIFT, get_result_position, select_results
 
 _ITEMS_PER_HEAD_ITEM = 100
-_MAX_HEAD_ITEM_COUNT = 8192
+MAX_HEAD_ITEM_COUNT = 8192
 
 
 def create_head_bitmap(graph: Graph, items: LiveItems) -> Bytes:
-    indexes = graph.popular_items.values[: min(items.known_count // _ITEMS_PER_HEAD_ITEM, _MAX_HEAD_ITEM_COUNT)]
+    indexes = graph.popular_items.values[: min(items.known_count // _ITEMS_PER_HEAD_ITEM, MAX_HEAD_ITEM_COUNT)]
     bitmap = allocate_array(UInt8, len(items.blocked))
     np.bitwise_or.at(bitmap.values, indexes >> 3, (1 << (indexes & 7)).astype(np.uint8))
     return bitmap
@@ -75,40 +75,8 @@ def _demote_head_items(accumulator: Accumulator, head_items: Bytes, first_positi
 
 
 @compile_inline
-def _get_head_quota(context: Context, result_count: int) -> int:
-    return math.ceil(context.ranking.head_limit * result_count - 1e-9)
-
-
-@compile_helper
-def lower_target_count(context: Context, request: RequestState) -> None:
-    """End the selection once further results can't change the first `options.count` of `spread_head_items`."""
-    count, other_count = request.options.count, 0
-    if count <= request.result_count < request.target_count:
-        for rank in range(request.result_count):
-            other_count += not is_bit_set(context.head_items, request.result_keys[rank])
-        if other_count >= count - _get_head_quota(context, count):
-            request.target_count = count
-
-
-@compile_helper
-def spread_head_items(context: Context, request: RequestState) -> None:
-    """Defer head items so that each prefix of the first DEFAULT_COUNT results keeps `head_limit`, while others remain.
-
-    A deferred item gets the score of its predecessor.
-    """
-    keys, values, end = request.result_keys, request.result_values, min(request.result_count, DEFAULT_COUNT)
-    head_count = 0
-    for rank in range(end):
-        if head_count == _get_head_quota(context, rank + 1):
-            other_rank = rank
-            while other_rank < end and is_bit_set(context.head_items, keys[other_rank]):
-                other_rank += 1
-            for row in range(other_rank if other_rank < end else rank, rank, -1):
-                keys[row], keys[row - 1] = keys[row - 1], keys[row]
-                values[row], values[row - 1] = values[row - 1], values[row]
-        head_count += is_bit_set(context.head_items, keys[rank])
-        if rank != 0:
-            values[rank] = min(values[rank], values[rank - 1]) & ~ALL_SOURCES | values[rank] & ALL_SOURCES
+def get_head_quota(limit: float, result_count: int) -> int:
+    return math.ceil(limit * result_count - 1e-9)
 
 
 @compile_helper
@@ -120,8 +88,8 @@ def select_filtered(
     `earlier_keys` are the request's results before these.
     """
     accumulator, items = context.accumulator, context.live.items
-    head_limit, may_be_blocked = _get_head_quota(context, DEFAULT_COUNT), items.totals.blocked_count != 0
-    may_exceed_limit = context.ranking.head_limit < 1
+    head_limit = get_head_quota(context.ranking.soft_head_limit, DEFAULT_COUNT)
+    may_exceed_limit, may_be_blocked = context.ranking.soft_head_limit < 1, items.totals.blocked_count != 0
     for row in range(len(earlier_keys) if may_exceed_limit else 0):
         head_limit = max(head_limit - is_bit_set(context.head_items, earlier_keys[row]), 0)
     while True:

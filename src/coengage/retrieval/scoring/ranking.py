@@ -8,7 +8,7 @@ larger count.
 from coengage.index.histories import get_history_items, view_history_header
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper
-from coengage.jit.types import Array, Int32, UInt32
+from coengage.jit.types import Array, UInt32
 from coengage.retrieval.attributes.conditions import are_conditions_current, resolve_conditions
 from coengage.retrieval.attributes.matching import admit_entries, list_limited_values
 from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT
@@ -28,8 +28,9 @@ from coengage.retrieval.scoring.accumulator import (
     sum_entries,
 )
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
-from coengage.retrieval.scoring.filters import lower_target_count, remove_mismatches, select_filtered, spread_head_items
+from coengage.retrieval.scoring.filters import remove_mismatches, select_filtered
 from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
+from coengage.retrieval.scoring.head_limit import append_queued_items, append_within_head_limit, clear_head_queue
 from coengage.retrieval.scoring.item_order import sort_by_item
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE, get_result_position
 from coengage.retrieval.sources import item_lists, popular
@@ -82,20 +83,45 @@ def _lacks_neighbors(context: Context) -> bool:
 
 
 @compile_helper
-def _select_within_limits(
-    context: Context, request: RequestState, max_count: int, keys: Array[UInt32], values: Array[Int32]
-) -> int:
-    """Like `select_filtered`, under `max_per_value`. It takes the best CANDIDATE_COUNT at a time, for any count."""
-    accumulator, conditions, count = context.accumulator, context.conditions, 0
+def _has_limits(context: Context) -> bool:
+    return context.conditions.limited_attributes != 0 or context.ranking.head_limit < 1
+
+
+@compile_helper
+def _has_earlier_tier(context: Context, request: RequestState) -> bool:
+    return request.result_count != 0 or context.head_queue.end != 0
+
+
+@compile_helper
+def _admit_candidates(context: Context, request: RequestState, length: int) -> None:
+    """Append the `length` candidates that follow the results, under `max_per_value` and `head_limit`."""
+    if context.ranking.head_limit < 1:
+        append_within_head_limit(context, request, length)
+    else:
+        start = request.result_count
+        keys, values = request.result_keys[start:][:length], request.result_values[start:]
+        request.result_count += admit_entries(context.conditions, keys, values, request.options.count - start)
+
+
+@compile_helper
+def _select_candidates(context: Context, request: RequestState, max_count: int) -> int:
+    """Write the best candidates after the results, and return their number."""
+    start, keys = request.result_count, request.result_keys
+    return select_filtered(context, max_count, keys[start:], request.result_values[start:], keys[:start])
+
+
+@compile_helper
+def _append_within_limits(context: Context, request: RequestState) -> None:
+    """Take the best CANDIDATE_COUNT at a time, for any count."""
+    accumulator, conditions = context.accumulator, context.conditions
     while True:
-        earlier_keys = request.result_keys[: request.result_count + count]
-        length = select_filtered(context, CANDIDATE_COUNT, keys[count:], values[count:], earlier_keys)
-        count += admit_entries(conditions, keys[count:][:length], values[count:], max_count - count)
-        if count == max_count or length < CANDIDATE_COUNT:
-            return count
+        length = _select_candidates(context, request, CANDIDATE_COUNT)
+        _admit_candidates(context, request, length)
+        if request.result_count == request.options.count or length < CANDIDATE_COUNT:
+            return
         for rank in range(length):
             accumulator.scores[get_result_position(accumulator, rank)] = -1
-        for position in range(1, accumulator.end):
+        for position in range(1, accumulator.end if conditions.limited_attributes != 0 else 0):
             if accumulator.scores[position] >= 0 and list_limited_values(conditions, accumulator.keys[position]) < 0:
                 accumulator.scores[position] = -1
 
@@ -103,27 +129,22 @@ def _select_within_limits(
 @compile_helper
 def _append_tier(context: Context, request: RequestState) -> None:
     """Append the best candidates to the results. Those of any tier after the first get the lowest score."""
-    start, values = request.result_count, request.result_values
-    max_count, keys = request.target_count - start, request.result_keys[start:]
-    if context.conditions.limited_attributes == 0:
-        request.result_count += select_filtered(context, max_count, keys, values[start:], request.result_keys[:start])
+    start, values, is_later_tier = request.result_count, request.result_values, _has_earlier_tier(context, request)
+    if _has_limits(context):
+        _append_within_limits(context, request)
     else:
-        request.result_count += _select_within_limits(context, request, max_count, keys, values[start:])
-    for row in range(start, request.result_count if start else 0):
+        request.result_count += _select_candidates(context, request, request.options.count - start)
+    for row in range(start, request.result_count if is_later_tier else 0):
         values[row] = 1 << SOURCE_BIT_COUNT | values[row] & ALL_SOURCES
-    lower_target_count(context, request)
 
 
 @compile_helper
 def _append_rescored_tier(context: Context, request: RequestState) -> None:
-    conditions, count = context.conditions, request.target_count
-    request.result_count = select_rescored(
-        context, request, CANDIDATE_COUNT if conditions.limited_attributes else count
-    )
-    if conditions.limited_attributes != 0:
-        keys = request.result_keys[: request.result_count]
-        request.result_count = admit_entries(conditions, keys, request.result_values, count)
-    lower_target_count(context, request)
+    length = select_rescored(context, request, CANDIDATE_COUNT if _has_limits(context) else request.options.count)
+    if _has_limits(context):
+        _admit_candidates(context, request, length)
+    else:
+        request.result_count = length
 
 
 @compile_helper
@@ -139,8 +160,8 @@ def _append_fill(context: Context, request: RequestState, is_ordered: bool) -> N
 
 @compile_helper
 def _fill_from_list(context: Context, request: RequestState, keys: Array[UInt32]) -> None:
-    start, length = 0, request.target_count - request.result_count + _MIN_FILL_SURPLUS
-    while start < len(keys) and request.result_count < request.target_count:
+    start, length = 0, request.options.count - request.result_count + _MIN_FILL_SURPLUS
+    while start < len(keys) and request.result_count < request.options.count:
         reset_accumulator(context.accumulator)
         stage_weighted_keys(context.accumulator, keys[start : start + length], context.popular.weights[:0], 0.0)
         _append_fill(context, request, True)
@@ -157,7 +178,7 @@ def _fill_response(context: Context, request: RequestState) -> None:
         for fill in (context.trending, context.popular):
             _fill_from_list(context, request, fill.keys[: fill.length])
     for row in range(len(codes)):
-        if request.result_count < request.target_count:
+        if request.result_count < request.options.count:
             reset_accumulator(context.accumulator)
             stage_members(context, codes[row])
             _append_fill(context, request, False)
@@ -171,40 +192,37 @@ def _append_tiers(context: Context, request: RequestState) -> None:
     unit, has_more = TOTAL_SCORE / sum_source_weights(context, request), True
     if context.value_lists.is_narrow:  # One deeper read. Reading until enough neighbors match gains no recall.
         request.entry_budget = min(_NARROW_BUDGET_FACTOR * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
-    while has_more and request.result_count < request.target_count:
+    while has_more and request.result_count < request.options.count:
         reset_accumulator(context.accumulator)
         request.is_truncated, request.first_list_end = False, 0
         stage_sources(context, request, unit)
         _sum_candidates(context, request)
-        has_more = request.is_truncated
-        if request.result_count or context.value_lists.is_narrow or not (has_more and _lacks_neighbors(context)):
-            if request.result_count or not is_rescored(context, request):
+        has_more, is_later_tier = request.is_truncated, _has_earlier_tier(context, request)
+        if is_later_tier or context.value_lists.is_narrow or not (has_more and _lacks_neighbors(context)):
+            if is_later_tier or not is_rescored(context, request):
                 _append_tier(context, request)
             else:
                 _append_rescored_tier(context, request)
-                if request.result_count and context.fusion.candidate_count == CANDIDATE_COUNT:
+                if _has_earlier_tier(context, request) and context.fusion.candidate_count == CANDIDATE_COUNT:
                     has_more = True  # The same budget may have further candidates.
                     continue
         request.entry_budget = min(BUDGET_GROWTH * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
-    if request.result_count < request.target_count and request.options.sources & FALLBACK:
+    if request.result_count < request.options.count and request.options.sources & FALLBACK:
         _fill_response(context, request)
 
 
 @compile_helper
 def rank_request(context: Context, request: RequestState) -> None:
     conditions, is_ranked, request.is_degraded = context.conditions, False, False
-    has_head_limit = context.ranking.head_limit < 1
-    request.target_count = max(request.options.count, DEFAULT_COUNT if has_head_limit else 0)
     while not is_ranked:
         request.entry_budget, request.result_count = context.ranking.entry_budget, 0
+        clear_head_queue(context.head_queue)
         resolve_conditions(conditions, request.filter, request.exclude_filter, request.max_per_value)
         if not conditions.matches_nothing:
             prepare_value_lists(context)
             _append_tiers(context, request)
+            append_queued_items(context, request, 1.0)
         is_ranked = not resolve_added_items(context, request) and are_conditions_current(
             conditions, request.exclude_filter
         )
-    if has_head_limit:
-        spread_head_items(context, request)
-        request.result_count = min(request.result_count, request.options.count)
     request.is_degraded |= lacks_records(context.live, conditions)
