@@ -3,9 +3,11 @@ import pyarrow as pa
 import pytest
 
 from coengage import Recommender
+from coengage.build.local_build import build_locally
 from coengage.build.tuning.graph import get_budgets, plan_item_lists, prepare_join
 from coengage.build.tuning.sample import cluster_users, hold_out_items
 from coengage.build.tuning.search import search_grids
+from coengage.config import parse_config
 from coengage.config.ranking import RankingConfig
 from coengage.evaluation.synthetic import Population
 from coengage.graph.lists import concatenate_lists, scale_rows
@@ -129,3 +131,12 @@ def test_bots_do_not_promote_their_items(kind):
     bots = [pa.table([np.full(len(items), 10**6 + bot), items, timestamps], events.column_names) for bot in range(10)]
     recommender = Recommender.fit(pa.concat_tables([events, *bots]), {"ranking": {"tune": False}})
     assert max(int(item) for result in recommender.recommend_batch(range(1500)) for item in result.items) < 10**6
+
+
+@pytest.mark.parametrize("ranking", [{}, {"head_limit": 0.5}])
+def test_tuning_sets_only_the_soft_head_limit(tmp_path, monkeypatch, ranking):
+    monkeypatch.setattr("coengage.build.tuning.trials._MAX_HEAD_RATIO", 0.01)
+    monkeypatch.setattr("coengage.build.tuning.trials._MAX_HEAD_LIMIT_COST", 10)
+    events = create_events(*np.random.default_rng(0).integers(1000, size=(2, 35_000)), timestamps=[0] * 35_000)
+    tuned = build_locally(events, parse_config({"ranking": ranking}), tmp_path).ranking
+    assert (tuned.head_limit, tuned.soft_head_limit < 1) == (ranking.get("head_limit", 1), not ranking)
