@@ -16,3 +16,18 @@ Only bytes that a build frees count toward a build request.
 
 **Test.** `test_events_that_the_version_has_read_take_no_event_memory` in tests/retrieval/test_live_state_size.py fails with the fix reverted.
 tests/faults/test_memory_peak.py checks the recovery on a cluster.
+
+## Users who have left the graph
+
+The [run under a memory limit](server-memory.md#a-run-under-a-memory-limit) showed the rest. With a history window shorter than the pool window,
+a peak's users leave the graph while their events are still replayed. Each needed a block again, for its inferred cluster, and no build freed those.
+The event budget, and users without edges, can have the same effect.
+
+**Fix.** Read events get such blocks only within the arena's first 16 MiB, or its first eighth. Further users enter their uncoded cluster without a block.
+A deletion always clears that cluster too.
+
+**Rejected.** With no such blocks at all, small deployments would lose inferred clusters that cost them nothing.
+
+**Cost.** Beyond that size, such a user counts as not busy, and gets the response of an unknown user until a new event.
+
+**Test.** `test_read_events_of_users_who_left_the_graph_take_no_event_memory`, which was an expected failure.

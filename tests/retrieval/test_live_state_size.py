@@ -2,8 +2,6 @@
 
 import tracemalloc
 
-import pytest
-
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
@@ -48,11 +46,23 @@ def test_events_that_the_version_has_read_take_no_event_memory(deploy):
     assert "item-0" not in response["items"] and not response["pool_degraded"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="answers-1: a user whom the graph lacks needs a block")
 def test_read_events_of_users_who_left_the_graph_take_no_event_memory(deploy):
     deployment = deploy(engine_options={"live_bytes": 1 << 16}, log_offset=5)
     deployment.send_events([(f"{number:0200}", "item-0") for number in range(1500)], NOW_MS - 400_000, offset=5)
-    assert not deployment.recommend("reader")["pool_degraded"]
+    deployment.send_events([("reader", "item-0")], offset=6, event_type="purchase")
+    response = deployment.recommend("reader")
+    assert "item-0" not in response["items"] and not response["pool_degraded"]
+
+
+def test_read_event_without_a_block_is_in_the_pool_until_its_user_is_deleted(deploy):
+    deployment = deploy(engine_options={"live_bytes": 1 << 16}, log_offset=5)
+    deployment.send_events([(f"{number:0200}", "item-0") for number in range(1500)], NOW_MS - 400_000, offset=4)
+    user_ids = [f"expired-{number}" for number in range(50)]
+    deployment.send_events([(user_id, "of-expired-user") for user_id in user_ids], NOW_MS - 100_000, offset=5)
+    deployment.send_events([("visitor", "new-item")], offset=6)
+    assert "of-expired-user" in deployment.get_items("visitor", sources=U2U2I)
+    deployment.delete_users(user_ids, offset=7)
+    assert "of-expired-user" not in deployment.get_items("visitor", sources=U2U2I)
 
 
 def test_read_events_still_make_their_user_busy(deploy):

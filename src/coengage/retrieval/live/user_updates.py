@@ -35,7 +35,7 @@ from coengage.retrieval.live.activities import (
 )
 from coengage.retrieval.live.id_map import NO_POSITION, Arena
 from coengage.retrieval.live.items import intern_new_item
-from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK
+from coengage.retrieval.live.pool import MAX_POOL_LEVEL, OWNER_MASK, get_uncoded_cluster
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_events import (
     MAX_BLOCK_COUNT,
@@ -58,6 +58,8 @@ from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
 ACTIVITY_PERIOD = 900
 BUSY_ACTIVITY = 64
 _MAX_SEARCHED_ITEMS = 32  # Of the live events, and of the history, for an event's previous items.
+# Of the arena. No build frees the blocks of events that the version has read, so they must never fill it.
+_MAX_READ_EVENT_BYTES, _MAX_READ_EVENT_SHARE = 16 << 20, 0.125
 _WEIGHTS = np.expm1(STRENGTHS)  # By level.
 
 
@@ -245,6 +247,8 @@ def _increment_activity(count: int, period: int, event_period: int) -> tuple[int
 @compile_inline
 def _count_activity(live: LiveState, user: Lookup, profile: Profile, event_period: int) -> int:
     """Add an event to the user's activity, and return that."""
+    if user.index == NO_INDEX and profile.block_position == NO_POSITION:
+        return 1
     block = get_block(live.users.arena, profile.block_position)
     if block.activity_period == 0 and user.index != NO_INDEX:  # The block is new, or the user has none.
         earlier = live.read_activities[user.index - live.first_user_index]
@@ -264,6 +268,14 @@ def has_inferred_cluster(live: LiveState, profile: Profile) -> bool:
 
 
 @compile_inline
+def _can_infer_cluster(arena: Arena, profile: Profile) -> bool:
+    """Return whether an event that the version has read gets a block for the cluster of a user without a code."""
+    if get_code(profile.codes, 0) != NO_INDEX:
+        return False
+    return arena.usage.size < min(_MAX_READ_EVENT_SHARE * len(arena.data), _MAX_READ_EVENT_BYTES)
+
+
+@compile_inline
 def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: EventColumns, row: int, key: int) -> None:
     live, event_type, timestamp = writer.live, events.types[events.type_indexes[row]], events.timestamps[row]
     activity, time_ms = add_activity(writer, profile, key, 0), max(min(timestamp, events.acknowledged_at[row]), 0)
@@ -272,7 +284,7 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
         return
     # An earlier event among the same lookups may have added a block.
     profile.block_position = find_newest_block(live.users, user)
-    needs_block = not is_read or profile.block_position != NO_POSITION or get_code(profile.codes, 0) == NO_INDEX
+    needs_block = not is_read or profile.block_position != NO_POSITION or _can_infer_cluster(live.users.arena, profile)
     if needs_block:
         profile.block_position = reserve_event(live.users, user, profile.block_position)
     if (needs_block and profile.block_position == NO_POSITION) or key == NO_INDEX:
@@ -299,7 +311,8 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     level_factor = _get_level_factor(writer, profile, 1 if is_new_item and has_history else writer.established_degree)
     level = MAX_POOL_LEVEL * level_factor * math.sqrt(min(event.weight, 1))
     activity.pool_level = math.ceil(level if is_new_item else level / KNOWN_LEVEL_DIVISOR)
-    activity.cluster = get_home_cluster(live, profile)
+    cluster = get_home_cluster(live, profile)
+    activity.cluster = cluster if cluster != NO_INDEX else get_uncoded_cluster(live.pool, profile.id_hash)
 
 
 @compile_entry
