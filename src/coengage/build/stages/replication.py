@@ -23,6 +23,7 @@ from coengage.model.quantizer import get_level_sizes
 _HOT_BYTE_SHARE = 0.04
 _MAX_HOT_BYTES = 200 << 20
 BYTES_PER_ATTRIBUTE = 8  # Per item: a 4-byte cell, and its share of the values and their lists of items.
+REFERENCE_BYTES_PER_ITEM = 6  # The exact counts of an item's live events and of their shards, for deletions.
 _MIN_BUDGET = 128 << 20  # Less would save nothing that matters.
 # The live state: every cluster's queues, the counters and queues of a bounded number of items, and a shard's events.
 _LIVE_BYTES_PER_CLUSTER = 4096
@@ -67,7 +68,7 @@ def derive_budget(sizes: GraphSizes, version_memory: int, attribute_count: int =
     user_size, item_size = sizes.user_list_bytes // sizes.shard_count, sizes.item_id_bytes + sizes.item_list_bytes
     live_size = (
         _LIVE_BYTES_PER_CLUSTER * sizes.cluster_count
-        + BYTES_PER_ATTRIBUTE * attribute_count * sizes.item_count
+        + (BYTES_PER_ATTRIBUTE * attribute_count + REFERENCE_BYTES_PER_ITEM) * sizes.item_count
         + min(_LIVE_BYTES_PER_ITEM * sizes.item_count, _MAX_LIVE_ITEM_BYTES)
         + min(_LIVE_BYTES_PER_USER_BYTE * user_size, int(_MAX_EVENT_SHARE * version_memory))
     )

@@ -19,6 +19,7 @@ from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.build.stages.replication import (
     BYTES_PER_ATTRIBUTE,
+    REFERENCE_BYTES_PER_ITEM,
     GraphSizes,
     Replication,
     derive_budget,
@@ -30,10 +31,11 @@ from coengage.etcd.membership import NodeInfo
 from coengage.graph.budgets import get_list_budget
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import choose_index_bits, get_list_size
-from coengage.jit.types import get_size
+from coengage.jit.types import UInt32, get_size
 from coengage.model.quantizer import get_level_sizes
 from coengage.retrieval.live.counters import ItemCounter
-from coengage.retrieval.live.state import MAX_COUNTER_COUNT
+from coengage.retrieval.live.state import MAX_COUNTER_COUNT, UserActivity
+from coengage.retrieval.live.user_events import LiveEvent
 from coengage.roles.controller.server_memory import estimate_version_memory
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND
 
@@ -50,6 +52,7 @@ _OPERAND_READS_PER_ROW = 35
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
 _POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
+_RECORDED_LIVE_EVENT_SIZE = 17  # Of an event's key and record, in the fitted runs.
 _PROCESS_BYTES = 250e6
 _MAX_LIVE_TABLE_USERS = 1 << 20  # Up to this count, the users of a shard make more pages of its hash tables resident.
 
@@ -250,7 +253,9 @@ class Scenario:
     def live_event_bytes(self) -> float:
         """What `serving.live_memory` must hold: a shard's events from a version's cut until it is replaced."""
         seconds = max(self.replayed_seconds, self.build_seconds) + self.workload.refresh_seconds
-        return seconds * self.shard_event_rate * self.coefficients["live_bytes"]["events"]
+        return (
+            _get_live_terms(replace(self, live_seconds=seconds))["events"] * self.coefficients["live_bytes"]["events"]
+        )
 
     @property
     def server_memory_bytes(self) -> float:
@@ -265,6 +270,8 @@ class Scenario:
         live_bytes += 2 * _POOL_ENTRY_BYTES * min(pool_entry_count, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
         live_bytes += 2 * get_size(ItemCounter) * min(self.workload.item_count, MAX_COUNTER_COUNT)
         live_bytes += 2 * BYTES_PER_ATTRIBUTE * self.workload.attribute_count * self.workload.item_count
+        live_bytes += 2 * REFERENCE_BYTES_PER_ITEM * self.workload.item_count
+        live_bytes += 2 * get_size(UserActivity) * self.workload.user_count * self.shard_share
         return 2 * self.shard_bytes + live_bytes + _PROCESS_BYTES * (1 + self.layout.process_count)
 
     @property
@@ -312,7 +319,8 @@ def _get_live_terms(scenario: Scenario) -> Terms:
     """Pages of the hash tables are touched at random, so few events make a whole table resident."""
     event_count = scenario.shard_event_rate * scenario.live_seconds
     user_count = min(scenario.workload.user_count / scenario.layout.shard_count, event_count)
-    return {"events": event_count, "table_users": min(user_count, _MAX_LIVE_TABLE_USERS)}
+    scale = (get_size(UInt32) + get_size(LiveEvent)) / _RECORDED_LIVE_EVENT_SIZE if scenario.has_fingerprints else 1
+    return {"events": scale * event_count, "table_users": min(user_count, _MAX_LIVE_TABLE_USERS)}
 
 
 def _get_request_terms(scenario: Scenario) -> Terms:
