@@ -43,9 +43,12 @@ class Replica:
     def __init__(self, log):
         self._log, self._tail, self._values = log, AttributeTail(log.reader), {}
 
-    async def read_values(self):
-        async def apply_rows(rows):
-            self._values |= {(row["item_id"], row["attribute"]): row["values"] for row in rows.to_pylist()}
+    async def read_values(self, is_interrupted=False):
+        async def apply_rows(rows, is_older):
+            values = {(row["item_id"], row["attribute"]): row["values"] for row in rows.to_pylist()}
+            self._values = values | self._values if is_older else self._values | values
+            if is_interrupted:
+                raise UnavailableError("injected failure")
 
         await self._tail.apply_records(await read_catalog(self._log.etcd), apply_rows, is_bulk=False)
         return self._values
@@ -69,6 +72,20 @@ async def test_tails_and_replays_see_the_last_values_and_merges_bound_the_log(lo
         await log.compact_log()
     assert len(catalog) > 1 and sum(segment.row_count for segment in catalog) < 3 * len(expected_values)
     assert await read_newest_offset(log.etcd) == 0  # Attributes start no build.
+
+
+@pytest.mark.parametrize("compaction_count", [0, 2])
+async def test_interrupted_replay_ends_with_the_last_values(log, monkeypatch, compaction_count):
+    monkeypatch.setattr(reader_module, "_GROUP_BYTES", 20_000)
+    expected_values, generator, replica = {}, random.Random(0), Replica(log)
+    for _ in range(2):
+        for _ in range(3):
+            await upsert_random_items(log, expected_values, generator, 800)
+        with pytest.raises(UnavailableError):
+            await replica.read_values(is_interrupted=True)
+    for _ in range(compaction_count):
+        await log.compact_log()
+    assert await replica.read_values() == expected_values
 
 
 @pytest.mark.parametrize("part_bytes", [1, 1 << 30])

@@ -155,7 +155,9 @@ async def test_activity_log_shrinks_to_its_share_and_counts_once_a_build_would_f
     ],
 )
 async def test_all_servers_together_request_at_most_one_build(etcd, monkeypatch, version, build, request_count):
-    monkeypatch.setattr(live_memory, "read_status", AsyncMock(return_value=Mock(current=Mock(version=2), build=build)))
+    monkeypatch.setattr(
+        live_memory, "read_status", AsyncMock(return_value=Mock(current=Mock(version=2), previous=None, build=build))
+    )
     await asyncio.gather(*(live_memory.request_successor(etcd, version) for _ in range(5)))
     request = await etcd.get(SERVER_BUILD_REQUEST_KEY)
     assert (request.version if request else 0) == request_count

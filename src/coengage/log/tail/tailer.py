@@ -48,6 +48,7 @@ class LogChunk(NamedTuple):
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
     attributes: pa.Table = ATTRIBUTE_SCHEMA.empty_table()  # Of all items. Only each key's rows are in offset order.
     is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log.
+    has_older_attributes: bool = False  # `attributes` precede those of all earlier chunks, and don't replace them.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -172,9 +173,9 @@ class Subscription:
         return poll
 
     async def _apply_attributes(self, catalog: Catalog, apply: _Apply) -> None:
-        async def apply_rows(rows: pa.Table) -> None:
-            for chunk in _split_table(rows):
-                await apply(LogChunk(attributes=chunk))
+        async def apply_rows(rows: pa.Table, is_older: bool) -> None:
+            for chunk in _split_table(rows)[:: -1 if is_older else 1]:
+                await apply(LogChunk(attributes=chunk, has_older_attributes=is_older))
 
         await self._attributes.apply_records(catalog, apply_rows, is_bulk=not self._has_priority)
 

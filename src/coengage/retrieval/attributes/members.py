@@ -21,6 +21,8 @@ class MemberHeader(Struct):
 
     item_count: UInt32
     stored_count: UInt32
+    value_size: UInt32  # The bytes of this record and of the value's node.
+    is_replaced: UInt32  # The value has had items, and now has none.
 
 
 _CHUNKS_OFFSET = get_size(MemberHeader)
@@ -41,6 +43,13 @@ def get_member_header(attributes: Attributes, code: int) -> MemberHeader:
 @compile_inline
 def _get_chunk_number(index: int) -> int:
     return find_last_lane(index // _FIRST_CHUNK_LENGTH + 1)
+
+
+@compile_inline
+def _get_starting_chunk_size(index: int) -> int:
+    """Return the bytes of the chunk that starts at `index`, or 0 if none does."""
+    length = _FIRST_CHUNK_LENGTH << _get_chunk_number(index)
+    return 4 * length if index + _FIRST_CHUNK_LENGTH == length else 0
 
 
 @compile_helper
@@ -94,6 +103,8 @@ def _append_member(attributes: Attributes, code: int, key: int) -> None:
     chunk = _get_chunk_number(header.stored_count)
     if positions[chunk] == NO_POSITION:
         positions[chunk] = allocate_bytes(attributes.terms.arena, 4 * _FIRST_CHUNK_LENGTH << chunk)
+    else:
+        attributes.totals.replaced_bytes -= _get_starting_chunk_size(header.stored_count)
     if positions[chunk] == NO_POSITION:
         attributes.totals.incomplete_attributes |= 1 << (code >> NUMBER_BITS)
     else:
@@ -107,6 +118,9 @@ def add_member(attributes: Attributes, code: int, key: int, popular_items: Array
     """If the value has too many items, `key` replaces one that the key selects, if that is less popular."""
     header = get_member_header(attributes, code)
     header.item_count += 1
+    if header.is_replaced:
+        header.is_replaced = False
+        attributes.totals.replaced_bytes -= header.value_size
     if header.stored_count < MAX_MEMBER_COUNT:
         _append_member(attributes, code, key)
         return
@@ -122,11 +136,15 @@ def remove_member(attributes: Attributes, code: int, key: int, key_count: int) -
     """The item's cell must be changed already. If half of the keys are gone, a scan of the column finds others."""
     header, index = get_member_header(attributes, code), _find_member(attributes, code, key)
     header.item_count -= 1
+    if header.item_count == 0:
+        header.is_replaced = True
+        attributes.totals.replaced_bytes += header.value_size
     if index == header.stored_count:
         return
     _get_members(attributes, code, index)[0] = _get_members(attributes, code, header.stored_count - 1)[0]
     order_memory()
     header.stored_count -= 1
+    attributes.totals.replaced_bytes += _get_starting_chunk_size(header.stored_count)
     if header.stored_count == MAX_MEMBER_COUNT // 2:
         cells, number = get_column(attributes, code >> NUMBER_BITS), code % MAX_DISTINCT_VALUES
         for other_key in range(key_count):

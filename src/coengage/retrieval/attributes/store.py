@@ -14,7 +14,7 @@ from coengage.index.encoded_ids import ID_HEADER_SIZE, get_encoded_size
 from coengage.jit.arrays import as_uint32
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import HUGE_PAGE_SIZE
-from coengage.jit.types import Array, Struct, UInt8, UInt32
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
 from coengage.jit.vectors import find_first_lane
 from coengage.retrieval.live.id_map import NO_POSITION, Arena, ArenaUsage, IdMap, get_node_id
 
@@ -39,6 +39,8 @@ class AttributeTotals(Struct):
     changed_attributes: int  # A bit for each attribute of that item whose cell `previous_cells` holds.
     attribute_count: int
     incomplete_attributes: int  # A bit for each attribute with an UNKNOWN_CELL.
+    replaced_bytes: int  # In the arena, of the values, sets and members that no cell needs any longer.
+    has_replaced_unknown_cell: bool  # By values that fit.
     has_dropped_names: bool  # Any item may then have an attribute that `terms` lacks.
 
 
@@ -46,8 +48,9 @@ class Attributes(Struct):
     totals: AttributeTotals
     column_length: int
     cells: Array[UInt32]
+    replayed_cells: Bytes  # A bitmap of the cells for which the first read of the log has found the last record.
     terms: IdMap  # From an attribute's name to its number, and from "name:value" to the value's code.
-    sets: IdMap
+    sets: IdMap  # To the number of cells with the set.
     # By attribute.
     value_counts: Array[UInt32]
     name_positions: Array[UInt32]  # Of the names' nodes in `terms`.
@@ -62,6 +65,7 @@ def describe_layout(item_count: int, key_count: int, live_bytes: int) -> dict[st
     arena_size = min(live_bytes + _ARENA_BYTES_PER_ITEM * item_count, _MAX_ARENA_SIZE)
     lengths = {
         "cells": (UInt32, MAX_ATTRIBUTE_COUNT * column_length),
+        "replayed_cells": (UInt8, MAX_ATTRIBUTE_COUNT * column_length // 8),
         **dict.fromkeys(_PER_ATTRIBUTE_NAMES, (UInt32, MAX_ATTRIBUTE_COUNT)),
         "member_positions": (UInt32, MAX_ATTRIBUTE_COUNT * MAX_DISTINCT_VALUES),
         "popular_ranks": (UInt32, min(1 << item_count.bit_length(), _MAX_RANK_COUNT)),
@@ -78,6 +82,7 @@ def create_attributes(arrays: dict[str, Array[Any]]) -> Attributes:
     return Attributes(
         totals=AttributeTotals(arrays["attribute_totals"].values.view("u1")),
         column_length=len(arrays["cells"]) // MAX_ATTRIBUTE_COUNT,
+        replayed_cells=arrays["replayed_cells"],
         **{name: IdMap(arena=arena, buckets=arrays[name]) for name in ("terms", "sets")},
         **{name: arrays[name] for name in ("cells", *_PER_ATTRIBUTE_NAMES, "member_positions", "popular_ranks")},
     )

@@ -14,7 +14,7 @@ from coengage.jit.arrays import as_uint16, as_uint32, fill_array, order_memory, 
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
-from coengage.retrieval.attributes.members import MEMBER_RECORD_SIZE, add_member, remove_member
+from coengage.retrieval.attributes.members import MEMBER_RECORD_SIZE, add_member, get_member_header, remove_member
 from coengage.retrieval.attributes.store import (
     BITMAP_VALUE_COUNT,
     BITMAP_WORD_COUNT,
@@ -29,8 +29,8 @@ from coengage.retrieval.attributes.store import (
     has_value,
     list_values,
 )
-from coengage.retrieval.live.id_map import NO_POSITION, add_node, allocate_bytes, find_position, get_node
-from coengage.retrieval.live.items import intern_new_item
+from coengage.retrieval.live.id_map import NO_POSITION, add_node, allocate_bytes, find_position, get_node, get_node_size
+from coengage.retrieval.live.items import intern_new_item, is_bit_set, set_bit
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import Exchange, Node
 from coengage.retrieval.shard import Shard
@@ -53,7 +53,10 @@ class AttributeRows(Struct):
     term_names: Array[UInt32]  # By distinct term: the index of its name.
     term_offsets: Array[int]  # By row.
     popular_items: Array[UInt32]
+    is_older: bool  # The rows precede, in the log, all that were applied.
     # Scratch memory.
+    is_row_needed: Array[bool]
+    is_term_needed: Array[bool]  # By distinct term, and initially false.
     encoded_set: Bytes
     values: Array[UInt32]
 
@@ -86,19 +89,45 @@ def _intern_value(attributes: Attributes, attribute: int, term: Bytes) -> int:
     if position == NO_POSITION and number < MAX_DISTINCT_VALUES:
         code = attribute << NUMBER_BITS | number
         # An arena that refuses the members also refuses the node.
+        previous_size = attributes.terms.arena.usage.size
         attributes.member_positions[code] = allocate_bytes(attributes.terms.arena, MEMBER_RECORD_SIZE)
         position = add_node(attributes.terms, term, hash_id(term), code)
-        attributes.value_counts[attribute] += position != NO_POSITION
+        if position != NO_POSITION:
+            get_member_header(attributes, code).value_size = attributes.terms.arena.usage.size - previous_size
+            attributes.value_counts[attribute] += 1
     return NO_INDEX if position == NO_POSITION else get_node(attributes.terms, position).value % MAX_DISTINCT_VALUES
 
 
 @compile_helper
-def _resolve_terms(attributes: Attributes, rows: AttributeRows) -> None:
-    name, term = rows.names.encoded_texts, rows.terms.encoded_texts
+def _resolve_names(attributes: Attributes, rows: AttributeRows) -> None:
+    name = rows.names.encoded_texts
     for index in range(len(rows.names.numbers)):
         rows.names.numbers[index], name = _intern_name(attributes, name), name[get_encoded_size(name) :]
+
+
+@compile_inline
+def _get_number(column: DictionaryColumn, row: int) -> int:
+    return column.numbers[column.indexes[min(row, len(column.indexes) - 1)]]
+
+
+@compile_helper
+def _select_rows(attributes: Attributes, rows: AttributeRows) -> None:
+    """Of older rows, select only each cell's last one, so that a new version holds no replaced value."""
+    for row in range(len(rows.items.indexes) - 1, -1, -1):
+        key, attribute, is_needed = _get_number(rows.items, row), _get_number(rows.names, row), True
+        if rows.is_older and key != NO_INDEX and attribute != NO_INDEX:
+            is_needed = not is_bit_set(attributes.replayed_cells, attributes.column_length * attribute + key)
+            set_bit(attributes.replayed_cells, attributes.column_length * attribute + key, True)
+        rows.is_row_needed[row] = is_needed
+        for index in range(rows.term_offsets[row], rows.term_offsets[row + 1] if is_needed else 0):
+            rows.is_term_needed[rows.terms.indexes[index]] = True
+
+
+@compile_helper
+def _resolve_terms(attributes: Attributes, rows: AttributeRows) -> None:
+    term = rows.terms.encoded_texts
     for index in range(len(rows.terms.numbers)):
-        attribute = rows.names.numbers[rows.term_names[index]]
+        attribute = rows.names.numbers[rows.term_names[index]] if rows.is_term_needed[index] else NO_INDEX
         rows.terms.numbers[index] = NO_INDEX if attribute == NO_INDEX else _intern_value(attributes, attribute, term)
         term = term[get_encoded_size(term) :]
 
@@ -124,7 +153,20 @@ def _encode_cell(attributes: Attributes, rows: AttributeRows, row: int) -> int:
     as_uint16(encoded_set)[0] = 4 * word_count
     set_hash = hash_id(encoded_set)
     position = find_position(attributes.sets, encoded_set, set_hash)
-    return SET_CELL + (add_node(attributes.sets, encoded_set, set_hash, 0) if position == NO_POSITION else position)
+    if position == NO_POSITION:
+        position = add_node(attributes.sets, encoded_set, set_hash, 0)
+        if position != NO_POSITION:  # No cell has the set yet.
+            attributes.totals.replaced_bytes += get_node_size(attributes.sets, position)
+    return SET_CELL + position
+
+
+@compile_inline
+def _count_set_cells(attributes: Attributes, cell: int, difference: int) -> None:
+    if cell > UNKNOWN_CELL:
+        node = get_node(attributes.sets, cell - SET_CELL)
+        if node.value == 0 or node.value + difference == 0:
+            attributes.totals.replaced_bytes -= difference * get_node_size(attributes.sets, cell - SET_CELL)
+        node.value += difference
 
 
 @compile_helper
@@ -160,21 +202,18 @@ def _begin_change(attributes: Attributes, key: int, attribute: int, previous_cel
     _announce_change(attributes, key)
 
 
-@compile_inline
-def _get_number(column: DictionaryColumn, row: int) -> int:
-    return column.numbers[column.indexes[min(row, len(column.indexes) - 1)]]
-
-
 @compile_entry
 def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
     attributes = live.attributes
-    _resolve_terms(attributes, rows)
+    _resolve_names(attributes, rows)
     _resolve_items(live, rows)
+    _select_rows(attributes, rows)
+    _resolve_terms(attributes, rows)
     for row in range(len(rows.items.indexes)):
         column_start = attributes.column_length * _get_number(rows.names, row + _PREFETCH_DISTANCE)
         prefetch_element(attributes.cells, column_start + _get_number(rows.items, row + _PREFETCH_DISTANCE))
         key, attribute = _get_number(rows.items, row), _get_number(rows.names, row)
-        if attribute == NO_INDEX:
+        if attribute == NO_INDEX or not rows.is_row_needed[row]:
             continue
         if key == NO_INDEX:  # The arena of item IDs is full.
             attributes.totals.incomplete_attributes |= 1 << attribute
@@ -187,6 +226,9 @@ def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
             _begin_change(attributes, key, attribute, previous_cell)
             cells[key] = cell
             _update_members(live, rows, attribute, key, previous_cell)
+            _count_set_cells(attributes, cell, 1)
+            _count_set_cells(attributes, previous_cell, -1)
+            attributes.totals.has_replaced_unknown_cell |= previous_cell == UNKNOWN_CELL
     _announce_change(attributes, NO_INDEX)
 
 
@@ -212,7 +254,7 @@ def _write_rows(live: LiveState, rows: AttributeRows) -> None:
         allocate_huge_pages(column[: round(4 * live.items.known_count / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
 
 
-def prepare_attribute_rows(shard: Shard, table: pa.Table) -> Exchange[Callable[[], None]]:
+def prepare_attribute_rows(shard: Shard, table: pa.Table, is_older: bool) -> Exchange[Callable[[], None]]:
     """Return the write of `table`. A filter sees all or none of the changes of an item's adjacent rows."""
     names, values = table["attribute"].combine_chunks(), table["values"].combine_chunks()
     lengths = values.value_lengths().to_numpy()
@@ -230,6 +272,9 @@ def prepare_attribute_rows(shard: Shard, table: pa.Table) -> Exchange[Callable[[
         term_names=Array(UInt32, term_names),
         term_offsets=Array(int, compute_offsets(lengths)),
         popular_items=shard.graph.popular_items,
+        is_older=is_older,
+        is_row_needed=Array(bool, np.empty(len(lengths), bool)),
+        is_term_needed=Array(bool, np.zeros(len(term_names), bool)),
         encoded_set=Array(UInt8, np.zeros(_MAX_SET_SIZE, np.uint8)),
         values=Array(UInt32, np.empty(MAX_VALUE_COUNT, np.uint32)),
     )

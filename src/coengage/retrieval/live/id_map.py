@@ -67,6 +67,12 @@ def get_node_id(id_map: IdMap, position: int) -> Bytes:
     return get_bytes(id_map.arena, position)[_NODE_SIZE:]
 
 
+@compile_inline
+def get_node_size(id_map: IdMap, position: int) -> int:
+    size = _NODE_SIZE + get_encoded_size(get_node_id(id_map, position))
+    return size + -size % _ALIGNMENT
+
+
 def read_node_id(id_map: IdMap, position: int) -> str:
     return next(decode_ids(id_map.arena.data.values[_ALIGNMENT * position + _NODE_SIZE :].data, 1))
 

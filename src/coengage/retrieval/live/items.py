@@ -23,6 +23,7 @@ class ItemTotals(Struct):
     new_count: int
     blocked_count: int
     change_count: int  # Of `blocked`.
+    unhidden_bytes: int  # Of the IDs that hides have added, less those of the hidden new items.
 
 
 class LiveItems(Struct):

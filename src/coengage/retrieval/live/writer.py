@@ -31,8 +31,9 @@ from coengage.retrieval.live.activities import (
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
 from coengage.retrieval.live.activity_order import take_ordered_blocks
 from coengage.retrieval.live.counters import load_item_counts, refill_leaders, update_leader
+from coengage.retrieval.live.id_map import get_node_size
 from coengage.retrieval.live.item_queues import RemovedOwner
-from coengage.retrieval.live.items import find_new_key, intern_new_item, set_blocking_bit, write_new_ids
+from coengage.retrieval.live.items import find_new_key, intern_new_item, is_bit_set, set_blocking_bit, write_new_ids
 from coengage.retrieval.live.pool import clear_pool
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_deletions import delete_users
@@ -55,15 +56,19 @@ _MIN_REMOVAL_CAPACITY = 1 << 16
 @compile_entry
 def set_items_hidden(live: LiveState, nodes: Array[Node], item_ids: Bytes, is_hidden: Array[bool]) -> None:
     """A full live state may refuse a new item's key. That item is never served, so it needs no bit."""
-    items = live.items
+    items, previous_size = live.items, live.items.new_keys.arena.usage.size
     for row in range(len(nodes)):
         key = nodes[row].index
         if key == NO_INDEX:
             key = intern_new_item(items, item_ids) if is_hidden[row] else find_new_key(items, item_ids)
+            if key != NO_INDEX and is_hidden[row] != is_bit_set(items.hidden, key):
+                size = get_node_size(items.new_keys, items.new_positions[key - items.known_count])
+                items.totals.unhidden_bytes += -size if is_hidden[row] else size
         if key != NO_INDEX:
             set_blocking_bit(items, items.hidden, key, is_hidden[row])
             update_leader(live.counters, key)
         item_ids = item_ids[get_encoded_size(item_ids) :]
+    items.totals.unhidden_bytes += items.new_keys.arena.usage.size - previous_size
     refill_leaders(live.counters, items.known_count + items.totals.new_count)
 
 
@@ -140,9 +145,12 @@ class LiveWriter:
         nodes = Array[Node](Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids)))
         return lambda: set_items_hidden(self._live, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
 
-    def prepare_attributes(self, attributes: pa.Table) -> Exchange[Callable[[], None]]:
-        """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA."""
-        return prepare_attribute_rows(self._shard, attributes)
+    def prepare_attributes(self, attributes: pa.Table, is_older: bool = False) -> Exchange[Callable[[], None]]:
+        """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA.
+
+        With `is_older`, they precede the rows of all earlier writes in the log. Those must have had `is_older` too.
+        """
+        return prepare_attribute_rows(self._shard, attributes, is_older)
 
     def apply_deletions(self, deletions: pa.Table) -> None:
         """Apply `deletions` in DELETION_SCHEMA before any later event. `resolve_removals` must follow."""

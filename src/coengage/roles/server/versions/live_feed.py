@@ -262,7 +262,9 @@ class LiveFeed:
 
     async def _apply_attributes(self, chunk: LogChunk) -> None:
         async with self._prepare_lock:
-            write = await self._run_until_applied(lambda: self._writer.prepare_attributes(chunk.attributes), False)
+            write = await self._run_until_applied(
+                lambda: self._writer.prepare_attributes(chunk.attributes, chunk.has_older_attributes), False
+            )
         await self._write(write)
 
     async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:

@@ -24,11 +24,23 @@ _MAX_REPLAYED_SHARE = 0.8  # Of the limit. Beyond it, a replay would soon drop e
 _logger = structlog.get_logger(__name__)
 
 
-async def request_successor(etcd: EtcdClient, version: int) -> None:
-    """Request a build if `version` is current, and no build is running, requested or waiting for its retry."""
+async def request_successor(
+    etcd: EtcdClient, version: int, may_end_rollback: Callable[[int], bool] | None = None
+) -> None:
+    """Request a build if `version` is current, and no build is running, requested or waiting for its retry.
+
+    If `version` is a rollback, `may_end_rollback` decides by the log offset of the graph that it replaced.
+    """
     status = await read_status(etcd)
-    build = status.build
-    if status.current and status.current.version == version and build.state == "idle" and not build.failure_count:
+    build, current, previous = status.build, status.current, status.previous
+    if (
+        current
+        and previous
+        and current.graph.log_offset < previous.graph.log_offset
+        and not (may_end_rollback and may_end_rollback(previous.graph.log_offset))
+    ):
+        return
+    if current and current.version == version and build.state == "idle" and not build.failure_count:
         request, stored = (
             Put(SERVER_BUILD_REQUEST_KEY, encode_record(version)),
             await etcd.get(SERVER_BUILD_REQUEST_KEY),
@@ -64,13 +76,20 @@ class LiveMemoryMonitor:
         memory.update_sample()
         # The next version can also use the memory of the standby and of released files.
         free_bytes = memory.available_bytes + self._host.get_shared_bytes() - account.get_shared_bytes()
-        spare_bytes = free_bytes - account.get_total_bytes() - LOADING_MARGIN
+        spare_bytes = free_bytes - account.get_total_bytes() + account.get_replaced_bytes() - LOADING_MARGIN
         limit = account.get_event_limit()
         if spare_bytes < 0:  # Other processes use the memory that the limit assumes.
             limit = min(limit, compute_limit_floor(memory.total_bytes))
-        if 2 * account.get_event_bytes() >= limit or feed.has_inexact_removal():
+        can_replay = account.get_event_bytes() < _MAX_REPLAYED_SHARE * limit
+        if account.get_drop_cause() and not can_replay:
+            # The events that a rollback took out of the graph must not end it. Later ones would need a build anyway.
+            await request_successor(self._etcd, version, account.has_many_events_after)
+        elif 2 * account.get_event_bytes() >= limit or feed.has_inexact_removal():
             await request_successor(self._etcd, version)
-        if self._is_repair_due(feed) and account.get_event_bytes() < _MAX_REPLAYED_SHARE * limit:
+        has_excess = account.has_excess_replaced_bytes(limit)
+        if can_replay and has_excess and self._last_repair[0] != version:
+            self._repaired_at = -2 * _MAX_REPAIR_INTERVAL  # Such replays are limited by the rate of the writes.
+        if can_replay and self._is_repair_due(feed, has_excess):
             was_replay_refused = was_refused and self._last_repair == (version, "replay")
             if spare_bytes >= account.dropped_bytes and not (was_replay_refused and account.has_dropped_unread_events):
                 self._record_repair(version, "replay")
@@ -79,10 +98,13 @@ class LiveMemoryMonitor:
                 self._record_repair(version, "build")
                 await request_successor(self._etcd, version)
 
-    def _is_repair_due(self, feed: LiveFeed) -> bool:
-        """Return whether the live state lacks rows for a cause that has ended."""
+    def _is_repair_due(self, feed: LiveFeed, has_excess: bool) -> bool:
+        """Return whether the live state lacks rows for a cause that has ended, or holds too many replaced ones."""
         has_cause = read_clock() - feed.account.shortage_time < _CHECK_INTERVAL or feed.has_incomplete_stream()
-        return feed.has_dropped_rows() and not has_cause and read_clock() - self._repaired_at >= self._repair_interval
+        is_useful = (
+            (feed.has_dropped_rows() and not has_cause) or has_excess or feed.account.has_repairable_attributes()
+        )
+        return is_useful and read_clock() - self._repaired_at >= self._repair_interval
 
     def _record_repair(self, version: int, remedy: str) -> None:
         _logger.info("requesting a version with a complete live state", version=version, remedy=remedy)

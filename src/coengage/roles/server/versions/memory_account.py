@@ -1,7 +1,9 @@
 """All memory that a server holds for one version, and what the version may add. See journal/server-memory.md."""
 
+import array
 from collections.abc import Callable
 
+import numpy as np
 import pyarrow as pa
 
 from coengage.core.clock import read_clock
@@ -14,6 +16,7 @@ from coengage.roles.server.versions.loaded_version import LoadedVersion
 _MAX_LIMIT_FLOOR, _LIMIT_FLOOR_SHARE = 512 << 20, 1 / 8
 _SERVED_SHARE = 0.7  # Of two versions' memory for events. The next version gets the events that follow its log cut.
 _COMPLETE_ACTIVITY_SHARE = 1 / 16  # Of the server's memory.
+_MIN_REPLACED_SHARE = 1 / 16  # Of the attributes' arena, for a replay that only prevents it from filling.
 _TABLE_COPY_COUNT, _BYTES_PER_ROW = 3, 200  # Upper bounds on what applying a table takes, buffers included.
 
 
@@ -41,7 +44,8 @@ class MemoryAccount:
         self._loaded, self._live, self._log, self._memory = loaded, loaded.local_shard.live, activity_log, memory
         self._arenas = self._live.users.arena.usage, self._live.items.new_keys.arena.usage
         self._image_bytes = sum(file.size for file in loaded.manifest.get_serving_files(loaded.shard))
-        self._unread_bytes = 0
+        self._unread_bytes = self._kept_event_count = 0  # After the log cut.
+        self._chunk_offsets, self._chunk_lengths = array.array("q"), array.array("q")  # Of all events after it.
         self._max_chunk_size = 0  # In this read of the log. The tailer decodes the next chunk before it is admitted.
         self._drop_cause: str | None = None
         activity_log.limit_complete_size(int(_COMPLETE_ACTIVITY_SHARE * memory.total_bytes))
@@ -61,6 +65,27 @@ class MemoryAccount:
         other_bytes = self.get_total_bytes() - self.get_event_bytes()
         return min(self._loaded.live_memory, compute_event_limit(self._memory.total_bytes, other_bytes))
 
+    def get_replaced_bytes(self) -> int:
+        """Return the bytes of replaced attribute values and of unhidden IDs, which any new version frees."""
+        return self._live.attributes.totals.replaced_bytes + max(self._live.items.totals.unhidden_bytes, 0)
+
+    def has_excess_replaced_bytes(self, limit: int) -> bool:
+        """Return whether they take half of `limit`, or more of the attributes' arena than is still free."""
+        arena, attribute_bytes = self._live.attributes.terms.arena, self._live.attributes.totals.replaced_bytes
+        max_attribute_bytes = max(len(arena.data) - arena.usage.size, _MIN_REPLACED_SHARE * len(arena.data))
+        return 2 * self.get_replaced_bytes() >= limit or attribute_bytes >= max_attribute_bytes
+
+    def has_repairable_attributes(self) -> bool:
+        """Return whether attributes are incomplete, and a new version would need less memory for them."""
+        totals = self._live.attributes.totals
+        is_incomplete = totals.incomplete_attributes != 0 or totals.has_dropped_names
+        return is_incomplete and (totals.replaced_bytes > 0 or totals.has_replaced_unknown_cell)
+
+    def has_many_events_after(self, offset: int) -> bool:
+        """Return whether the events after `offset`, kept or dropped, are at least half as many as all kept ones."""
+        later_count = np.array(self._chunk_lengths)[np.array(self._chunk_offsets) > offset].sum()
+        return 2 * int(later_count) >= max(self._kept_event_count, 1)
+
     def get_drop_cause(self) -> str | None:
         """Return why this server has left rows out of the live state, if it has."""
         if self._drop_cause is None and any(usage.is_full for usage in self._arenas):
@@ -76,7 +101,7 @@ class MemoryAccount:
 
     async def admit_chunk(self, chunk: LogChunk) -> LogChunk:
         """Return `chunk` without the events and attributes that don't fit. Hides and deletions always apply."""
-        size, can_refuse = _estimate_size(chunk.events) + _estimate_size(chunk.attributes), self.can_refuse()
+        size, can_refuse = sum(map(_estimate_size, (chunk.events, chunk.attributes, chunk.hides))), self.can_refuse()
         cause, tables = None, {"events": chunk.events, "attributes": chunk.attributes}
         self._max_chunk_size = max(self._max_chunk_size, size) if chunk.read_at is None else size
         margin = (LOADING_MARGIN if can_refuse else SERVING_MARGIN) + self._max_chunk_size - size
@@ -92,6 +117,8 @@ class MemoryAccount:
         elif self.get_event_bytes() >= (limit := self.get_event_limit()):
             cause, tables = _describe_limit(limit), {"events": chunk.events}
         self._live.status.refuses_new_items = cause is not None
+        if len(chunk.events):
+            self._count_events(chunk.events, cause is None and not any(usage.is_full for usage in self._arenas))
         if cause is None or not any(map(len, tables.values())):
             return chunk
         self._drop_cause, self._live.status.has_dropped_events = self.get_drop_cause() or cause, True
@@ -100,6 +127,13 @@ class MemoryAccount:
             self._log.lacks_events = True
             self.has_dropped_unread_events |= chunk.events["offset"][-1].as_py() > self._loaded.manifest.log_offset
         return chunk._replace(**{name: table[:0] for name, table in tables.items()})
+
+    def _count_events(self, events: pa.Table, are_kept: bool) -> None:
+        offsets = events["offset"].to_numpy()
+        if len(offsets := offsets[offsets.searchsorted(self._loaded.manifest.log_offset, "right") :]):
+            self._chunk_offsets.append(offsets[len(offsets) // 2])
+            self._chunk_lengths.append(len(offsets))
+            self._kept_event_count += are_kept * len(offsets)
 
 
 def _describe_limit(limit: int) -> str:
