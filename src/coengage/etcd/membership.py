@@ -44,6 +44,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
     warning: str | None = None  # What needs attention, although the node does its job.
     crash_count: int = 0  # Consecutive earlier processes that ended without leaving, soon after their start.
     setting_digests: dict[str, str] | None = None  # See compute_setting_digests. Since format version 2.
+    event_types: tuple[str, ...] = ()  # Only of a server. Since format version 2.
 
 
 class Members(NamedTuple):
@@ -120,8 +121,9 @@ class Registration:
         self._node = NodeInfo(
             config.node.name, role, config.node.address, time.time(), memory_bytes=read_memory().total_bytes
         )
+        event_types = tuple(config.events.weights) if role == "server" else ()
         self._node = msgspec.structs.replace(
-            self._node, setting_digests=compute_setting_digests(config, role), **resources
+            self._node, setting_digests=compute_setting_digests(config, role), event_types=event_types, **resources
         )
         self._storage_addresses = config.cluster.storage_nodes
         self._get_fault, self._get_warning = get_fault, get_warning

@@ -62,7 +62,7 @@ class Status(Struct, kw_only=True):
     server: Annotated[str, Meta(description="The server that answered. The pool fields are its own.")]
     time: Annotated[float, Meta(description="Unix seconds on that server.")]
     leader: Annotated[str | None, Meta(description="The leading controller.")]
-    event_types: list[str]
+    event_types: Annotated[list[str], Meta(description="The types that any running server accepts.")]
     newest_offset: Annotated[int, Meta(description="Every event that is saved later has a higher offset.")] = 0
     log: LogStatus | None
     build: BuildStatus
@@ -130,11 +130,13 @@ async def read_cluster_status(context: ServerContext) -> Status:
     if log and controller.leader is None:  # Nothing measures the erasure.
         log = dataclasses.replace(log, erasure=None)
     log = combine_log_status(storage_health, log)
+    # During a rolling restart, a client must not skip a type as invalid that another server accepts.
+    event_types = [*config.events.weights, *(name for node in members.live for name in node.event_types)]
     status = Status(
         server=config.node.name,
         time=time.time(),
         leader=controller.leader,
-        event_types=list(config.events.weights),
+        event_types=list(dict.fromkeys(event_types)),
         newest_offset=newest_offset,
         log=log,
         build=controller.build,
