@@ -19,8 +19,10 @@ from coengage.events.validation import validate_id
 
 _SEPARATORS = [separator for separator in SEPARATORS if separator != " "]
 # Padding, a tab, a byte order mark, single quotes, JSON, or an integer that a tool wrote as a float.
+# Then a table's borders, a row number, a spreadsheet's text formula, Python's bytes, or the Ctrl-Z of DOS.
 _AMBIGUOUS_LINE = re.compile(
     r"""^\s|[\s,;]$|[\t\0\ufeff]|^'.*'$|^[\[{](["'{]|[\d ,]*\]?$)|^-?\d+(\.0+|[.\d]*[eE]\+\d+)$"""
+    r"""|^[|│┃║].*[|│┃║]$|^\d+  |^=".*"$|^b'.*'$|\x1a"""
 )
 _ADVICE = (
     "for a table, set --item-column, or --columns if it has no header; "

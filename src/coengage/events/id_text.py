@@ -46,7 +46,12 @@ def list_elements(values: object) -> list[Any]:
         return [values]
     if hasattr(type(values), "columns") or isinstance(values, io.IOBase):
         raise InvalidInputError(f"expected a list or one column of a table, got a {type(values).__name__}")
-    return list(values)
+    return values.to_pylist() if hasattr(values, "to_pylist") and not _has_arrow_floats(values) else list(values)
+
+
+def _has_arrow_floats(column: Any) -> bool:
+    """`to_pylist` would widen a float32, which changes its shortest digits."""
+    return "float" in str(column.type)
 
 
 def format_ids(values: Id | Iterable[Id]) -> list[str]:

@@ -70,6 +70,7 @@ class ItemConverter(ChunkConverter):
             if name != "item_id":
                 columns[name] = self._parse_cells(values, name) if chunk.is_untyped(name) else self._split_texts(values)
             elif chunk.is_untyped(name):
+                self._id_converter.reject_lists(values)
                 columns[name] = self._id_converter.convert_numbers(simplify_column(values, name))
         items = normalize_items(columns)
         if not isinstance(chunk.columns["item_id"], list) and len(pc.unique(items["item_id"])) < len(items):

@@ -109,6 +109,11 @@ class CellIdConverter:
             self._detect_lists(ids)
         return [parse_list(text, row) for row, text in enumerate(ids.to_pylist())] if self._format == "list" else ids
 
+    def reject_lists(self, ids: pa.Array) -> None:
+        """Raise if a cell that must be one ID is a list of JSON, Python or PostgreSQL."""
+        if self._is_inferred and has_any_byte(ids, b"[{("):
+            reject_matches(ids, _LIST + r"|^[\[{].*,.*[\]}]$", self._field, f"may be a list; {_LIST_ADVICE}")
+
     def _detect_lists(self, ids: pa.Array) -> None:
         is_list = pc.match_substring_regex(ids, _LIST)
         self._has_certain_lists |= not matches_all(ids.filter(is_list), _LIST_OR_NAME)

@@ -15,6 +15,7 @@ import pyarrow.csv as arrow_csv
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.events.columns import normalize_name
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
+from coengage.events.readers.cell_ids import has_any_byte
 from coengage.events.readers.header import (
     DECORATION,
     MAX_TITLE_LINES,
@@ -32,6 +33,7 @@ MAX_RECORD_SIZE = 1 << 26  # A quote that is open for more characters counts as 
 NULL_MARKERS = arrow_csv.ConvertOptions().null_values  # Several spellings of NA, NULL and NaN.
 NULL_MARKERS += [r"\N", r"\\N", "None", "Null", "(null)", "[NULL]", "<null>", "undefined", "<NA>", "NaT"]
 NULL_MARKERS += ["#REF!", "#VALUE!"]
+_UNICODE_SPACE = r"(?:\xc2\xa0|\xe2\x80[\x80-\x8a\xaf]|\xe3\x80\x80)"  # As UTF-8 bytes.
 _QUOTING_OPTION = describe_option("quoting")
 _LITERAL_ADVICE = f"set {_QUOTING_OPTION} to none if quotes are ordinary characters"
 
@@ -83,6 +85,8 @@ class DelimitedReader:
         remainder = "".join(self._first_lines[self._header.line_count :])
         while block := remainder + (new_text := self._text.read(TEXT_BLOCK_SIZE)) + self._text.readline():
             block = block.replace(self._header.separator, self._delimiter)
+            if self._selector.options.columns and "\ufeff" in block:  # Each of concatenated files may have one.
+                block = re.sub("(?m)^\ufeff", "", block)
             is_final = len(new_text) < TEXT_BLOCK_SIZE or len(remainder) > MAX_RECORD_SIZE
             if not self._quoting and "\\" in block:
                 self._detect_backslash_quoting(encode_text(block), is_final)
@@ -159,7 +163,11 @@ class DelimitedReader:
         """Return binary values, whose encoding is yet to be validated."""
         if self._delimiter != self._header.separator:
             cells = pc.replace_substring(cells, self._delimiter, self._header.separator)
-        return pc.ascii_trim_whitespace(cells).cast(pa.binary())
+        cells = pc.ascii_trim_whitespace(cells).cast(pa.binary())
+        if has_any_byte(cells, b"\xc2\xe2\xe3"):  # The first bytes of _UNICODE_SPACE.
+            cells = pc.replace_substring_regex(cells, rf"(?s)^{_UNICODE_SPACE}(?:\s|{_UNICODE_SPACE})*(.*)", r"\1")
+            cells = pc.replace_substring_regex(cells, rf"(?:\s|{_UNICODE_SPACE})+$", "")
+        return cells
 
     def _drop_non_events(self, block: str, chunk: Chunk) -> Chunk:
         """Drop empty rows, and the repeated headers of concatenated files. Other empty cells become null."""

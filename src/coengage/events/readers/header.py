@@ -19,9 +19,10 @@ _COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')},
 # A line without values: separators, a rule, or the row count that SQL shells print.
 ROW_COUNT_PATTERN = r"\(\d+ rows?( affected)?\)"
 DECORATION = re.compile(rf'[\s",;:|+=`\x01\x1f-]*|{ROW_COUNT_PATTERN}\s*')
+_UNIT = r"[(\[](id|-)[)\]]"
 # A cell of a second header row: a unit in brackets, or a type of ClickHouse, SQL, pandas or Polars.
 _ANNOTATION = re.compile(
-    r"(?i)[(\[](id|-)[)\]]|<?((u|big|small|tiny)?int(eger|[248]|16|32|64|128|256)?|long|float([48]|16|32|64)?|double"
+    rf"(?i){_UNIT}|<?((u|big|small|tiny)?int(eger|[248]|16|32|64|128|256)?|long|float([48]|16|32|64)?|double"
     r"|decimal|number|numeric|(fixed)?str(ing)?|utf8|text|n?(char|varchar2?)|character( varying)?|chr|dbl|object|uuid"
     r"|categor(y|ical)|nullable|lowcardinality|array|enum(8|16)?|bool(ean)?)(\(.*\))?>?"
 )
@@ -66,21 +67,56 @@ def find_header(lines: list[str], separators: Sequence[str], selector: ColumnSel
     if is_data_row(names, id_names, rows):
         raise InvalidInputError(f"line {line_count} holds values, not names: {names!s:.300}; {_COLUMNS_ADVICE}")
     annotation_count = _count_annotation_lines(lines, Header(line_count, separator, names, columns), rows, selector)
+    data_lines = [line for line in lines[line_count + annotation_count :] if _has_values(line)]
+    _reject_shared_punctuation(data_lines, Header(line_count, separator, names, columns), selector)
+    if len(names) == 1 and len(separators) > 1 and not selector.options.id_format and _has_row_names(data_lines):
+        advice = f"name every column in the header, or set {describe_option('id_format')} to text if they are IDs"
+        raise InvalidInputError(f"lines such as {data_lines[0]!r:.100} may have more than one column; {advice}")
     warn_about_skipped_lines(lines[: line_count - 1] + lines[line_count : line_count + annotation_count])
     selector.check_first_row(rows[annotation_count] if annotation_count < len(rows) else {})
     return Header(line_count + annotation_count, separator, names, columns)
 
 
+def _has_values(line: str) -> bool:
+    return any(map(str.isalnum, line)) and not DECORATION.fullmatch(line)
+
+
+def _is_majority(matches: Sequence[object]) -> bool:
+    return 2 * sum(map(bool, matches)) > len(matches)
+
+
+def _has_row_names(lines: list[str]) -> bool:
+    """Recognize a first column without a name, as R's `write.table` and pandas' `to_string` write it."""
+    is_numbered = _is_majority([line.startswith(f"{number} ") for number, line in enumerate(lines, 1)])
+    return is_numbered or _is_majority([re.search(r"\t|^\d+  ", line.strip()) for line in lines])
+
+
+def _reject_shared_punctuation(lines: list[str], header: Header, selector: ColumnSelector) -> None:
+    """Names match without their punctuation. If `lines` have it too, it is the file's syntax and no part of a value."""
+    rows = [dict(zip(header.names, split_line(line, header.separator), strict=False)) for line in lines]
+    for field, name in header.columns.items():
+        if selector.options.id_format or name in selector.options.column_names.values():
+            continue
+        for match in re.finditer(r"^\W|\W$" if field in selector.id_fields else r"^~|[,;|~]$", name):
+            has_affix = str.endswith if match.start() else str.startswith
+            if _is_majority([has_affix(row.get(name, ""), match[0]) for row in rows]):
+                raise InvalidInputError(
+                    f"line {header.line_count}: the name {name!r:.100} and its values have {match[0]!r}; remove it, "
+                    f"set {describe_option('separator')}, or set {describe_option('id_format')} to text to keep it"
+                )
+
+
 def _count_annotation_lines(
     lines: list[str], header: Header, rows: list[dict[str, str]], selector: ColumnSelector
 ) -> int:
-    """Count the leading `rows` that are empty, rules, repeated names or the one row of column types."""
+    """Count the leading `rows` that are empty, rules, repeated names, units or the one row of column types."""
     id_names, has_types = [header.columns[field] for field in selector.id_fields], False
     for index, row in enumerate(rows):
         cells = [row.get(name, "") for name in id_names]
         repeats_names = list(map(normalize_name, cells)) == list(map(normalize_name, id_names))
         is_rule = DECORATION.fullmatch(line := lines[header.line_count + index]) and re.search("--|==", line)
-        if is_rule or repeats_names or not any(row.values()):
+        has_units = has_types and all(re.fullmatch(_UNIT, cell) for cell in cells)
+        if is_rule or repeats_names or has_units or not any(row.values()):
             continue
         time_text = row.get(header.columns.get("timestamp", "timestamp"), "")
         if has_types or not all(map(_ANNOTATION.fullmatch, cells)) or re.search(r"^\d|\d{4}", time_text):
@@ -92,7 +128,7 @@ def _count_annotation_lines(
                 return index
             advice = f"remove the line, or set {describe_option('id_format')} to text if they are IDs"
             raise InvalidInputError(f"line {header.line_count + index + 1}: {cells} may be column types; {advice}")
-        has_types = True
+        has_types = not all(re.fullmatch(_UNIT, cell) for cell in cells)
     return len(rows)
 
 
@@ -115,6 +151,17 @@ def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]
     return has_number or has_timestamp or repeats_id
 
 
+def _reject_unnamed_columns(lines: list[str], separator: str, candidates: Sequence[str], name_count: int) -> None:
+    """With too few names, `separator` may be one that no line has, or that separates a list within a cell."""
+    lines = list(filter(_has_values, lines))
+    for other in candidates if name_count == 1 or separator == "|" else ():
+        if other != separator and _is_majority([len(split_line(line, other)) > name_count for line in lines]):
+            raise InvalidInputError(
+                f"most lines have over {name_count} columns if {other!r} separates them; "
+                f"name every column in {describe_option('columns')}, or set {describe_option('separator')}"
+            )
+
+
 def create_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector, names: list[str]) -> Header:
     """Choose the separator for the `names` that the caller gave. They replace a header with usual ID names."""
     columns = selector.select(names, "")
@@ -126,6 +173,7 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
         cells = split_line(line, separator)
         # A space separates only lines without another separator: it also occurs inside timestamps and titles.
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
+            _reject_unnamed_columns(lines[index:], separator, separators[:-1], len(names))
             id_cells = [cells[names.index(columns[field])] for field in selector.id_fields if columns[field] in names]
             has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
             is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))

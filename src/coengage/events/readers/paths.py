@@ -50,6 +50,8 @@ def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
     children = [
         child for name in directories for child in filesystem.get_file_info(fs.FileSelector(name, recursive=True))
     ]
+    if isinstance(filesystem, fs.LocalFileSystem):
+        _reject_dangling_links(path, [*matches, *children])
     visible = [child for child in children if child.is_file and not is_hidden(child.path, path)]
     entries = [*matches, *(child for child in visible if _EVENT_FILE_NAME.fullmatch(child.base_name))]
     sizes = {entry.path: entry.size for entry in entries if entry.is_file}
@@ -72,14 +74,30 @@ def sort_paths(paths: Iterable[str]) -> list[str]:
     """Compare numbers by value, so that an item's row in part-10 replaces that in part-2.
 
     Paths whose words have equal widths keep their text order: the digits of a ULID or a hexadecimal counter are no
-    numbers by themselves.
+    numbers by themselves. They are if a label separates them in each path, as in day9part10 and day10part1.
     """
     layouts = {path: re.sub("[0-9A-Za-z]", "x", path) for path in sorted(paths)}
     paths_by_layout: defaultdict[str, deque[str]] = defaultdict(deque)
     for path, layout in layouts.items():
         paths_by_layout[layout].append(path)
-    numeric_order = sorted(layouts, key=lambda path: re.sub(r"\d+", lambda digits: digits[0].zfill(32), path))
-    return [paths_by_layout[layouts[path]].popleft() for path in numeric_order]
+    for layout, group in paths_by_layout.items():
+        template, *others = {re.sub(r"\d+", "0", path) for path in group}
+        if not others and re.search(r"(?i)0[a-f]*[g-z][a-z]*0", template):
+            paths_by_layout[layout] = deque(sorted(group, key=_pad_numbers))
+    return [paths_by_layout[layouts[path]].popleft() for path in sorted(layouts, key=_pad_numbers)]
+
+
+def _pad_numbers(path: str) -> str:
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(32), path)
+
+
+def _reject_dangling_links(requested_path: str, entries: Iterable[fs.FileInfo]) -> None:
+    """Arrow's listings omit a link whose target is absent, such as a file on a disk that is not mounted."""
+    directories = [Path(entry.path) for entry in entries if entry.type == fs.FileType.Directory]
+    paths = [path for directory in directories for path in directory.iterdir() if _EVENT_FILE_NAME.fullmatch(path.name)]
+    for path in [*paths, *map(Path, glob.glob(requested_path, recursive=True))]:  # noqa: PTH207
+        if path.is_symlink() and not is_hidden(str(path), requested_path) and not path.exists():
+            raise InvalidInputError(f"{path} is a link to {path.readlink()}, which does not exist")
 
 
 def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
