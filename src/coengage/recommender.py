@@ -21,6 +21,7 @@ from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, write_atomically
 from coengage.core.fit_progress import FitProgress, print_progress, track_progress
 from coengage.core.manifest import Manifest
+from coengage.core.process_locks import acquire_directory_lock, acquire_during_forks
 from coengage.core.result_tables import CHUNK_ROW_COUNT, concatenate_tables, create_table
 from coengage.core.results import Acknowledgement, ImportResult, Item, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.id_text import Id, format_directive_ids, format_id, format_ids
@@ -113,8 +114,9 @@ class Recommender:
         self._last_deletion_ms = 0
         self._future_events = FutureEvents()
         self._item_records = ItemRecords()
-        self._write_lock = threading.Lock()
-        self._request_lock = threading.Lock()
+        self._write_lock = threading.RLock()
+        self._request_lock = threading.RLock()
+        acquire_during_forks(self, [self._write_lock, self._request_lock, self._engine.get_lock()])
 
     def __reduce__(self) -> NoReturn:
         # Without this, pickle copies gigabytes of untouched live state before it fails.
@@ -178,7 +180,11 @@ class Recommender:
         """Write the fitted graph, attributes and hides, but no live events, to a directory, replacing earlier ones."""
         if self._tombstones:
             raise InvalidInputError("the fitted graph still holds deleted users: fit it again without their events")
-        directory = Path(path).expanduser()
+        # Otherwise a concurrent call deletes files that this call's manifest names.
+        with acquire_directory_lock(directory := Path(path).expanduser()):
+            self._write_files(directory)
+
+    def _write_files(self, directory: Path) -> None:
         try:
             previous_files = _list_saved_files(_read_manifest(directory))
         except FileNotFoundError:

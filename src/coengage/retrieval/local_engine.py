@@ -37,6 +37,9 @@ class LocalEngine:
         self._front = self.engines[0]
         self._lock = threading.RLock()
 
+    def get_lock(self) -> "threading.RLock":
+        return self._lock
+
     def run(self, exchange: Exchange[Result]) -> Result:
         """Answer the messages of a generator of any of the engines, and return its result."""
         with self._lock:

@@ -1,0 +1,47 @@
+"""Locks that involve several processes."""
+
+import contextlib
+import fcntl
+import os
+import threading
+import weakref
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from coengage.core.files import create_directory
+
+_locks_by_owner: "weakref.WeakKeyDictionary[object, Sequence[threading.RLock]]" = weakref.WeakKeyDictionary()
+_registry_lock = threading.RLock()
+_held_locks = contextlib.ExitStack()
+
+
+def acquire_during_forks(owner: object, locks: "Sequence[threading.RLock]") -> None:
+    """While `owner` exists, a fork waits for `locks` in order, so its child inherits none that another thread holds."""
+    with _registry_lock:
+        _locks_by_owner[owner] = locks
+
+
+def _acquire_locks() -> None:
+    _held_locks.enter_context(_registry_lock)
+    for locks in list(_locks_by_owner.values()):
+        for lock in locks:
+            _held_locks.enter_context(lock)
+
+
+def _release_locks() -> None:
+    _held_locks.pop_all().close()
+
+
+os.register_at_fork(before=_acquire_locks, after_in_parent=_release_locks, after_in_child=_release_locks)
+
+
+@contextlib.contextmanager
+def acquire_directory_lock(directory: Path) -> Iterator[None]:
+    """Create `directory`, and wait until no other thread or process of this machine holds its lock."""
+    create_directory(directory)
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+        with contextlib.suppress(OSError):  # Some network file systems have no locks.
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may keep the descriptor open.
+        yield
