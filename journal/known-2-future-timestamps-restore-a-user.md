@@ -11,12 +11,21 @@ counted.
 timestamp is still in the future, and stores a 32-bit hash of each such event. Readers drop the events with these hashes, and a
 repeated deletion inherits them. `Recommender` does the same for `send_events`.
 
+A deletion whose scan ends early says so in etcd, and the controller reads the rest without a limit. It saves the missing hashes as an
+amendment: a deletion record with `cutoff_ms` -1, which removes only what it lists. The next build removes such copies from the aggregates.
+Until then, merges keep the deleted events that no tombstone lists, and no erasure pass covers the deletion.
+
+**Still open.** A copy counts between such a deletion and its amendment, and a server that has applied it keeps it until the next version.
+Only a read of the original distinguishes a copy from a returning user's event, so closing that gap would make the deletion, or the
+user's events, wait for the whole log. An original is never listed if it has expired, has no intact copy, or was left out of a backup in that gap.
+
 **Cost.** Each deletion reads the catalog, and at most 128 MiB of segments for 4 s, newest first. Segments of earlier releases
-lack the field, so they are read too. Beyond these limits, or if a segment is unreadable, the deletion is saved without those
-events' hashes: that part remains open. A tombstone takes 12 more bytes of memory. The new field and columns have defaults, so the
+lack the field, so they are read too. The controller's scans take at most a tenth of the time, and delay erasure by their length.
+A tombstone takes 12 more bytes of memory. The new field and columns have defaults, so the
 segment format stays at version 3.
 
-**Test.** tests/log/test_future_timestamps.py, where the open part is an expected failure.
+**Test.** tests/log/test_future_timestamps.py, where the open part is an expected failure, tests/log/test_deletion_scans.py and
+tests/controller/test_amended_deletions.py.
 
 **Other attempts.** Rejected on paper: moving the deletion's time to the user's highest timestamp erases a returning user until
 then. Dropping every event that is ahead of its acknowledgement erases a user with a fast clock, and misses a later retry. An

@@ -6,9 +6,9 @@
 
 **Cause.** Since events store no conflict marker, only their timestamps ordered them against a deletion.
 
-**Fix.** A commit with future timestamps requires that no deletion of those events' users arrived over 0.3 s after them.
+**Fix.** A commit with future timestamps requires that no deletion of those events' users arrived after them.
 
-**Cost.** A pass over each group's timestamps. In that rare conflict, the server's whole group of live events gets 503. The
+**Cost.** A pass over each group's timestamps. In that rare conflict, the batch gets 503. The
 relay's request has one more field.
 
 **Test.** The tests of stalled backfill and `test_delayed_event_with_a_future_timestamp_does_not_restore_a_deleted_user` in

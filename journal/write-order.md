@@ -21,6 +21,7 @@ Only the last was built. The others were rejected on paper.
 | A write is dated when it reached the host. | `roles/server/write_arrival.py` |
 | A commit's batches are in that order. | `log/write/direct_queues.py` |
 | A write follows no write of the same ID that certainly arrived later. | `log/write/conflict_check.py` |
+| No event of a user is saved between their deletion's scan and its commit. | `log/write/deletion_locks.py` |
 | A write ID is saved once, and never after its deadline or its cancellation. | `log/write/write_ids.py` |
 | A client cancels the IDs of failed calls before its next write. | `client/write_order.py` |
 
@@ -29,7 +30,7 @@ clock, which the client reads in the round trip that it already made to find a r
 
 Between different clients, only the measured errors of the times remain ([journal-33](journal-33-writes-within-0.3-s.md)).
 
-A deletion stores the upper bound of the cluster's time, and its acknowledgement waits until that time has passed. So every
+A deletion stores an upper bound of the time of its call or arrival, and its acknowledgement waits until that time has passed. So every
 timestamp from after the acknowledgement is later, without any server's wall clock. A slow round trip would widen the bounds and
 that wait, so each node's sample is narrowed by its previous one.
 

@@ -10,7 +10,7 @@ The client also dated its next event before it cancelled the failed deletion.
 
 **Fix.** No segment is dated after the deadline of one of its write IDs, and the client cancels before it reads the time.
 With deletions delivered just before their timeout, 6 of 200 next events were lost without the fix, and 0 with it.
-The fault run was not repeated. If a deletion fails before its timeout, an event with the caller's own timestamp can still precede it.
+A deletion that fails before its timeout is ordering2-1.
 
 **Cost.** A write whose upload outlasts its deadline is refused.
 

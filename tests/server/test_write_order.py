@@ -87,6 +87,17 @@ def test_late_deletion_does_not_erase_the_next_event(proxy, outcome):
         assert len(export_user(client, outcome)) == 1
 
 
+def test_failed_deletion_does_not_erase_the_next_event_with_the_callers_timestamp(proxy, client):
+    proxy.delay_request("/v1/users/delete", fails_call=True)
+    with pytest.raises(CoengageError):
+        client.delete_users("dated")
+    time.sleep(0.5)  # Longer than the error of the cluster's time.
+    event = {"user_id": "dated", "item_id": "item", "timestamp": int(1000 * time.time())}
+    assert proxy.deliver_request() == 200
+    client.send_events(event)
+    assert len(export_user(client, "dated")) == 1
+
+
 def test_import_has_no_copy_above_its_offset(proxy, client):
     proxy.delay_request("/v1/events")
     result = client.send_events({"user_id": "imported", "item_id": "item"}, backfill=True)

@@ -16,7 +16,7 @@ import httptools
 from coengage.client.loop_local import LoopLocal
 from coengage.client.threads import run_in_thread
 from coengage.core.errors import InvalidInputError
-from coengage.core.write_ids import WRITE_ID_HEADER
+from coengage.core.write_ids import CALL_TIME_HEADER, WRITE_ID_HEADER
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
 MAX_CONNECTIONS = 200
@@ -34,6 +34,7 @@ class Request(NamedTuple):
     content_type: str = "application/json"
     is_bulk: bool = False  # It may take long on a healthy server, so it is hedged only if probes get no response.
     write_id: str = ""
+    call_time_ms: int = 0
 
 
 class Response(NamedTuple):
@@ -224,7 +225,7 @@ class Endpoint:
         """Start `request`. The future fails with OSError, and cancelling it closes the connection."""
         head = f"{request.method} {self._path_prefix}{request.target} HTTP/1.1\r\n{self._headers}"
         if request.write_id:
-            head += f"{WRITE_ID_HEADER}: {request.write_id}\r\n"
+            head += f"{WRITE_ID_HEADER}: {request.write_id}\r\n{CALL_TIME_HEADER}: {request.call_time_ms}\r\n"
         if request.method != "GET":
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
         return self._pools.get_value().send(f"{head}\r\n".encode() + request.body)

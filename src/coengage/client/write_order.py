@@ -88,7 +88,7 @@ class WriteOrder:
         remaining_seconds = min(started_at + timeout - time.monotonic(), MAX_WRITE_SECONDS)
         write_id = generate_write_id(time_ms + int(1000 * remaining_seconds)) if time_ms else ""
         try:
-            yield request._replace(write_id=write_id), endpoint
+            yield request._replace(write_id=write_id, call_time_ms=time_ms or 0), endpoint
         except BaseException:
             if write_id:
                 self._failed_ids.add_id(write_id)

@@ -12,6 +12,7 @@ from coengage.events.schema import LOGGED_EVENT_SCHEMA
 
 USER_HASH_SIZE = 16
 NO_CUTOFF = 0
+AMENDMENT_CUTOFF = -1  # Such a deletion only lists further events of an earlier one, and has no `user_id`.
 ATTRIBUTE_KEY = ["item_id", "attribute"]  # As KEY_COLUMNS, whose record types are few enough to be read at once.
 
 
@@ -60,7 +61,12 @@ def replace_column(rows: pa.Table, name: str, values: pa.Array | pa.ChunkedArray
 
 
 def _group_by_key(record_type: RecordType, rows: pa.Table) -> pa.TableGroupBy:
-    key = ATTRIBUTE_KEY if record_type == RecordType.ATTRIBUTE else KEY_COLUMNS[record_type]
+    key = ATTRIBUTE_KEY if record_type == RecordType.ATTRIBUTE else [KEY_COLUMNS[record_type]]
+    if record_type == RecordType.DELETION:
+        rows, key = (
+            rows.append_column("is_amendment", pc.equal(rows["cutoff_ms"], AMENDMENT_CUTOFF)),
+            [*key, "is_amendment"],
+        )
     return rows.append_column("index", [np.arange(len(rows))]).group_by(key, use_threads=False)
 
 

@@ -25,6 +25,7 @@ from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.write.commit_pacing import CommitPacer
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import MARKER_PREFIXES, MarkerStore
+from coengage.log.write.deletion_locks import UnlockedUsersCheck
 from coengage.log.write.origin import SettledWritesError
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.stalled_events import StalledEventCheck
@@ -47,6 +48,7 @@ class AppendRelay:
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock, poller.create_attached_read)
         reader = SegmentReader(uploader.files, config.cluster.storage_nodes, range(SLOT_COUNT))
         self._deletion_markers = MarkerStore(etcd, reader, clock, MARKER_PREFIXES[RecordType.DELETION])
+        self._lock_check = UnlockedUsersCheck(etcd, clock)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
         self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
@@ -107,9 +109,14 @@ class AppendRelay:
         senders = [request.epoch for request in requests]
         names = [sender.get_next_name(WRITTEN_DIRECTORY) for sender in senders]
         start_times = [request.conflict_start_ms for request in requests]
-        check = StalledEventCheck(self._deletion_markers, start_times, lambda index: _decode_rows([requests[index]]))
+        revisions = [request.checked_revision for request in requests]
+        check = StalledEventCheck(
+            self._deletion_markers, start_times, lambda index: _decode_rows([requests[index]]), revisions
+        )
         try:
-            return dict.fromkeys(names, await self._committer.attempt_save(write._replace(checks=[check]), senders))
+            with self._lock_check.start_commit(write.segment.row_count, lambda: _decode_rows(requests)):
+                write = write._replace(checks=[self._lock_check, check])
+                return dict.fromkeys(names, await self._committer.attempt_save(write, senders))
         except SettledWritesError as error:
             refused_indexes = error.outcomes.keys()
         other_requests = [request for index, request in enumerate(requests) if index not in refused_indexes]

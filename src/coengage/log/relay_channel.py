@@ -49,6 +49,7 @@ class AppendRequest(msgspec.Struct, array_like=True):
     waited_seconds: float = 0.0  # For a multiple of the commit interval.
     last_batch_age: float = 0.0
     conflict_start_ms: int = 0  # See write/stalled_events.py.
+    checked_revision: int = 0  # No deletion up to this revision conflicts with the events.
 
 
 class AppendResponse(msgspec.Struct, array_like=True):

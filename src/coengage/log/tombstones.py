@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from coengage.core.ids import hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.events.checksum import hash_events
-from coengage.log.records import NO_CUTOFF, USER_HASH_SIZE, replace_column, unite_future_events
+from coengage.log.records import AMENDMENT_CUTOFF, NO_CUTOFF, USER_HASH_SIZE, replace_column, unite_future_events
 
 _HASH_KEY_SIZE = 32
 _TOMBSTONE_COLUMNS = [
@@ -49,10 +49,23 @@ def add_future_events(deletions: pa.Table, events: pa.Table, hash_key: bytes) ->
         return deletions
     sources = {
         "user_hash": _compute_hashes(events["user_id"].combine_chunks(), hash_key),
-        "future_hashes": pa.array(_hash_future_events(events)).view(pa.binary(4)),
+        "future_hashes": pa.array(_hash_future_events(events)).view(pa.binary(4)).cast(pa.binary()),
         "max_timestamp": events["timestamp"],
     }
-    return unite_future_events(deletions, pa.table(sources))
+    return unite_future_events(deletions, pa.concat_tables([pa.table(sources), deletions.select(list(sources))]))
+
+
+def create_amendments(deletions: pa.Table) -> pa.Table:
+    """Return a record for each of the saved `deletions`, which removes nothing until it lists events."""
+    constants = {"user_id": "", "cutoff_ms": AMENDMENT_CUTOFF, "future_hashes": b"", "max_timestamp": 0}
+    columns = {name: pa.repeat(value, len(deletions)) for name, value in constants.items()}
+    return pa.table(columns | {name: deletions[name] for name in ("user_hash", "fingerprint", "slot")})
+
+
+def limit_to_listed_events(deletions: pa.Table, after_offset: int) -> pa.Table:
+    """Make the `deletions` above `after_offset` remove only the events whose copies they would also remove."""
+    offsets = deletions["offset"]
+    return replace_column(deletions, "offset", pc.if_else(pc.greater(offsets, after_offset), 0, offsets))
 
 
 def erase_user_ids(deletions: pa.Table, up_to_offset: int) -> pa.Table:
@@ -101,14 +114,14 @@ class Tombstones:
         deletion_times = np.where(has_cutoff, cutoffs, deletions["acknowledged_at"].to_numpy())
         timestamps = events["timestamp"].to_numpy()  # UNKNOWN_TIMESTAMP is 0, so it is never later.
         is_new = timestamps > deletion_times
+        if "is_legacy" in events.column_names:
+            is_new |= events["is_legacy"].to_numpy()
         if "item_id" in events.column_names:  # Otherwise each row stands for all of a user's events.
             candidates = np.flatnonzero(is_saved_later & is_new & (timestamps <= deletions["max_timestamp"].to_numpy()))
             if len(candidates):
                 is_new[candidates] = ~_find_copies(
                     events.take(candidates), run["future_hashes"], run_indexes[candidates]
                 )
-        if "is_legacy" in events.column_names:
-            is_new |= events["is_legacy"].to_numpy()
         indexes = np.flatnonzero(~(is_saved_later & is_new))
         hashes = _compute_hashes(events["user_id"].take(indexes).combine_chunks(), self.hash_key)
         return indexes[pc.equal(deletions["user_hash"].take(indexes), hashes).to_numpy()]

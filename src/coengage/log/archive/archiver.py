@@ -304,7 +304,10 @@ class Archiver:
         """Return a request without name and inputs."""
         unapplied = Window(erasure.purged_offset).select_segments((await read_catalog(self._etcd)).deletion_segments)
         deletion_segments = [segment for segment in unapplied if segment.first_offset <= erasure.target_offset]
-        return MergeRequest("", [], deletion_segments, erasure.purged_offset, hash_key=await get_hash_key(self._etcd))
+        hash_key = await get_hash_key(self._etcd)
+        return MergeRequest(
+            "", [], deletion_segments, erasure.purged_offset, hash_key=hash_key, complete_offset=erasure.target_offset
+        )
 
     async def _commit_segments(
         self,

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import sys
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 
@@ -29,6 +30,7 @@ from coengage.log.maintenance.retention import Retention, select_expired_segment
 from coengage.log.reader import Window
 from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, Segment
+from coengage.log.write.user_scan import read_incomplete_offsets
 from coengage.transport.cluster_clock import ClusterClock
 
 _PURGES_PER_NODE = 4  # Segments per call, so that a purge of the whole log doesn't hold up merges.
@@ -119,7 +121,8 @@ class Compactor:
         stored_state = await read_erasure_state(self._etcd)
         damaged = {segment for segment in catalog.event_segments if segment.name in self._damage.segments}
         catalog = catalog._replace(segments=[segment for segment in catalog.segments if segment not in damaged])
-        state = stored_state.skip_segments(damaged).advance_pass(catalog, now_ms, period).skip_segments(damaged)
+        state = stored_state.skip_segments(damaged)
+        state = state.advance_pass(catalog, now_ms, period, await self._read_complete_offset()).skip_segments(damaged)
         if state != stored_state:
             await self._save_erasure_state(state)
         self._purged_offset = state.purged_offset
@@ -129,6 +132,10 @@ class Compactor:
         runs = [[segment] for segment in segments]
         if runs and not await self._replace_runs(catalog, addresses, runs, is_purge=True):
             await self._save_erasure_state(msgspec.structs.replace(state, cursor=segments[-1].last_offset))
+
+    async def _read_complete_offset(self) -> int:
+        """Return the offset up to which the deletions of an earlier catalog list all their future timestamps."""
+        return min((await read_incomplete_offsets(self._etcd)).values(), default=sys.maxsize) - 1
 
     async def _save_erasure_state(self, state: ErasureState) -> None:
         await self._etcd.txn([self._leader_condition], [encode_erasure_state(state)], idempotent=True)
@@ -147,9 +154,11 @@ class Compactor:
     ) -> UnavailableError | None:
         """Merge the runs. Unless all succeed, return the last failure."""
         pending_runs, deletion_segments = deque(runs), catalog.deletion_segments
+        complete_offset = await self._read_complete_offset() if runs and deletion_segments else sys.maxsize
 
         async def merge_run(address: str, run: list[Segment]) -> None:
             request = await self._create_request(run, deletion_segments, is_purge)
+            request = msgspec.structs.replace(request, complete_offset=complete_offset)
             skip_damaged = len(run) == 1 and not is_purge and run[0].name in self._damage.given_up_names
             with self._damage.suspect_failures(run + request.deletion_segments):
                 await self._replace_run(address, msgspec.structs.replace(request, skip_damaged=skip_damaged))

@@ -1,5 +1,6 @@
 """The schedule of the passes that remove deleted users' events from merged segments. See journal/user-deletion.md."""
 
+import sys
 from collections.abc import Iterable, Sequence
 from typing import Literal, Self
 
@@ -31,7 +32,7 @@ class ErasureState(msgspec.Struct, frozen=True):
     def is_running(self) -> bool:
         return self.target_offset > self.purged_offset
 
-    def advance_pass(self, catalog: Catalog, now_ms: int, max_period: float) -> Self:
+    def advance_pass(self, catalog: Catalog, now_ms: int, max_period: float, max_offset: int = sys.maxsize) -> Self:
         """Finish a pass that has no segment left, or start one if a deletion is pending and the period has ended."""
         segments = self._select_segments(catalog)
         if self.is_running:
@@ -39,7 +40,8 @@ class ErasureState(msgspec.Struct, frozen=True):
             if is_finished and self.has_skipped:
                 return replace(self, target_offset=self.purged_offset, has_skipped=False)
             return replace(self, purged_offset=self.target_offset) if is_finished else self
-        deletion_offset = max((segment.last_offset for segment in catalog.deletion_segments), default=0)
+        offsets = (segment.last_offset for segment in catalog.deletion_segments if segment.first_offset <= max_offset)
+        deletion_offset = min(max(offsets, default=0), max_offset)
         if deletion_offset > self.purged_offset and self._get_elapsed_share(segments, now_ms, max_period) >= 1:
             return replace(self, target_offset=deletion_offset, cursor=0, started_at_ms=now_ms)
         return self

@@ -1,6 +1,7 @@
 """Merging of consecutive segments into one compressed segment. It runs on a storage node."""
 
 import asyncio
+import sys
 from collections.abc import Sequence
 
 import msgspec
@@ -18,7 +19,7 @@ from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, MAX_OLD_S
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import ATTRIBUTE_KEY, RecordType, remove_superseded
 from coengage.log.segment import CommittedRows, MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
-from coengage.log.tombstones import Tombstones, erase_user_ids
+from coengage.log.tombstones import Tombstones, erase_user_ids, limit_to_listed_events
 from coengage.transport.files.client import FileClient
 
 _SLOTS_PER_STEP = 16  # Only this many slots of the inputs are decoded at a time.
@@ -36,6 +37,7 @@ class MergeRequest(msgspec.Struct, frozen=True):
     superseding_segments: list[Segment] = []  # Later attribute records, whose keys the output omits.
     retained_window: Window | None = None  # If set, merge only if the one input has events outside it, and omit those.
     skip_damaged: bool = False  # Omit the one input's blocks that have no intact copy, also from `committed_rows`.
+    complete_offset: int = sys.maxsize  # Later deletions may not list all their events. See deletion_completion.py.
 
     @property
     def read_size(self) -> int:
@@ -75,6 +77,7 @@ async def merge_segments(
             checksum += await asyncio.to_thread(_sum_new_hashes, rows, request)
             committed_count += len(rows) if request.skip_damaged else 0
             deletions = await reader.read_deletions(_select_deletion_segments(rows, request), request.hash_key)
+            deletions = limit_to_listed_events(deletions, request.complete_offset)
             rows = await asyncio.to_thread(_remove_deleted, rows, deletions, request.hash_key)
             rows = request.retained_window.select_rows(rows) if request.retained_window else rows
         if request.superseding_segments:

@@ -21,6 +21,7 @@ from coengage.log.forecast import measure_growth
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.damage import DamageMonitor, KnownDamage
+from coengage.log.maintenance.deletion_completion import DeletionCompleter
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor, GraphCheck
 from coengage.log.maintenance.future_times import correct_future_times
 from coengage.log.maintenance.garbage import GarbageCollector
@@ -88,6 +89,8 @@ class _Maintenance:
         self._damage_task: asyncio.Task[None] | None = None
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
         self._erasure_monitor = ErasureMonitor(config, etcd, files, leader_condition, has_graphs_before)
+        self._completer = DeletionCompleter(config, etcd, files, self._clock)
+        self._completion_task: asyncio.Task[None] | None = None
         self._compaction_task: asyncio.Task[None] | None = None
         self._archive_task: asyncio.Task[None] | None = None
         self._past_revisions = deque([0] * MAX_UNMERGED_PASSES, MAX_UNMERGED_PASSES)
@@ -110,6 +113,8 @@ class _Maintenance:
             self._damage.segments = {segment.name: segment for segment in stored.damaged_segments}
         if self._damage_task is None or self._damage_task.done():
             self._damage_task = self._tasks.create_task(_log_failure(self._find_damage(catalog, list(listings))))
+        if catalog.deletion_segments and (self._completion_task is None or self._completion_task.done()):
+            self._completion_task = self._tasks.create_task(_log_failure(self._completer.complete_deletions()))
         if not is_compacting:
             overdue_offset = await self._find_overdue_offset(catalog)
             # Segments that are newer than the previous pass stay unmerged, because tailers are reading them.

@@ -21,7 +21,7 @@ from coengage.events.attributes import ATTRIBUTE_SCHEMA
 from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA, select_event_columns
 from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import RecordType, remove_superseded
+from coengage.log.records import AMENDMENT_CUTOFF, RecordType, remove_superseded
 from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 from coengage.log.retractions import Retraction, read_retractions, remove_retracted
 from coengage.log.tail.attributes import AttributeTail
@@ -193,6 +193,7 @@ class Subscription:
         unapplied = Window(self._deletion_offset)
         if segments := unapplied.select_segments(catalog.deletion_segments):
             rows = unapplied.select_rows(await self._record_reader.read_deletions(segments, self._tombstones.hash_key))
+            rows = rows.filter(pc.not_equal(rows["cutoff_ms"], AMENDMENT_CUTOFF))
             # An ID is erased only once no retained version predates its deletion.
             deletions = rows.select(DELETION_SCHEMA.names).filter(pc.not_equal(rows["user_id"], ""))
             self._is_obsolete |= len(deletions) < len(rows)

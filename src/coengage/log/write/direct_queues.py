@@ -1,21 +1,15 @@
 """The queues that a server commits itself: those of all records except live events."""
 
 import asyncio
-import math
 from abc import abstractmethod
 from collections.abc import Sequence
 
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
 from coengage.core.tasks import wait_for_event
-from coengage.log.hash_key import get_hash_key
 from coengage.log.records import RecordType, add_slots
-from coengage.log.segment import Segment
-from coengage.log.tombstones import add_future_events, create_deletions
+from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch, CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import (
@@ -27,8 +21,7 @@ from coengage.log.write.conflict_check import (
     hash_keys,
     hash_row_keys,
 )
-from coengage.log.write.origin import CONCURRENCY_SECONDS, SettledWritesError
-from coengage.log.write.user_scan import UserScan
+from coengage.log.write.origin import SettledWritesError
 from coengage.log.write.write_ids import WriteIdCheck
 
 _ATTRIBUTE_COMMIT_INTERVAL = 0.05  # Every server reads every such segment, so this limits their number.
@@ -63,16 +56,19 @@ class DirectQueue(CommitQueue):
             async with asyncio.timeout(self._get_deadline(batches) - read_clock()):
                 now = await self._markers.clock.read_agreed_time()
                 id_check = WriteIdCheck(self._markers.etcd, [batch.origin.write_id for batch in batches], now)
-                write = await self._encode_batches(batches)
-                return await self._committer.save_segment(write._replace(checks=[id_check, *write.checks]))
+                return await self._commit_batches(batches, [id_check])
         except TimeoutError:
             raise self._create_timeout_error() from None
+
+    async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
+        write = await self._encode_batches(batches)
+        return await self._committer.save_segment(write._replace(checks=[*checks, *write.checks]))
 
     @abstractmethod
     async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite: ...
 
 
-class _RecordQueue(DirectQueue):
+class RecordQueue(DirectQueue):
     _record_type: RecordType
 
     async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
@@ -84,7 +80,7 @@ class _RecordQueue(DirectQueue):
         return encode_segment(rows, self._record_type)._replace(checks=[ConflictCheck(self._markers, writes)])
 
 
-class _KeyValueQueue(_RecordQueue):
+class _KeyValueQueue(RecordQueue):
     """For records of which only each key's last has an effect."""
 
     def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
@@ -107,53 +103,9 @@ class HideQueue(_KeyValueQueue):
     _record_type = RecordType.HIDE
 
 
-class RetractionQueue(_RecordQueue):
+class RetractionQueue(RecordQueue):
     _record_type = RecordType.RETRACTION
     _max_batch_count = 1  # Readers order retractions by their offsets alone.
-
-
-class DeletionQueue(_RecordQueue):
-    _record_type = RecordType.DELETION
-
-    def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float, scan: UserScan) -> None:
-        super().__init__(committer, markers, max_batch_age)
-        self._scan = scan
-
-    async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
-        def is_relevant(segment: Segment) -> bool:
-            may_have_future_events = segment.max_timestamp is None or segment.max_timestamp > now.earliest_ms
-            return may_have_future_events or segment.acknowledged_at > first_end_ms
-
-        def create_records(batch: Batch) -> Batch:
-            deletions = create_deletions(batch.rows["user_id"], hash_key)
-            return batch._replace(rows=add_future_events(deletions, _select_users(future_events, batch), hash_key))
-
-        clock, hash_key = self._markers.clock, await get_hash_key(self._markers.etcd)
-        now = clock.convert_time(read_clock())
-        # A client without write IDs can't cancel a deletion before it sends the user's next events.
-        end_times = {
-            index: clock.convert_time(batch.origin.received_at + CONCURRENCY_SECONDS).latest_ms
-            for index, batch in enumerate(batches)
-            if not batch.origin.write_id
-        }
-        first_end_ms = min(end_times.values(), default=math.inf)
-        user_ids = pa.concat_tables(batch.rows for batch in batches)["user_id"].combine_chunks()
-        events = await self._scan.find_events(user_ids, is_relevant)
-        times = events["acknowledged_at"].to_numpy()
-        times = np.where(times <= now.latest_ms, np.minimum(times, events["timestamp"].to_numpy()), 0)
-        refusals: dict[int, int | Exception] = {
-            index: UnavailableError("a later event of the user was saved while the request waited: send it again")
-            for index, end_ms in end_times.items()
-            if end_ms < now.latest_ms and _select_users(events.filter(times > end_ms), batches[index])
-        }
-        if refusals:
-            raise SettledWritesError(refusals)
-        future_events = events.filter(pc.greater(events["timestamp"], now.earliest_ms))
-        return await super()._encode_batches(await asyncio.to_thread(list, map(create_records, batches)))
-
-
-def _select_users(events: pa.Table, batch: Batch) -> pa.Table:
-    return events and events.filter(pc.is_in(events["user_id"], batch.rows["user_id"].combine_chunks()))
 
 
 class AttributeQueue(_KeyValueQueue):

@@ -31,27 +31,36 @@ def find_conflict_start(batches: Sequence[Batch], clock: ClusterClock) -> int:
     timestamps = pa.chunked_array([chunk for batch in batches for chunk in batch.rows["timestamp"].chunks]).to_numpy()
     first_rows = compute_offsets(np.array([len(batch.rows) for batch in batches]))[:-1]
     arrival_times = np.array([batch.origin.received_at for batch in batches])
-    start_times = (1000 * arrival_times).astype(np.int64) + clock.convert_time(CONCURRENCY_SECONDS).earliest_ms
+    # Rounding up keeps a default timestamp from counting as a future one.
+    offset_ms = min(clock.convert_time(0).latest_ms + 1, clock.convert_time(CONCURRENCY_SECONDS).earliest_ms)
+    start_times = (1000 * arrival_times).astype(np.int64) + offset_ms
     return min(start_times[np.maximum.reduceat(timestamps, first_rows) > start_times].tolist(), default=0)
 
 
 class StalledEventCheck(CommitCheck):
-    def __init__(self, markers: MarkerStore, start_times: Sequence[int], get_events: Callable[[int], pa.Table]) -> None:
+    def __init__(
+        self,
+        markers: MarkerStore,
+        start_times: Sequence[int],
+        get_events: Callable[[int], pa.Table],
+        checked_revisions: Sequence[int] = (),
+    ) -> None:
         """`markers` are those of deletions. Each write has a result of `find_conflict_start`, and events by index."""
         self._markers, self._get_events = markers, get_events
+        self._checked_revisions = checked_revisions or [0] * len(start_times)
         self._start_times = {index: start_ms for index, start_ms in enumerate(start_times) if start_ms}
         self._first_key = markers.get_key(min(self._start_times.values(), default=0))
-        self._end_key, self._checked_revision = get_prefix_end(markers.prefix), 0
+        self._end_key, self.checked_revision = get_prefix_end(markers.prefix), 0
         self._user_hashes: dict[int, NDArray[np.uint64]] = {}  # Computed only if a deletion has overtaken a write.
 
     def get_conditions(self) -> list[Compare]:
-        condition = Compare(self._first_key, "mod_revision", "<", self._checked_revision + 1, self._end_key)
+        condition = Compare(self._first_key, "mod_revision", "<", self.checked_revision + 1, self._end_key)
         return [condition] if self._start_times else []
 
     async def refresh_conditions(self) -> bool:
         if not self._start_times:
             return False
-        markers, min_revision = self._markers, self._checked_revision + 1
+        markers, min_revision = self._markers, self.checked_revision + 1
         result = await markers.etcd.range(self._first_key, end=self._end_key, min_mod_revision=min_revision)
         if items := markers.remove_future_markers(result.items):
             self._user_hashes = self._user_hashes or await asyncio.to_thread(
@@ -61,11 +70,12 @@ class StalledEventCheck(CommitCheck):
         for item in items:
             deleted_hashes = (await markers.read_keys(item.value)).hashes
             for index, start_ms in self._start_times.items():
-                if item.key >= markers.get_key(start_ms) and has_common_key(self._user_hashes[index], deleted_hashes):
+                is_later = item.key >= markers.get_key(start_ms) and item.mod_revision > self._checked_revisions[index]
+                if is_later and has_common_key(self._user_hashes[index], deleted_hashes):
                     refusals[index] = UnavailableError(REFUSAL_MESSAGE)
+        self.checked_revision = result.revision
         if refusals:
             raise SettledWritesError(refusals)
-        self._checked_revision = result.revision
         return bool(result.items)
 
     def _hash_users(self, hash_key: bytes) -> dict[int, NDArray[np.uint64]]:

@@ -2,29 +2,38 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+import functools
+import secrets
+from collections.abc import Sequence
+from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import structlog
+from numpy.typing import NDArray
 
 from coengage.config import Config
 from coengage.core.errors import CoengageError
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import SLOT_COUNT
-from coengage.etcd.client import EtcdClient
+from coengage.etcd.client import Compare, EtcdClient, Operation, Put
 from coengage.events.schema import concatenate_events
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import Archive
 from coengage.log.catalog import read_catalog
-from coengage.log.reader import SegmentReader
-from coengage.log.records import ROW_SCHEMAS, RecordType
+from coengage.log.reader import SegmentReader, Window
+from coengage.log.records import ROW_SCHEMAS, RecordType, replace_column
 from coengage.log.segment import Segment
+from coengage.log.write.commit_checks import CommitCheck
+from coengage.log.write.origin import CONCURRENCY_SECONDS
 from coengage.transport.files.client import FileClient
 
-# A deletion must not wait for a large log, a damaged segment or the archive.
+# A deletion must not wait for a large log, a damaged segment or the archive. The controller reads the rest.
 MAX_SCAN_BYTES, _SCAN_TIMEOUT = 128 << 20, 4.0
 _MAX_RANGE_COUNT = 16  # For more slots, one read of whole segments is cheaper.
+_MERGED_TIME_ERROR_MS = int(1000 * CONCURRENCY_SECONDS)  # A merge doesn't keep the measured errors.
+_INCOMPLETE_PREFIX = "/log/incomplete-deletions-v1/"  # + random name. Its mod_revision is the offset of the deletions.
 
 logger = structlog.get_logger(__name__)
 
@@ -34,38 +43,83 @@ def _estimate_size(segment: Segment, slot_ranges: Sequence[range]) -> int:
     return segment.decoded_size * sum(max(len(slots), width) for slots in slot_ranges) // SLOT_COUNT
 
 
+def list_slot_ranges(slots: NDArray[np.uint8]) -> list[range]:
+    ranges = [range(slot, slot + 1) for slot in np.unique(slots).tolist()]
+    return ranges if len(ranges) <= _MAX_RANGE_COUNT else [range(SLOT_COUNT)]
+
+
+def may_have_later_events(segment: Segment, after_timestamp: int) -> bool:
+    return segment.max_timestamp is None or segment.max_timestamp > after_timestamp
+
+
+class IncompleteScanMark(CommitCheck):
+    """Has the controller finish the scan of a commit's deletions."""
+
+    def get_conditions(self) -> list[Compare]:
+        return []
+
+    def create_operations(self, segment: Segment | None) -> list[Operation]:
+        return [Put(_INCOMPLETE_PREFIX + secrets.token_hex(8), b"")]
+
+    async def refresh_conditions(self) -> bool:
+        return False
+
+
+async def read_incomplete_offsets(etcd: EtcdClient) -> dict[str, int]:
+    """Return the offset of each IncompleteScanMark, by its key."""
+    return {item.key: item.mod_revision for item in (await etcd.range(_INCOMPLETE_PREFIX, prefix=True)).items}
+
+
+class ScanResult(NamedTuple):
+    events: pa.Table  # Their `acknowledged_at` is a lower bound.
+    byte_count: int  # An estimate.
+    is_complete: bool
+
+
 class UserScan:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._config, self._etcd, self._files = config, etcd, files
 
-    async def find_events(self, user_ids: pa.Array, is_relevant: Callable[[Segment], bool]) -> pa.Table:
-        """Return the users' events in the relevant segments. Within the limits, the newest segments come first."""
-        slots = sorted(set(get_slots(hash_ids(user_ids)).tolist()))
-        ranges = [range(slot, slot + 1) for slot in slots] if len(slots) <= _MAX_RANGE_COUNT else [range(SLOT_COUNT)]
-        tables: list[pa.Table] = []
+    async def find_events(self, user_ids: pa.Array, after_timestamp: int, after_revision: int) -> ScanResult:
+        """Find the users' events that follow both bounds. Within the limits, the newest segments come first."""
+        tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
+        scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables)
+        byte_count, is_complete = 0, False
         try:
             async with asyncio.timeout(_SCAN_TIMEOUT):
                 try:
-                    await self._scan_log(user_ids, is_relevant, ranges, tables)
+                    byte_count, is_complete = await scan_log()
                 except CoengageError:  # A merge may have replaced a segment.
-                    await self._scan_log(user_ids, is_relevant, ranges, tables)
+                    byte_count, is_complete = await scan_log()
         except (CoengageError, TimeoutError) as error:
             logger.warning("a deletion could not read all events with future timestamps", error=repr(error))
-        return concatenate_events(tables) if tables else ROW_SCHEMAS[RecordType.EVENT].empty_table()
+        return ScanResult(concatenate_events(tables), byte_count, is_complete)
 
     async def _scan_log(
-        self, user_ids: pa.Array, is_relevant: Callable[[Segment], bool], ranges: list[range], tables: list[pa.Table]
-    ) -> None:
+        self, user_ids: pa.Array, after_timestamp: int, after_revision: int, tables: list[pa.Table]
+    ) -> tuple[int, bool]:
+        """Append the events to `tables`, and return the other fields of ScanResult."""
+
         def select_events(rows: pa.Table) -> pa.Table:
-            return rows.filter(pc.is_in(rows["user_id"], user_ids))
+            rows = rows.filter(pc.greater(rows["timestamp"], after_timestamp))
+            if rows := rows and rows.filter(pc.is_in(rows["user_id"], user_ids)):
+                errors_ms = [time_errors.get(offset, _MERGED_TIME_ERROR_MS) for offset in rows["offset"].to_pylist()]
+                rows = replace_column(
+                    rows, "acknowledged_at", pc.subtract(rows["acknowledged_at"], pa.array(errors_ms))
+                )
+            return rows
 
         local_segments: list[Segment] = []
         bundles: list[Segment] = []
-        size, archive = 0, Archive(self._config)
-        for segment in filter(is_relevant, reversed((await read_catalog(self._etcd)).history_segments)):
+        size, archive, ranges = 0, Archive(self._config), list_slot_ranges(get_slots(hash_ids(user_ids)))
+        is_relevant = functools.partial(may_have_later_events, after_timestamp=after_timestamp)
+        catalog = await read_catalog(self._etcd, after_revision)
+        candidates = list(filter(is_relevant, Window(after_revision).select_segments(catalog.history_segments)))
+        time_errors = {segment.last_offset: segment.time_error_ms for segment in candidates if not segment.is_merged}
+        for segment in reversed(candidates):
             if size < MAX_SCAN_BYTES:
                 (bundles if segment.is_bundle else local_segments).append(segment)
-            size += _estimate_size(segment, ranges)
+                size += _estimate_size(segment, ranges)
         for part in local_segments, bundles:
             segments = list(filter(is_relevant, await expand_bundles(archive, part)))
             for slots in ranges:
@@ -74,3 +128,4 @@ class UserScan:
                     async for _, rows in groups:
                         if events := await asyncio.to_thread(select_events, rows):
                             tables.append(events)
+        return size, len(local_segments) + len(bundles) == len(candidates)

@@ -8,7 +8,6 @@ import pyarrow as pa
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
@@ -22,13 +21,16 @@ from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendRespons
 from coengage.log.retractions import EventRange, create_retraction
 from coengage.log.write.backpressure import Backpressure
 from coengage.log.write.commands import save_command
+from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch, CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PREFIXES, MarkerStore
-from coengage.log.write.direct_queues import AttributeQueue, DeletionQueue, DirectQueue, HideQueue, RetractionQueue
-from coengage.log.write.origin import WriteOrigin
+from coengage.log.write.deletion_locks import UnlockedUsersCheck
+from coengage.log.write.deletion_queue import DeletionQueue
+from coengage.log.write.direct_queues import AttributeQueue, DirectQueue, HideQueue, RetractionQueue
+from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
-from coengage.log.write.stalled_events import REFUSAL_MESSAGE, StalledEventCheck, find_conflict_start
+from coengage.log.write.stalled_events import StalledEventCheck, find_conflict_start
 from coengage.log.write.user_scan import UserScan
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
@@ -55,7 +57,7 @@ class LogWriter:
         reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
         markers = {kind: MarkerStore(etcd, reader, self.clock, prefix) for kind, prefix in MARKER_PREFIXES.items()}
         self._command_markers = MarkerStore(etcd, reader, self.clock, COMMAND_MARKERS_PREFIX)
-        self._live_queue = _LiveQueue(config, etcd, self._relay, self.clock)
+        self._live_queue = _LiveQueue(config, self._relay, markers[RecordType.DELETION])
         self._backfill_queue = _BackfillQueue(config, create_committer(), markers[RecordType.DELETION])
         self._attribute_queue = AttributeQueue(create_committer(), markers[RecordType.ATTRIBUTE], MAX_BATCH_AGE)
         self._attribute_names: set[str] = set()  # Those that this writer has registered.
@@ -134,22 +136,30 @@ def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
 class _BackfillQueue(DirectQueue):
     def __init__(self, config: Config, committer: Committer, deletion_markers: MarkerStore) -> None:
         super().__init__(committer, deletion_markers, MAX_BACKFILL_AGE)
-        self._config = config
+        self._config, self._lock_check = config, UnlockedUsersCheck(deletion_markers.etcd, deletion_markers.clock)
 
     async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
-        start_times = [find_conflict_start([batch], self._markers.clock) for batch in batches]
-        check = StalledEventCheck(self._markers, start_times, lambda index: batches[index].rows)
-        return (await _encode_events(self._config, batches))._replace(checks=[check])
+        return await _encode_events(self._config, batches)
+
+    async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
+        tables = [batch.rows for batch in batches]
+        with self._lock_check.start_commit(sum(map(len, tables)), lambda: concatenate_events(tables)):
+            stall_check = _create_stall_check(self._markers, batches)
+            return await super()._commit_batches(batches, [*checks, self._lock_check, stall_check])
+
+
+def _create_stall_check(deletion_markers: MarkerStore, batches: Sequence[Batch]) -> StalledEventCheck:
+    start_times = [find_conflict_start([batch], deletion_markers.clock) for batch in batches]
+    return StalledEventCheck(deletion_markers, start_times, lambda index: batches[index].rows)
 
 
 class _LiveQueue(CommitQueue):
     """Sends groups to a relay, on the relay's schedule. The epoch makes a retry at another relay idempotent."""
 
-    def __init__(
-        self, config: Config, etcd: EtcdClient, relay: RelayChannel[AppendResponse], clock: ClusterClock
-    ) -> None:
+    def __init__(self, config: Config, relay: RelayChannel[AppendResponse], deletion_markers: MarkerStore) -> None:
         super().__init__(MAX_BATCH_AGE)
-        self._config, self._etcd, self._relay, self._clock = config, etcd, relay, clock
+        self._config, self._relay, self._markers = config, relay, deletion_markers
+        self._etcd, self._clock = deletion_markers.etcd, deletion_markers.clock
         self._epoch: Epoch | None = None
         self._epoch_usable_until = self._paced_until = self._next_commit_time = 0.0
         self._waited_seconds = 0.0  # For the commit interval, or 0 if the group filled.
@@ -163,25 +173,40 @@ class _LiveQueue(CommitQueue):
         self._waited_seconds = 0.0 if group.is_full.is_set() else delay
 
     async def _save_group(self, group: Group) -> None:
-        if not (batches := self._remove_finished(group.batches)):
-            return
-        write = await _encode_events(self._config, batches, SLOT_COUNT)
-        try:
-            group.set_outcome(await self._send_to_relay(group, write, batches))
-        except CommitRejectedError:  # Garbage collection may have ended the epoch.
-            group.set_outcome(await self._send_to_relay(group, write, batches))
+        checked_revision = 0
+        while batches := self._remove_finished(group.batches):
+            write = await _encode_events(self._config, batches, SLOT_COUNT)
+            try:
+                offset = await self._send_to_relay(group, write, batches, checked_revision)
+            except CommitRejectedError:  # Garbage collection may have ended the epoch.
+                offset = await self._send_to_relay(group, write, batches, checked_revision)
+            if offset:
+                group.set_outcome(offset)
+                return
+            check = _create_stall_check(self._markers, batches)  # The relay can't tell which batches conflict.
+            try:
+                await check.refresh_conditions()
+            except SettledWritesError as error:
+                for index, refusal in error.outcomes.items():
+                    batches[index].set_outcome(refusal)
+            checked_revision = check.checked_revision
 
-    async def _send_to_relay(self, group: Group, write: SegmentWrite, batches: Sequence[Batch]) -> int:
+    async def _send_to_relay(
+        self, group: Group, write: SegmentWrite, batches: Sequence[Batch], checked_revision: int
+    ) -> int:
+        """Return the offset, or 0 if a deletion above `checked_revision` may conflict with a batch."""
         if self._epoch is None or read_clock() > self._epoch_usable_until:
             self._epoch = await start_epoch(self._etcd, self._epoch)
         self._epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
         await self._clock.read_time()
         timing = self._waited_seconds, read_clock() - group.last_arrival_time
         start_ms = find_conflict_start(batches, self._clock)
-        request = AppendRequest(self._epoch, write.segment, memoryview(write.content), *timing, start_ms)
+        request = AppendRequest(
+            self._epoch, write.segment, memoryview(write.content), *timing, start_ms, checked_revision
+        )
         response, send_time = await self._relay.send_request(request, self._get_deadline(batches))
         if response.offset == 0:
-            raise UnavailableError(REFUSAL_MESSAGE)
+            return 0
         if response.offset is None:
             raise CommitRejectedError(f"epoch {self._epoch.epoch_id} ended before its commit")
         now = read_clock()

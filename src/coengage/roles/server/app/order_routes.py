@@ -4,14 +4,16 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from coengage.core.errors import InvalidInputError
 from coengage.core.results import Acknowledgement, CurrentTime
-from coengage.core.write_ids import MAX_CANCELLED_IDS, WRITE_ID_HEADER
+from coengage.core.write_ids import CALL_TIME_HEADER, MAX_CANCELLED_IDS, WRITE_ID_HEADER
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.write_ids import ID_PATTERN, cancel_write_ids, validate_write_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
 _HEADER_NAME = WRITE_ID_HEADER.lower().encode()
+_CALL_TIME_NAME = CALL_TIME_HEADER.lower().encode()
 _WriteId = Annotated[str, Meta(pattern=f"^{ID_PATTERN.pattern}$")]
 
 
@@ -22,7 +24,13 @@ class WriteIds(Struct, forbid_unknown_fields=True):
 def get_origin(request: HttpRequest) -> WriteOrigin:
     write_id = request.headers.get(_HEADER_NAME, b"").strip().decode("latin-1")
     concurrency_seconds = request.concurrent_until - request.received_at
-    return WriteOrigin(request.received_at, write_id and validate_write_id(write_id), concurrency_seconds)
+    call_time = request.headers.get(_CALL_TIME_NAME, b"0").strip()
+    if not call_time.isdigit() or len(call_time) > 15:
+        raise InvalidInputError(
+            f"{CALL_TIME_HEADER} must be in Unix milliseconds, got {call_time.decode('latin-1')!r:.100}"
+        )
+    write_id = write_id and validate_write_id(write_id)
+    return WriteOrigin(request.received_at, write_id, concurrency_seconds, int(call_time))
 
 
 async def get_time(context: ServerContext) -> CurrentTime:
