@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SIZE
-from coengage.index.formats import ITEM_IDS, ITEM_LISTS
+from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
 from coengage.model.fusion import FusionInputs
@@ -213,20 +213,34 @@ class Engine:
     def answer(self, message: Buffer) -> Exchange[bytes]:
         """Return the reply to a peer's message, or raise ValueError if the message is malformed."""
         kind = get_message_kind(message)
-        if kind not in (RANK_REQUESTS, READ_SEEDS):
+        if kind == READ_SEEDS:
+            return (yield from self._answer_seed_read(message))
+        if kind != RANK_REQUESTS:
             return self.shard.answer_read(message)
         batch = self._take_batch()
         inputs = yield from self._plan_batch(batch, message)
-        if kind == RANK_REQUESTS:
-            rank_requests(self._context, batch)
-            reply = self.shard.output[: write_results(self._context, batch, self.shard.reader.output)]
-        else:
-            request = batch.requests.values[0]
-            seeds = batch.seeds.values[: request["seeds"]["length"]]
-            reply = msgspec.msgpack.encode((int(request["cluster"]), seeds["key"].tolist(), seeds["weight"].tolist()))
+        rank_requests(self._context, batch)
+        reply = self.shard.output[: write_results(self._context, batch, self.shard.reader.output)]
         del inputs
         self._release_batch(batch)
         return reply
+
+    def _answer_seed_read(self, message: Buffer) -> Exchange[bytes]:
+        batch, selector, shard = self._take_batch(), self._context.seed_selector, self.shard
+        inputs: list[Bytes] = [Array(UInt8, message)]
+        if open_batch(self._context, batch, inputs[0]):
+            inputs += yield from self._run_round(batch)
+        plan_list_reads(self._context, batch)  # No round follows, during which other batches would change `selector`.
+        request = batch.requests.values[0]
+        seeds = batch.seeds.values[: request["seeds"]["length"]]
+        reply = int(request["cluster"]), seeds["key"].tolist(), seeds["weight"].tolist()
+        newest_keys = selector.newest_items.values["key"][: selector.newest_count]
+        keys = np.append(batch.listed_keys.values[: request["listed_seed_count"]], newest_keys)
+        del inputs
+        self._release_batch(batch)
+        new_keys = keys[(keys >= shard.live.items.known_count) & (keys != NO_INDEX)]
+        new_ids = yield from shard.read_item_ids(new_keys[~shard.find_blocked(new_keys)])
+        return msgspec.msgpack.encode((*reply, new_ids))
 
     def recommend(
         self, requests: Sequence[bytes | Request], get_envelope: Callable[[], Envelope]

@@ -6,7 +6,7 @@
     READ_DEGREES   uint32 item index        uint32 number of users, or for HISTORIES, `ShardFiles.history_counts`
     READ_LISTS     uint32 index             list
     RANK_REQUESTS  request (routing.py)     results (result_messages.py)
-    READ_SEEDS     one request              MessagePack of its cluster, seed indexes and seed weights
+    READ_SEEDS     one request              MessagePack of its cluster, seed indexes, seed weights and new seeds' IDs
 
 Messages and replies end with ROW_PADDING bytes.
 """

@@ -51,6 +51,11 @@ def _read_item_queue(live: LiveState, queue_id: int) -> WeightedIndexes:
     return keys[order], weights[order] / (weights.sum() or 1)
 
 
+def read_new_item_queue(live: LiveState, item_id: bytes) -> WeightedIndexes:
+    id_hash = int(hash_rows(Rows.from_buffers([item_id]), 0)[0])
+    return _read_item_queue(live, NEW_ITEM_FLAG + id_hash % NEW_ITEM_FLAG)
+
+
 def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Exchange[Neighbors]:
     """Return the item's list, and then the other items of its queue. `options` are fields of a Request.
 
@@ -64,9 +69,8 @@ def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT,
             return Neighbors([], [])
         ((keys, weights),) = yield from shard.read_lists(ITEM_LISTS, index)
         weights = _correct_popularity(weights, (yield from shard.read_degrees(keys)), shard.manifest.ranking)
-    id_hash = int(hash_rows(Rows.from_buffers([item_id]), 0)[0])
-    queue_id = NEW_ITEM_FLAG + id_hash % NEW_ITEM_FLAG if index[0] == NO_INDEX else int(index[0])
-    live_keys, shares = _read_item_queue(live, queue_id)
+    is_new = index[0] == NO_INDEX
+    live_keys, shares = read_new_item_queue(live, item_id) if is_new else _read_item_queue(live, int(index[0]))
     is_added = ~np.isin(live_keys, keys)
     keys, weights = np.append(keys, live_keys[is_added]), np.append(weights, shares[is_added] * weights.min(initial=1))
     order = np.argsort(-weights, kind="stable")
