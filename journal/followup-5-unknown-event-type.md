@@ -11,8 +11,8 @@ their offsets.
 the restart, the checksums differ, so the subscribers rebuild and the flag ends ([design](user-removal.md)). A replayed event of a type that the
 build ignored counts as unread. Storing the types in etcd would avoid the flag, but needs a rule for conflicting weights.
 
-**Cost.** The flag lasts until those servers restart, or until the next version. A removed type counts until the next version. A build by a
-controller that lacks the type still ignores its events, and reports them in `ignored_event_counts`.
+**Cost.** The flag lasts until those servers restart, or until the next version. A removed type counts until the next version. See also
+[a controller that lacks the type](build-without-new-event-type.md).
 
 **Test.** `test_type_that_a_sender_lacks_sets_the_flag_until_it_has_restarted` and `test_type_of_the_version_counts_on_a_server_that_lacks_it` in
 tests/server/test_user_removal.py.

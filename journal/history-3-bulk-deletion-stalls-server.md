@@ -12,7 +12,19 @@
 
 **Test.** `test_removals_after_a_reconnection_touch_only_their_items` in tests/server/test_user_removal.py. It checks what is touched, not the time.
 
-**Still open.** In the two original cases, the hide now took 0.2 s and the flag lasted 2 s. But a hide still waits for the removals before it.
-10,000 users with 1.5M events took 2.1 and 2.2 CPU-seconds in a `Recommender`, and 1.3 in release 0.5.0, on a busy machine.
-Prefetching the queue cells and skipping negligible subtractions gave 1.9, and was dropped. Applying removals beside later records needs
-them apart from the activities' order by offset, which was not tried. `test_hide_does_not_wait_for_removals` is the expected failure.
+**Second fix.** In the two original cases, the hide then took 0.2 s and the flag lasted 2 s. But hides and events still waited while a server applied
+the removals before them. Prefetching the queue cells gained a tenth, and was dropped. Now a frame with over 20,000 removals puts them in
+[a backlog](user-removal.md#bulk-deletions), which later records overtake. One run each, on two shards and a graph of 9M events, with a load average of
+50 to 110 on 32 cores:
+
+| Deleted users, of 150 events each | Hide, before / after | Event in trending | End of `pool_degraded` |
+| --- | --- | --- | --- |
+| 10,000 | 2.7 / 0.3 s | 2.7 / 0.4 s | 3.0 / 3.0 s |
+| 10,000 more | 1.7 / 0.6 s | 1.7 / 0.5 s | 2.0 / 3.2 s |
+| 30,000, in three concurrent requests | 1.5 / 1.5 s | 6.1 / 1.4 s | 6.4 / 11.1 s |
+
+So the flag can last longer: each step passes over the rings of evicted entries. The tests are in tests/server/test_bulk_removal.py. They replace an expected
+failure that blocked a write forever and required a hide beside it, which the single writer rules out.
+
+**Still open.** The users' own shard lists their removals before it reads on, because a frame must have all activities up to its offset. Those are the
+remaining delays above. `test_hide_does_not_wait_until_the_removals_are_listed` is the expected failure.

@@ -20,6 +20,13 @@ A frame has the sender's checksum at the subscriber's offset. If that differs fr
 sets `pool_degraded`, clears its pool, queues and counters, and applies all shards' activities again. It reads no log for that, and keeps
 its users, hides and attributes. One comparison covers skipped events, merged deletions, unknown types and dropped events.
 
+### Bulk deletions
+
+Over 20,000 removals in a frame go to a backlog, which a server applies in steps between other writes. Until it is empty, the pool's time stands
+still, so responses get `pool_degraded` after `serving.pool_max_lag`. Removals keep their order, because the last of an item resets its counter.
+A later engagement counts at once: it raises the item's shard count before a removal lowers it. Only the queue entries of a user who returns
+wait in the backlog, because the removal would take them too. Beyond 256 steps, about 160 MB, frames wait again.
+
 ## Rejected
 
 - A record of each user's effects on every server would need no sender's help, but holds all shards' events on each.
@@ -32,7 +39,7 @@ its users, hides and attributes. One comparison covers skipped events, merged de
 - A history dates all events of a pair at the newest, so the share of a deleted user in the version's counts is an estimate until the next build.
 - Where counts are sampled, or items share counters, the counts after a removal are estimates too. Which items are served is exact.
 - A subtraction leaves up to 0.01% of a count, while the item has other live users.
-- A removal costs time in proportion to the user's events, under the write lock.
+- A removal costs time in proportion to the user's events.
 
 ## Test
 

@@ -9,10 +9,17 @@ kept that entry.
 
 **Fix.** The writer keeps the newest 262,144 evicted entries in a ring, and a frame with removals gives each emptied cell its best remaining entry.
 Leaving a tombstone in the cell would have passed the test, but a restarted replica would still differ. A second entry per cell would take 128 MiB,
-and fail with two deleted users. Replicas can still differ in entries that have left the ring, in the pool, and in sampled counts. Those are samples
-whose content depends on when a server loaded the version.
+and fail with two deleted users.
 
-**Cost.** 6 MiB per version, a store per collision, and one pass over the ring for each frame with removals.
+An eviction in the pool depends on all earlier entries of the queue, so restoring the victim would not give the same state. Instead the writer keeps the
+newest 524,288 added entries, and a removal replays each queue in which its user had one. Once that ring has wrapped, a queue stays as it is if its replay would lose an entry.
+
+**Still open.** Replicas can differ in entries that have left either ring. A server that loads late also gets only a sample of the activities beyond the newest 16M,
+and fills its item queues from a later window. A rebuild can't help, because the sender has only the sample too. A flag or a new graph would be
+permanent where 16M events take under a minute. Rebuilding after each inexact removal was rejected, because nearly every deletion of an active user would degrade all servers.
+`test_server_that_loads_late_has_the_same_trending_list` in tests/server/test_user_removal.py is the expected failure.
+
+**Cost.** 14 MiB per version, a store per collision and per pool entry, and up to four passes over the rings for each frame with removals.
 
 **Test.** `test_overlapping_chunks_are_applied_in_order` in tests/server/test_live_feed.py deletes `USERS[:5]` again. The random sequences in
-tests/server/test_user_removal.py compare the queues with a reference.
+tests/server/test_user_removal.py compare the queues with a reference. tests/retrieval/test_replica_equality.py compares the pool with one that never had the deleted users.

@@ -1,10 +1,8 @@
 """Deletions and unknown event types in the feeds of several servers, across failovers, restarts and rollbacks."""
 
-import asyncio
 import dataclasses
 import json
 import random
-import threading
 
 import numpy as np
 import pyarrow as pa
@@ -22,7 +20,7 @@ from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.server import test_live_feed
 from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
-from tests.support.live_events import NOW_MS, create_deletions, create_events, create_hides
+from tests.support.live_events import NOW_MS, create_deletions, create_events
 from tests.support.retrieval_reference import ReferenceEngine
 from tests.support.serving_files import Graph, write_graph
 from tests.support.waiting import wait_until_async
@@ -228,7 +226,8 @@ async def test_sampling_neither_keeps_nor_blocks_an_item(cluster, monkeypatch):
 
 async def test_type_that_a_sender_lacks_sets_the_flag_until_it_has_restarted(cluster):
     first, receiver = await cluster.start_server(1), await cluster.start_server(0)
-    chunk = create_chunk(["saved"], 1, SECOND_SHARD_USERS[:30], event_type="save")
+    events = [(SECOND_SHARD_USERS[0], "related"), *((user_id, "saved") for user_id in SECOND_SHARD_USERS[:30])]
+    chunk = LogChunk(events=create_events(events, offset=1, event_type="save"))
     await first.apply_log([chunk], 1)
     await receiver.wait_for_streams(1)
     assert get_response(first)["pool_degraded"] and get_response(receiver)["pool_degraded"]
@@ -241,6 +240,17 @@ async def test_type_that_a_sender_lacks_sets_the_flag_until_it_has_restarted(clu
         return not (response := get_response(receiver))["pool_degraded"] and response
 
     assert (await wait_until_async(get_complete_response, "a response without the flag"))["items"][0] == "saved"
+    for server in receiver, cluster.servers[-1]:
+        assert get_response(server)["items"][0] == "saved" and not get_response(server)["pool_degraded"]
+        assert get_response(server, seed_items=[b"saved"], sources=U2I2I)["items"] == ["related"]
+
+
+@pytest.mark.parametrize(("weights", "is_degraded"), [({"save": 4}, True), ({"save": 0}, False), ({}, False)])
+async def test_type_that_the_build_ignored_sets_the_flag_if_a_server_uses_it(cluster, weights, is_degraded):
+    cluster.manifest = cluster.manifest.model_copy(update={"ignored_event_counts": {"save": 30}})
+    cluster.event_weights = cluster.event_weights | weights
+    await (server := await cluster.start_server(0)).apply_log([], 1)
+    assert get_response(server)["pool_degraded"] == is_degraded
 
 
 async def test_type_of_the_version_counts_on_a_server_that_lacks_it(cluster):
@@ -273,11 +283,6 @@ async def test_obsolete_version_counts_as_lagging(cluster):
     assert server.loaded.is_lagging() and server.loaded.is_replayed()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal-32: pool entries that a deleted user has evicted are not restored",
-)
 async def test_replicas_have_the_same_pool_after_a_deletion(cluster):
     user_ids = [user_id for user_id in SECOND_SHARD_USERS if compute_slot(user_id.encode()) >= 240][:10]
     chunks = [create_chunk(["seed", *(f"{user_id}-{row}" for row in range(3))], 1, [user_id]) for user_id in user_ids]
@@ -288,17 +293,16 @@ async def test_replicas_have_the_same_pool_after_a_deletion(cluster):
     assert items[0] == items[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="history-3: a hide waits for the removals that are being applied"
-)
-async def test_hide_does_not_wait_for_removals(cluster, monkeypatch):
-    monkeypatch.setattr("coengage.roles.server.versions.live_feed._MAX_INLINE_EVENTS", 0)
-    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
-    has_started, may_finish = threading.Event(), threading.Event()
-    monkeypatch.setattr(receiver.feed._writer, "apply_frame", lambda *_: (has_started.set(), may_finish.wait()))
-    try:
-        await sender.apply_log([LogChunk(deletions=create_deletions(SECOND_SHARD_USERS, 1))], 1)
-        assert await asyncio.to_thread(has_started.wait, 120)
-        await asyncio.wait_for(receiver.feed.apply_chunk(LogChunk(hides=create_hides(["seed"]))), 1)
-    finally:
-        may_finish.set()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal-32: a late server counts a sample of old events")
+async def test_server_that_loads_late_has_the_same_trending_list(cluster, monkeypatch):
+    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 0)
+    sender, early = await cluster.start_server(1), await cluster.start_server(0)
+    events = [(user_id, f"trend-{row % 20}") for row, user_id in enumerate(SECOND_SHARD_USERS[:200])]
+    await sender.apply_log([LogChunk(events=create_events(events, offset=1))], 1)
+    await early.wait_for_streams(1)
+    sender.now_ms = early.now_ms = NOW_MS + 62_000
+    await sender.apply_log([], 1)
+    (late := await cluster.start_server(0)).now_ms = sender.now_ms
+    for server in early, late:
+        await server.wait_for_streams(1)
+    assert get_response(early)["items"] == get_response(late)["items"]

@@ -19,7 +19,7 @@ from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
 from coengage.retrieval.graph_reads import answer_read
-from coengage.retrieval.live.activities import apply_activities
+from coengage.retrieval.live.activities import apply_activities, translate_keys
 from coengage.retrieval.live.activity_summary import summarize_activities
 from coengage.retrieval.live.counters import load_item_counts
 from coengage.retrieval.live.items import write_new_ids
@@ -37,7 +37,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (rank_requests,),
     (open_batch, plan_list_reads, answer_read),
     (route_requests, plan_id_reads, write_responses, read_results, write_results),
-    (apply_user_events, delete_users, set_items_hidden, write_new_ids),
+    (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
     (apply_activities, summarize_activities, clear_pool, load_item_counts),
     (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),
 )

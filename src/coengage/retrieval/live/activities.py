@@ -20,8 +20,8 @@ from coengage.retrieval.live.item_queues import (
     NEXT,
     PREVIOUS,
     ROLE_COUNT,
+    add_removed_owner,
     get_queue_id,
-    remove_evicted_entries,
     remove_from_queue,
     restore_evicted_entries,
     stage_queue_entry,
@@ -41,6 +41,7 @@ from coengage.retrieval.live.pool import (
     prefetch_queue,
     remove_from_pool,
 )
+from coengage.retrieval.live.pool_history import record_pool_entry, replay_pool_history
 from coengage.retrieval.live.state import LiveState
 
 # The flags of an activity.
@@ -81,8 +82,9 @@ class ItemReferences(Struct):
 
 
 @compile_inline
-def _get_dither(activity: Activity, key: int) -> int:
-    return ((activity.owner >> 16) + key) & 0xFFFF
+def _get_dither(live: LiveState, activity: Activity, key: int) -> int:
+    """The result is equal on all servers, so it can't depend on the key of a new item."""
+    return ((activity.owner >> 16) + min(key, live.items.known_count)) & 0xFFFF
 
 
 @compile_helper
@@ -90,12 +92,12 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
     is_live, is_truncated = activity.flags & IN_VERSION == 0, activity.flags & TRUNCATED != 0
     if activity.pool_level != 0:
         remove_from_pool(live.pool, activity.cluster, activity.stripe, activity.owner)
-        remove_evicted_entries(live.item_queues, activity.owner)
+        add_removed_owner(live.item_queues, activity.owner, live.pool_history.entry_count)
         live.status.has_inexact_removal |= is_truncated
     if key == NO_INDEX:
         return
     remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner)
-    user_count, dither = activity.flags & FIRST_OF_PAIR, _get_dither(activity, key)
+    user_count, dither = activity.flags & FIRST_OF_PAIR, _get_dither(live, activity, key)
     time = time if is_live else activity.event_time
     remove_engagement(live.counters, key, time, activity.count_level, user_count, is_live, dither)
     deleted_counts, shard_counts = references.deleted_counts, references.shard_counts
@@ -138,24 +140,24 @@ def _apply_engagement(
     live: LiveState, references: ItemReferences, activity: Activity, key: int, time: int, acknowledged_at: int
 ) -> None:
     if activity.pool_level != 0:
-        add_to_pool(
-            live.pool, activity.cluster, activity.stripe, activity.owner, key, activity.pool_level, acknowledged_at
-        )
+        cluster, stripe, owner = activity.cluster, activity.stripe, activity.owner
+        word = add_to_pool(live.pool, cluster, stripe, owner, key, activity.pool_level, acknowledged_at)
+        record_pool_entry(live.pool_history, cluster, stripe, owner, word)
     if activity.count_level != 0:
         octaves = _SAMPLING_BITS if activity.flags & SAMPLED else 0
         level, user_count = (
             activity.count_level + LEVELS_PER_OCTAVE * octaves,
             (activity.flags & FIRST_OF_PAIR) << octaves,
         )
-        count_engagement(live.counters, key, time, level, user_count, _get_dither(activity, key))
+        count_engagement(live.counters, key, time, level, user_count, _get_dither(live, activity, key))
     if activity.flags & ONLY_OF_SHARD:
         references.shard_counts[key] += 1
         if live.status.has_deleted_users and is_bit_set(live.items.orphaned, key):
             set_blocking_bit(live.items, live.items.orphaned, key, False)
 
 
-@compile_helper
-def _translate_keys(live: LiveState, keys: Array[UInt32], new_ids: Bytes) -> None:
+@compile_entry
+def translate_keys(live: LiveState, keys: Array[UInt32], new_ids: Bytes) -> None:
     """Replace the sender's keys of new items with this server's."""
     known_count, new_count = live.items.known_count, 0
     for row in range(len(keys)):
@@ -180,12 +182,10 @@ def apply_activities(
     live: LiveState,
     activities: Array[Activity],
     keys: Array[UInt32],
-    new_ids: Bytes,
     clock_difference: int,
     references: ItemReferences,
 ) -> None:
-    """`clock_difference` is this server's time minus the sender's. Removals need `removed_owners`."""
-    _translate_keys(live, keys, new_ids)
+    """`clock_difference` is the local time minus the sender's. Removals need `removed_owners` and `scratch_pool`."""
     now, count = live.clock.now_ms // 1000, min(len(activities), len(keys) // KEYS_PER_ACTIVITY)
     end, has_removals = 0, False
     while end < count:
@@ -213,4 +213,5 @@ def apply_activities(
                 _apply_engagement(live, references, activity, key, time, acknowledged_at)
     if has_removals:
         restore_evicted_entries(live.item_queues)
+        replay_pool_history(live.pool, live.pool_history, live.item_queues, now)
         refill_leaders(live.counters, live.items.known_count + live.items.totals.new_count)

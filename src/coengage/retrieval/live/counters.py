@@ -43,6 +43,7 @@ LEADER_COUNT = LANE_COUNT * LEADER_BUCKET_COUNT  # Per half-life.
 _LOG_OF_ONE = 1 << 30  # Zero, the value of an unused counter, is then negligible.
 _RATES = LOG_UNIT / np.array(COUNT_HALF_LIVES)
 _MAX_DISTANCE = 32 * LOG_UNIT
+_DITHER_STEP = 40503  # 2**16 over the golden ratio.
 _MIN_REMAINDER = 1e-4  # Of a count after a subtraction. Less than that is rounding error.
 # Polynomials for 2**x and log2(1 + x) / x on [0, 1], highest power first. Their relative errors are below 1e-4.
 _POWER_TERMS, _LOGARITHM_TERMS = (
@@ -184,10 +185,15 @@ def _add_counts(counters: Counters, key: int, time: int, counts: tuple[int, ...]
 
 @compile_inline
 def count_engagement(counters: Counters, key: int, time: int, level: int, new_user_count: int, dither: int) -> None:
-    """Add the strength of `level` at Unix second `time`."""
-    octaves = (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
+    """Add the strength of `level` at Unix second `time`.
+
+    A new user's dither follows the user count, so that equal engagements give equal counts in any order of the users.
+    """
+    counter, octaves = get_counter(counters, key), (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
+    if (counter.key == key) & (new_user_count != 0):
+        dither = counter.user_count * _DITHER_STEP & 0xFFFF
     if _add_counts(counters, key, time, _encode_counts(counters, time, (octaves, octaves, octaves, octaves)), dither):
-        get_counter(counters, key).user_count += new_user_count
+        counter.user_count += new_user_count
 
 
 @compile_helper

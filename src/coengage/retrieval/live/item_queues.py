@@ -33,7 +33,9 @@ class QueueEntry(Struct):
 
 class RemovedOwner(Struct):
     owner: int
-    evicted_count: int  # At the removal. 0 in an unused element.
+    # Of the ItemQueues and the PoolHistory, at the removal. Both are 0 in an unused element.
+    evicted_count: int
+    pool_entry_count: int
 
 
 class ItemQueues(Struct):
@@ -117,20 +119,20 @@ def remove_from_queue(queues: ItemQueues, queue_id: int, owner: int) -> None:
 
 
 @compile_inline
-def _find_removed_owner(queues: ItemQueues, owner: int) -> RemovedOwner:
+def find_removed_owner(queues: ItemQueues, owner: int) -> RemovedOwner:
     """Return the element of `owner`, or an unused one."""
     table = queues.removed_owners
     index = (owner >> 2) & (len(table) - 1)
-    while table[index].evicted_count != 0 and table[index].owner != owner:
+    while table[index].pool_entry_count != 0 and table[index].owner != owner:
         index = (index + 1) & (len(table) - 1)
     return table[index]
 
 
 @compile_inline
-def remove_evicted_entries(queues: ItemQueues, owner: int) -> None:
-    """This takes effect in `restore_evicted_entries`, for the entries that are evicted by now."""
-    removed = _find_removed_owner(queues, owner)
-    removed.owner, removed.evicted_count = owner, queues.evicted_count
+def add_removed_owner(queues: ItemQueues, owner: int, pool_entry_count: int) -> None:
+    """This takes effect in `restore_evicted_entries` and `replay_pool_history`, for the entries so far."""
+    removed = find_removed_owner(queues, owner)
+    removed.owner, removed.evicted_count, removed.pool_entry_count = owner, queues.evicted_count, pool_entry_count
 
 
 @compile_helper
@@ -138,7 +140,7 @@ def restore_evicted_entries(queues: ItemQueues) -> None:
     """Give each emptied cell the entry that it would hold without the removed owners."""
     for number in range(queues.evicted_count - 1, max(queues.evicted_count - MAX_EVICTED_COUNT, 0) - 1, -1):
         entry = queues.evicted[number % MAX_EVICTED_COUNT]
-        if number < _find_removed_owner(queues, (entry.stamp & _OWNER_BITS) << 1).evicted_count:
+        if number < find_removed_owner(queues, (entry.stamp & _OWNER_BITS) << 1).evicted_count:
             entry.word, entry.stamp = 0, 0
         elif queues.has_emptied_cell[entry.cell // QUEUE_LENGTH] and entry.stamp > queues.stamps[entry.cell]:
             _write_entry(queues, entry.cell, entry.word, entry.stamp)

@@ -76,9 +76,15 @@ def get_first_level_block(pool: Pool, cluster: int, stripe: int) -> Array[int]:
 
 
 @compile_inline
-def _get_first_level_index(pool: Pool, cluster: int, stripe: int, owner: int, choice: int) -> int:
+def get_first_level_index(pool: Pool, cluster: int, stripe: int, owner: int, choice: int) -> int:
     position = 1 + (owner + choice % ENTRIES_PER_USER) % (BLOCK_LENGTH - 1)
     return get_word_index(pool, cluster // pool.branch_count, stripe, 0) + position
+
+
+@compile_inline
+def get_word_time(word: int) -> int:
+    """Return the low 24 bits of the entry's Unix time."""
+    return (word >> _TIME_SHIFT) & _TIME_MASK
 
 
 @compile_inline
@@ -114,7 +120,7 @@ def prefetch_block(block: Array[int]) -> None:
 def prefetch_queue(pool: Pool, cluster: int, stripe: int, owner: int, now: int) -> None:
     prefetch_block(pool.words[get_word_index(pool, cluster, stripe, 0) :])
     prefetch_element(pool.owners, get_word_index(pool, cluster, stripe, 0))
-    index = _get_first_level_index(pool, cluster, stripe, owner, now)
+    index = get_first_level_index(pool, cluster, stripe, owner, now)
     prefetch_element(pool.first_level_words, index)
     prefetch_element(pool.first_level_owners, index)
 
@@ -145,14 +151,13 @@ def _supersede_entries(pool: Pool, index: int, is_overflow: bool, owner: int, ke
 
 
 @compile_inline
-def add_to_pool(pool: Pool, cluster: int, stripe: int, owner: int, key: int, level: int, now: int) -> None:
-    """Record an engagement at time `now`."""
+def add_to_queue(pool: Pool, cluster: int, stripe: int, owner: int, word: int, now: int) -> None:
     words, header_index = pool.words, get_word_index(pool, cluster, stripe, 0)
     header, end = words[header_index] & ~_OVERFLOW_MASK, BLOCK_LENGTH + (words[header_index] & _OVERFLOW_MASK)
     position, best_priority, length, start = end, -1, BLOCK_LENGTH, 0
     while start < end:
         index = get_word_index(pool, cluster, stripe, start)
-        priorities, young_lanes = _supersede_entries(pool, index, start > 0, owner, key, now)
+        priorities, young_lanes = _supersede_entries(pool, index, start > 0, owner, word & 0xFFFFFFFF, now)
         used_lanes = (1 << min(BLOCK_LENGTH, end - start)) - 1 - (start == 0)
         priorities = replace_lanes(priorities, ~used_lanes, -1)
         priority = find_maximum(priorities)
@@ -168,11 +173,18 @@ def add_to_pool(pool: Pool, cluster: int, stripe: int, owner: int, key: int, lev
         elif header == 0 or _get_age(evicted_word, now) < _get_age(header, now):
             header = (evicted_word >> _TIME_SHIFT << _TIME_SHIFT) | _EVICTED_FLAG
             pool.newest_evicted_time = max(pool.newest_evicted_time, now - _get_age(evicted_word, now))
-    index, word = get_word_index(pool, cluster, stripe, position), key | level << 32 | now << _TIME_SHIFT
+    index = get_word_index(pool, cluster, stripe, position)
     words[header_index] = header | (max(length, position + 1) - BLOCK_LENGTH)
     words[index], pool.owners[index] = word, owner
-    index = _get_first_level_index(pool, cluster, stripe, owner, now)
+
+
+@compile_inline
+def add_to_pool(pool: Pool, cluster: int, stripe: int, owner: int, key: int, level: int, now: int) -> int:
+    """Record an engagement at time `now`, and return its word."""
+    index, word = get_first_level_index(pool, cluster, stripe, owner, now), key | level << 32 | now << _TIME_SHIFT
+    add_to_queue(pool, cluster, stripe, owner, word, now)
     pool.first_level_words[index], pool.first_level_owners[index] = word, owner
+    return word
 
 
 @compile_inline
@@ -187,9 +199,34 @@ def remove_from_pool(pool: Pool, cluster: int, stripe: int, owner: int) -> None:
         if pool.owners[index] & OWNER_MASK == owner:
             pool.words[index], pool.owners[index] = 0, 0
     for choice in range(ENTRIES_PER_USER):
-        index = _get_first_level_index(pool, cluster, stripe, owner, choice)
+        index = get_first_level_index(pool, cluster, stripe, owner, choice)
         if pool.first_level_owners[index] == owner:
             pool.first_level_words[index] = 0
+
+
+@compile_helper
+def has_all_entries(other: Pool, pool: Pool, cluster: int, stripe: int, now: int) -> bool:
+    """Return whether a queue of `other` has each entry that requests read from that queue of `pool`."""
+    for position in range(1, get_end_position(pool, cluster, stripe)):
+        word = pool.words[get_word_index(pool, cluster, stripe, position)]
+        is_young = _get_age(word, now) <= PROTECTED_SECONDS
+        is_missing = word != 0 and _get_age(word, now) <= pool.window and (is_young or position < BLOCK_LENGTH)
+        for other_position in range(1, get_end_position(other, cluster, stripe) if is_young else BLOCK_LENGTH):
+            is_missing &= other.words[get_word_index(other, cluster, stripe, other_position)] != word
+        if is_missing:
+            return False
+    return True
+
+
+@compile_helper
+def replace_queue(pool: Pool, source: Pool, cluster: int, stripe: int) -> None:
+    """Copy a queue's entries from `source`. Its header keeps the record of an eviction."""
+    end = max(get_end_position(pool, cluster, stripe), get_end_position(source, cluster, stripe))
+    for position in range(1, end + -end % BLOCK_LENGTH):
+        index = get_word_index(pool, cluster, stripe, position)
+        pool.words[index], pool.owners[index] = source.words[index], source.owners[index]
+    index = get_word_index(pool, cluster, stripe, 0)
+    pool.words[index] = pool.words[index] & ~_OVERFLOW_MASK | source.words[index] & _OVERFLOW_MASK
 
 
 @compile_entry

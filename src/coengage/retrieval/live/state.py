@@ -38,6 +38,7 @@ from coengage.retrieval.live.item_queues import (
 )
 from coengage.retrieval.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
 from coengage.retrieval.live.pool import BLOCK_LENGTH, MAX_WINDOW, STRIPE_COUNT, Pool
+from coengage.retrieval.live.pool_history import MAX_POOL_HISTORY_LENGTH, PoolEntry, PoolHistory
 
 DEFAULT_LIVE_BYTES = 8 << 30
 MIN_ITEM_ARENA_SIZE = 8 << 30  # Every version holds all registered and hidden IDs, so `live_bytes` doesn't limit them.
@@ -55,7 +56,7 @@ class LiveStatus(Struct):
     refuses_new_items: bool  # Activities may not add item keys, because memory is short.
     has_deleted_users: bool
     has_inexact_removal: bool  # A deletion needs history entries that a graph of an earlier release lacks.
-    has_unknown_types: bool  # This server, or one whose activities it applies, has skipped events of an unknown type.
+    has_unknown_types: bool  # The build, this server, or one whose activities it applies has skipped an unknown type.
     is_rebuilding: bool  # The activities of all shards are being applied again.
 
 
@@ -70,6 +71,7 @@ class LiveState(Struct):
     clock: LiveClock
     status: LiveStatus
     pool: Pool
+    pool_history: PoolHistory
     counters: Counters
     item_queues: ItemQueues
     items: LiveItems
@@ -119,6 +121,7 @@ def map_live_state(
         **dict.fromkeys(("queue_words", "queue_stamps"), queue_layout),
         "version_parts": (ItemCounter, 1 + sum(len(counts.items) for counts in files.get_item_counts()), 0),
         "evicted": (QueueEntry, MAX_EVICTED_COUNT, 0),
+        "pool_history": (PoolEntry, MAX_POOL_HISTORY_LENGTH, 0),
         "leaders": (int, SCALE_COUNT * LEADER_COUNT, 0),
         "floors": (Int32, SCALE_COUNT * LEADER_BUCKET_COUNT, 0),
         "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
@@ -144,6 +147,7 @@ def map_live_state(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
         pool=pool,
+        pool_history=PoolHistory(entries=arrays["pool_history"], replay_flags=allocate_array(UInt8, pool.queue_count)),
         counters=Counters(
             clock=clock,
             items=arrays["counters"],

@@ -12,7 +12,7 @@ from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_TIMESTAMP, list_sparse_columns
 from coengage.events.values import compute_value_factors, encode_values
-from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, encode_ids, get_encoded_size
+from coengage.index.encoded_ids import encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.intrinsics import compile_entry
@@ -27,14 +27,17 @@ from coengage.retrieval.live.activities import (
     Activity,
     ItemReferences,
     apply_activities,
+    translate_keys,
 )
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
 from coengage.retrieval.live.activity_order import take_ordered_blocks
 from coengage.retrieval.live.counters import load_item_counts, refill_leaders, update_leader
 from coengage.retrieval.live.id_map import get_node_size
 from coengage.retrieval.live.item_queues import RemovedOwner
-from coengage.retrieval.live.items import find_new_key, intern_new_item, is_bit_set, set_blocking_bit, write_new_ids
-from coengage.retrieval.live.pool import clear_pool
+from coengage.retrieval.live.items import find_new_key, intern_new_item, is_bit_set, set_blocking_bit
+from coengage.retrieval.live.pool import Pool, clear_pool
+from coengage.retrieval.live.pool_history import create_scratch_pool
+from coengage.retrieval.live.removal_backlog import MAX_STEP_COUNT, ActivityBatch, RemovalBacklog
 from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.live.user_deletions import delete_users
 from coengage.retrieval.live.user_updates import (
@@ -96,7 +99,10 @@ class LiveWriter:
             )
             for name, weight in {**event_weights, **version_weights}.items()
         }
-        self._references = self._create_references()
+        self.activity_log.has_unknown_types = any(
+            event_weights.get(name, 0) > 0 for name in shard.manifest.ignored_event_counts
+        )
+        self._references, self._backlog = self._create_references(), RemovalBacklog()
         # The activities above the complete offset. They arrive out of order: deletions precede earlier events of other
         # users, and each stripe of a large segment repeats that segment's offsets.
         self._pending_blocks: list[ActivityBlock] = []
@@ -127,15 +133,13 @@ class LiveWriter:
         columns = yield from self._encode_events(events, MAX_TIMESTAMP, 0)
         self._reserve_activities(len(events))
         _, keys, activities = self._create_block(events["offset"].to_numpy())
-        new_ids = allocate_array(UInt8, _MAX_REPLAY_STEP * KEYS_PER_ACTIVITY * MAX_ENCODED_SIZE + COPY_SIZE)
 
         def apply_events(end_row: int) -> None:
             for start in range(self._users.activity_count, end_row, _MAX_REPLAY_STEP):
                 rows = slice(start, min(start + _MAX_REPLAY_STEP, end_row))
                 apply_user_events(self._users, columns, rows.stop)
                 step_keys, step = Array[int](UInt32, keys[rows].data), Array[Activity](Activity, activities[rows].data)
-                write_new_ids(self._live.items, step_keys, new_ids)
-                apply_activities(self._live, step, step_keys, new_ids, 0, self._references)
+                apply_activities(self._live, step, step_keys, 0, self._references)
 
         return apply_events
 
@@ -183,35 +187,53 @@ class LiveWriter:
             self.activity_log.append_block(block)
         self.activity_log.complete_offset = offset
 
-    def apply_frame(self, frame: ActivityFrame, now_ms: int) -> None:
-        live, activities = self._live, Array[Activity](Activity, frame.activities)
+    def apply_frame(self, frame: ActivityFrame, now_ms: int, may_defer: bool = False) -> None:
+        """With `may_defer`, call `apply_deferred_step` later, while `has_deferred_removals`."""
+        live, keys = self._live, Array[int](UInt32, frame.keys)
         if frame.has_dropped_events:
             live.status.has_dropped_events = True
-        if removal_count := np.count_nonzero(
-            activities.values["pool_level"][activities.values["flags"] & REMOVAL != 0]
-        ):
-            live.item_queues.removed_owners = allocate_array(RemovedOwner, 8 << int(removal_count).bit_length())
         self.set_clock(max(now_ms, live.clock.now_ms))
-        clock_difference = round((now_ms - frame.sent_at_ms) / 1000)
-        apply_activities(
-            live,
-            activities,
-            Array(UInt32, frame.keys),
-            Array(UInt8, frame.new_ids),
-            clock_difference,
-            self._references,
+        translate_keys(live, keys, Array(UInt8, frame.new_ids))
+        batch = ActivityBatch(
+            keys.values.reshape(-1, KEYS_PER_ACTIVITY),
+            np.frombuffer(frame.activities, ACTIVITY_BYTES),
+            round((now_ms - frame.sent_at_ms) / 1000),
         )
+        self._apply_batch(self._backlog.defer_removals(batch) if may_defer else batch)
+        while len(self._backlog.steps) > MAX_STEP_COUNT:
+            self.apply_deferred_step()
+
+    def has_deferred_removals(self) -> bool:
+        """Any thread may call this during a write."""
+        return bool(self._backlog.steps)
+
+    def apply_deferred_step(self) -> None:
+        if steps := self._backlog.steps:
+            self._apply_batch(steps[0])
+            steps.popleft()
 
     def clear_activities(self) -> None:
         """Undo all frames, so that they can be applied again. Orphaned items stay blocked meanwhile."""
         live = self._live
         counters, queues = live.counters, live.item_queues
         clear_pool(live.pool)
+        live.pool_history.entry_count = 0
+        self._backlog.steps.clear()
         counters.items.values[: live.items.known_count + live.items.totals.new_count].view(np.int64).fill(0)
         for array in (counters.leaders, counters.floors, queues.words, queues.stamps):
             array.values.fill(0)
         counters.version_part_count, queues.evicted_count, self._references = 0, 0, self._create_references()
         self._load_item_counts()
+
+    def _apply_batch(self, batch: ActivityBatch) -> None:
+        live, fields = self._live, batch.get_fields()
+        if removal_count := np.count_nonzero(fields["pool_level"][fields["flags"] & REMOVAL != 0]):
+            live.item_queues.removed_owners = allocate_array(RemovedOwner, 8 << int(removal_count).bit_length())
+            live.pool_history.scratch_pool = create_scratch_pool(live.pool)
+        activities, keys = Array[Activity](Activity, fields), Array[int](UInt32, batch.keys.ravel())
+        apply_activities(live, activities, keys, batch.clock_difference, self._references)
+        if removal_count:
+            live.pool_history.scratch_pool = Pool()
 
     def _create_references(self) -> ItemReferences:
         items = self._live.items

@@ -6,6 +6,7 @@ A request with a `filter` also gets the lists of its values.
 import numpy as np
 
 from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.types import Array, UInt32
 from coengage.jit.vectors import LANE_COUNT, load_halves, replace_lanes, store_vector
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.live.counters import LEADER_COUNT, LOG_UNIT, SCALE_COUNT, encode_count, get_counter
@@ -54,6 +55,25 @@ def stage_entries(context: Context, request: RequestState, share: float) -> None
 
 
 @compile_helper
+def _select_leaders(context: Context, best_keys: Array[UInt32]) -> int:
+    """Select MAX_LENGTH entries. Their positions vary by server, so the items' order breaks a tie at the cutoff."""
+    accumulator = context.accumulator
+    keys, scores = accumulator.keys, accumulator.scores
+    length = select_results(accumulator, MAX_LENGTH, best_keys, accumulator.values)
+    if length < MAX_LENGTH:
+        return length
+    min_score, end = scores[get_result_position(accumulator, length - 1)], 1
+    for position in range(1, accumulator.end):
+        keys[end], scores[end] = keys[position], scores[position]
+        end += scores[position] >= min_score
+    if end > 1 + length:
+        accumulator.end = end
+        sort_by_item(accumulator, context.live.items)
+        select_results(accumulator, MAX_LENGTH, best_keys, accumulator.values)
+    return length
+
+
+@compile_helper
 def _append_leaders(context: Context, scale: int) -> float:
     """Append the best items of a half-life to `context.leaders`, with their counts as weights. Return their sum."""
     accumulator, leaders, counters = context.accumulator, context.leaders, context.live.counters
@@ -67,7 +87,7 @@ def _append_leaders(context: Context, scale: int) -> float:
     if context.live.items.totals.blocked_count != 0:
         remove_blocked(accumulator, context.live.items.blocked)
     best_keys, min_users, total = context.trending.keys, context.ranking.trending_min_users, 0.0
-    for row in range(select_results(accumulator, MAX_LENGTH, best_keys, accumulator.values)):
+    for row in range(_select_leaders(context, best_keys)):
         if min_users == 1 or get_counter(counters, best_keys[row]).user_count >= min_users:
             count = np.exp2(((accumulator.values[row] >> SOURCE_BIT_COUNT) - 1) / LOG_UNIT + MIN_COUNT_OCTAVES)
             leaders.keys[leaders.length], leaders.weights[leaders.length] = best_keys[row], count

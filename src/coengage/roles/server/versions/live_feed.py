@@ -66,6 +66,7 @@ class LiveFeed:
         self._is_active = asyncio.Event()
         self._streams = self._create_streams()
         self._stream_tasks: list[asyncio.Task[None]] = []
+        self._removal_task: asyncio.Task[None] | None = None
         self._is_obsolete = False
         self._own_offset = 0  # This shard's activities are applied up to it.
         # The offset and the start time of each log read that some stream has not reached.
@@ -91,7 +92,8 @@ class LiveFeed:
     def has_late_stream(self, max_lag: float) -> bool:
         """Return whether a shard with a reachable replica trails this server's log reads by over `max_lag` seconds."""
         offset = max(self._get_head_offset(max_lag), 1)
-        return any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
+        is_late = any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
+        return is_late or self._writer.has_deferred_removals()
 
     def has_incomplete_stream(self) -> bool:
         return any(stream.is_incomplete for stream in self._streams)
@@ -109,12 +111,14 @@ class LiveFeed:
             yield "the log no longer has some deletions or events after this version's cut"
         elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
+        elif loaded.is_pool_degraded() and self._writer.has_deferred_removals():
+            yield f"removing deleted users' events takes over serving.pool_max_lag={loaded.max_lag:g} s"
         elif loaded.is_pool_degraded():
             offset = self._heads[0][0] if self._heads else 0
             shards = [stream.shard for stream in self._streams if stream.applied_offset < offset]
             yield f"the activities of {shards=} are over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_unknown_types:
-            yield "the log has events of a type that some server's events.weights lacks"
+            yield "the log has events of a type that events.weights lacks on some server, or lacked in this build"
         if live.status.has_inexact_removal:
             yield "a deletion needs a new graph, because an earlier release has truncated this one's histories"
         if self.has_dropped_rows():
@@ -154,7 +158,7 @@ class LiveFeed:
 
     async def close(self) -> None:
         self.pause()
-        await cancel_tasks(*self._pending, *self._stream_tasks)
+        await cancel_tasks(*self._pending, *self._stream_tasks, *filter(None, [self._removal_task]))
         self._pending.clear()
 
     def _create_streams(self) -> list[ActivityStream]:
@@ -216,12 +220,20 @@ class LiveFeed:
             return
         senders: list[ActivityLog | ActivityStream] = [self._writer.activity_log, *self._streams]
         live.status.has_unknown_types = any(sender.has_unknown_types for sender in senders)
+        if self._writer.has_deferred_removals():
+            if self._removal_task is None or self._removal_task.done():
+                self._removal_task = self._resources.tasks.create_task(self._apply_deferred_removals())
+            return
         min_offset = min([self._own_offset, *(stream.applied_offset for stream in self._streams)])
         while self._heads and self._heads[0][0] <= min_offset:
             if live.status.is_rebuilding:
                 live.items.totals.change_count += 1  # Expires the lists that readers have cached meanwhile.
                 live.status.is_rebuilding = False
             self._loaded.set_pool_time(self._heads.popleft()[1])
+
+    async def _apply_deferred_removals(self) -> None:
+        while self._writer.has_deferred_removals():
+            await self._write(self._writer.apply_deferred_step)
 
     def _get_replicas(self, shard: int) -> list[str]:
         return self._resources.shards.get_addresses(self._version, shard)
@@ -233,7 +245,7 @@ class LiveFeed:
 
     async def _apply_frame(self, frame: ActivityFrame) -> None:
         if frame.keys or frame.has_dropped_events:
-            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms())
+            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer=True)
             is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS
             await self._write(lambda: self.account.count_write(apply, frame.end_offset), is_inline)
 
