@@ -1,6 +1,7 @@
 """A deletion lists every saved event with a later timestamp, whenever that was saved and however large the log is."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -105,7 +106,7 @@ async def test_stalled_deletion_without_a_write_id_does_not_erase_a_later_event(
 @pytest.mark.parametrize(("user_id", "age_ms"), [("user", 0), ("other", 60_000)])
 async def test_events_remove_the_lock_of_a_failed_server(log, user_id, age_ms):
     user_ids = log.generate_events(1, "user")["user_id"]
-    await DeletionLock.lock_users(log.etcd, user_ids, 0, get_time_ms() - age_ms, 0.1)
+    await DeletionLock(log.etcd).lock_users(user_ids, 0, get_time_ms() - age_ms, 0.1)
     await log.append_events(1, user_id=user_id, timestamp=FUTURE_MS)
     assert await count_locks(log) == 0
 
@@ -137,3 +138,11 @@ async def test_tailer_applies_an_amendment_without_deleting_the_returning_user(l
         await log.writer.append_events(events)
         assert await consumer.wait_for_rows() == log.get_expected_rows()
         assert consumer.deleted_ids == ["user"] and not consumer.subscription._is_obsolete
+
+
+async def test_failed_deletions_leave_at_most_one_lock(log, monkeypatch):
+    monkeypatch.setattr(log.writer._uploader, "upload_file", AsyncMock(side_effect=UnavailableError("disks are full")))
+    for _ in range(3):
+        with pytest.raises(UnavailableError, match="disks are full"):
+            await log.delete_user("user")
+    assert await count_locks(log) <= 1

@@ -9,7 +9,7 @@ import functools
 import math
 import secrets
 from collections.abc import Callable, Iterator
-from typing import Literal, Self
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -51,18 +51,21 @@ def _hash_users(user_ids: pa.ChunkedArray, seed: int) -> NDArray[np.uint32]:
 class DeletionLock(CommitCheck):
     """The deletion's commit requires the lock, and releases it."""
 
-    def __init__(self, etcd: EtcdClient, key: str, revision: int) -> None:
-        self._etcd, self._key, self.revision = etcd, key, revision
+    def __init__(self, etcd: EtcdClient) -> None:
+        self._etcd, self._key, self.revision = etcd, LOCKS_PREFIX, 0
 
-    @classmethod
-    async def lock_users(
-        cls, etcd: EtcdClient, user_ids: pa.ChunkedArray, after_timestamp: int, now_ms: int, timeout: float
-    ) -> Self:
+    async def lock_users(self, user_ids: pa.ChunkedArray, after_timestamp: int, now_ms: int, timeout: float) -> None:
+        """Replace the previous lock, so that those of failed deletions don't fill etcd."""
         key, seed = LOCKS_PREFIX + secrets.token_hex(8), secrets.randbits(31)
         users = _LockedUsers(1, seed, _hash_users(user_ids, seed).tobytes(), after_timestamp, now_ms, timeout)
-        puts = [Put(key, msgspec.msgpack.encode(users)), Put(_NEWEST_LOCK_KEY, b"")]
-        result = await etcd.txn([Compare(key, "version", "==", 0)], puts, [Range(key)], idempotent=True)
-        return cls(etcd, key, result.revision if result.succeeded else result.ranges[0].items[0].mod_revision)
+        operations = [
+            Put(key, msgspec.msgpack.encode(users)),
+            Put(_NEWEST_LOCK_KEY, b""),
+            *self.create_operations(None),
+        ]
+        self._key = key
+        result = await self._etcd.txn([Compare(key, "version", "==", 0)], operations, [Range(key)], idempotent=True)
+        self.revision = result.revision if result.succeeded else result.ranges[0].items[0].mod_revision
 
     async def release_users(self) -> None:
         await self._etcd.delete(self._key)

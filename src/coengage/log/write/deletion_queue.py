@@ -34,16 +34,16 @@ class DeletionQueue(RecordQueue):
 
     def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float, scan: UserScan) -> None:
         super().__init__(committer, markers, max_batch_age)
-        self._scan = scan
+        self._scan, self._lock = scan, DeletionLock(markers.etcd)
 
     async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
-        etcd, clock = self._markers.etcd, self._markers.clock
+        etcd, clock, lock = self._markers.etcd, self._markers.clock, self._lock
         user_ids = pa.concat_tables(batch.rows for batch in batches)["user_id"]
         times, after_revision = [self._get_deletion_time(batch.origin) for batch in batches], 0
         scans: list[ScanResult] = []
         for timeout in _LOCK_TIMEOUTS:
             now_ms = clock.convert_time(read_clock()).latest_ms
-            lock = await DeletionLock.lock_users(etcd, user_ids, min(times), now_ms, timeout)
+            await lock.lock_users(user_ids, min(times), now_ms, timeout)
             try:
                 scan = await self._scan.find_events(user_ids.combine_chunks(), min(times), after_revision)
                 # A long scan outlasts its lock at every retry, so an active user could never be deleted.
