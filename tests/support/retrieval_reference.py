@@ -463,13 +463,13 @@ class ReferenceEngine:
         self._demote_head_items(candidates, returned_items)
         return {item_id: candidates[item_id] for item_id in order_items(candidates, candidates, returned_items)[:256]}
 
-    def _demote_head_items(self, candidates, returned_items, earlier_items=()):
+    def _demote_head_items(self, candidates, returned_items):
         """Give the head items past the limit a score of zero. Ties are broken in favor of `returned_items`."""
         if self.ranking.soft_head_limit == 1:
             return
         ordered = order_items(self._list_head_items() & candidates.keys(), candidates, returned_items)
-        limit = math.ceil(self.ranking.soft_head_limit * 200 - 1e-9) - len(self._list_head_items() & set(earlier_items))
-        for item_id in ordered[max(limit, 0) :]:
+        limit = math.ceil(self.ranking.soft_head_limit * 200 - 1e-9)
+        for item_id in ordered[limit:]:
             candidates[item_id] = 0, candidates[item_id][1]
 
     def _list_head_items(self):
@@ -522,7 +522,7 @@ class ReferenceEngine:
             items, scores, sources = (response[name][start:end] for name in ("items", "scores", "sources"))
             if not is_rescored:
                 returned_items = set(items if start else items[: sum(score > 1e-6 for score in scores)])
-                self._demote_head_items(expected, returned_items, response["items"][:start])
+                self._demote_head_items(expected, returned_items)
             assert len(set(items)) == end - start, (request, len(response["items"]), end)
             assert set(items) <= expected.keys(), (request, set(items) - expected.keys())
             assert sources == [expected[item_id][1] for item_id in items], request

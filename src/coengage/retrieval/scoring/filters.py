@@ -80,18 +80,11 @@ def get_head_quota(limit: float, result_count: int) -> int:
 
 
 @compile_helper
-def select_filtered(
-    context: Context, max_count: int, keys: Array[UInt32], values: Array[Int32], earlier_keys: Array[UInt32]
-) -> int:
-    """Write up to `max_count` results, and return their number. They are a prefix of those for any larger count.
-
-    `earlier_keys` are the request's results before these.
-    """
+def select_filtered(context: Context, max_count: int, keys: Array[UInt32], values: Array[Int32]) -> int:
+    """Write up to `max_count` results, and return their number. They are a prefix of those for any larger count."""
     accumulator, items = context.accumulator, context.live.items
     head_limit = get_head_quota(context.ranking.soft_head_limit, DEFAULT_COUNT)
     may_exceed_limit, may_be_blocked = context.ranking.soft_head_limit < 1, items.totals.blocked_count != 0
-    for row in range(len(earlier_keys) if may_exceed_limit else 0):
-        head_limit = max(head_limit - is_bit_set(context.head_items, earlier_keys[row]), 0)
     while True:
         count = select_results(accumulator, max_count, keys, values)
         if may_be_blocked and _find_member(keys[:count], items.blocked, 0) < count:

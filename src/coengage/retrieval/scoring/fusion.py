@@ -164,9 +164,7 @@ def _protect_new_items(context: Context, min_scores: Array[Int32]) -> None:
 def select_rescored(context: Context, request: RequestState, max_count: int) -> int:
     """Write up to `max_count` first results of the request, and return their number."""
     accumulator, fusion = context.accumulator, context.fusion
-    fusion.candidate_count = count = select_filtered(
-        context, CANDIDATE_COUNT, fusion.keys, fusion.values, fusion.keys[:0]
-    )
+    fusion.candidate_count = count = select_filtered(context, CANDIDATE_COUNT, fusion.keys, fusion.values)
     write_features(context, request)
     reset_accumulator(accumulator)
     stage_keys(accumulator, fusion.keys[:count])

@@ -106,8 +106,8 @@ def _admit_candidates(context: Context, request: RequestState, length: int) -> N
 @compile_helper
 def _select_candidates(context: Context, request: RequestState, max_count: int) -> int:
     """Write the best candidates after the results, and return their number."""
-    start, keys = request.result_count, request.result_keys
-    return select_filtered(context, max_count, keys[start:], request.result_values[start:], keys[:start])
+    start = request.result_count
+    return select_filtered(context, max_count, request.result_keys[start:], request.result_values[start:])
 
 
 @compile_helper
