@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals
 from coengage.publication.progress import StageProgress
 
@@ -146,11 +147,41 @@ class BuildStatus:
     default_event_budget: int = 0
     stages: list[StageProgress] = field(default_factory=list)
     completed_request_id: int = 0
+    failed_request_id: int = 0  # The newest request whose build has failed. A retry counts as a scheduled build.
     failure_count: int = 0  # Since the last success.
     last_error: BuildFailure | None = None
     recent_graphs: list[GraphFigures] = field(default_factory=list)  # Oldest first.
     hold: Hold | None = None
     shard_count: int | None = None  # The leader's `serving.shards`.
+
+    def is_request_pending(self, request_id: int) -> bool:
+        error_id = self.last_error.request_id if self.last_error else 0  # Release 0.5.0 stored no `failed_request_id`.
+        return request_id > max(self.completed_request_id, self.failed_request_id, error_id)
+
+
+@dataclass(frozen=True)
+class BuildInputs:
+    """What the stages after the merge depend on. It is stored, so that a retry or a new leader can resume them."""
+
+    build_id: str
+    attempt_id: str  # The directory of the stages' files.
+    request_id: int
+    failure_count: int  # Of the status, at the cut.
+    context_digest: str  # Of the settings and the published graphs.
+    log_offset: int
+    cut_time_ms: int
+    is_backdated: bool
+    graph_age: float  # Of the newest published cut, at this cut.
+    event_age: float  # Of the oldest unpublished event, at this cut.
+    row_count: int
+    rows_read: RowTotals
+    must_replace_graph: bool
+    previous_build_id: str | None  # From which tuning and training start.
+    aggregates: StoredAggregates
+    event_budget: int
+    budget_scale: float
+    version_memory: int | None
+    attribute_count: int
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient, Put, Range, RangeResult, get_prefix_end
 from coengage.etcd.membership import NodeInfo, list_nodes
-from coengage.publication.records import PublicationState, ServerReport, Snapshot
+from coengage.publication.records import BuildInputs, PublicationState, ServerReport, Snapshot
 
 Record = TypeVar("Record")
 
@@ -40,6 +40,8 @@ _CHUNKS_PER_PAGE = 8
 _EXPORT_PART = "export/"  # The keys of the export files' chunks, which sort after those of the rest of a manifest.
 _AGGREGATES_PART = f"stored-aggregates-v{aggregates.FORMAT_VERSION}/"  # Sorts after _EXPORT_PART.
 _WORKERS_PART = "workers"  # Also sorts after _EXPORT_PART.
+# Of the last build. It is deleted like an unused manifest.
+BUILD_INPUTS_PREFIX = f"{MANIFESTS_PREFIX}build-inputs-v1/{_AGGREGATES_PART}"
 
 
 def get_build_suffix(cluster_id: str) -> str:
@@ -142,6 +144,18 @@ async def read_aggregates(etcd: EtcdClient, build_id: str) -> StoredAggregates |
     data = b"".join(item.value for item in result.items)
     new_addresses = await _read_new_addresses(etcd, build_id)
     return decode_record(_decode_chunks(data, new_addresses), StoredAggregates) if data else None
+
+
+def encode_build_inputs(inputs: BuildInputs) -> list[Put]:
+    return _encode_chunks(BUILD_INPUTS_PREFIX, encode_record(inputs))
+
+
+async def read_build_inputs(etcd: EtcdClient) -> BuildInputs | None:
+    result = await etcd.range(BUILD_INPUTS_PREFIX, prefix=True, page_size=_CHUNKS_PER_PAGE)
+    try:
+        return decode_record(zlib.decompress(b"".join(item.value for item in result.items)), BuildInputs)
+    except zlib.error:  # Some or all chunks are missing.
+        return None
 
 
 class SnapshotReader:

@@ -12,7 +12,8 @@ from dataclasses import dataclass, field, replace
 import structlog
 
 from coengage.build.executor import Executor, Inputs, Result, Store
-from coengage.build.executors.dask_scheduler import POLL_INTERVAL, AttemptTask, BuildScheduler, Stage
+from coengage.build.executors.attempt_cache import compute_digest
+from coengage.build.executors.dask_scheduler import POLL_INTERVAL, AttemptTask, BuildScheduler, CachedAttempts, Stage
 from coengage.build.executors.dask_settings import SPARE_THREAD_COUNT
 from coengage.build.executors.dask_task import TaskOutcome
 from coengage.build.executors.file_exchange import UnreadableFileError
@@ -41,6 +42,7 @@ class _StageRun:
     progress: StageProgress
     speculate: bool
     outcomes: dict[int, TaskOutcome] = field(default_factory=dict)
+    used_workers: dict[int, str] = field(default_factory=dict)  # Of the attempts in `outcomes`.
     durations: list[float] = field(default_factory=list)  # Of the attempts in `outcomes`, dispatch included.
     running: dict[AttemptTask, Attempt] = field(default_factory=dict)
     failures: list[Attempt] = field(default_factory=list)
@@ -70,6 +72,11 @@ class DaskExecutor:
         self._home_workers: list[str] = []  # Fixed for the whole build.
         self._penalties: Counter[str] = Counter()  # Consecutive failed or overtaken attempts.
         self._covering_workers: set[str] = set()  # Every file in `store.files` has a holder among them.
+        self._cached_attempts: CachedAttempts | None = None
+
+    def enable_resumption(self, cached_attempts: CachedAttempts) -> None:
+        """Have the workers cache all attempts, and use the `cached_attempts` of an earlier executor of this build."""
+        self._cached_attempts = cached_attempts
 
     def require_files(self, files: Sequence[FileReference]) -> None:
         """Raise FilesLostError also for the loss of these inputs, which another executor wrote."""
@@ -93,7 +100,8 @@ class DaskExecutor:
         *,
         speculate: bool = True,
     ) -> list[Result]:
-        stage = Stage(self.store.build_id, zlib.compress(pickle.dumps((task, inputs)), level=1))
+        digest = None if self._cached_attempts is None else compute_digest((self.store.build_id, name, task, inputs))
+        stage = Stage(self.store.build_id, zlib.compress(pickle.dumps((task, inputs)), level=1), digest)
         run = _StageRun(stage, StageProgress(name, task_count, time.time()), speculate)
         asyncio.run_coroutine_threadsafe(self._run_stage(run), self.store.exchange.loop).result()
         return [pickle.loads(run.outcomes[index].pickled_result) for index in range(task_count)]
@@ -105,6 +113,7 @@ class DaskExecutor:
     async def _run_stage(self, run: _StageRun) -> None:
         self._on_progress(run.progress)
         try:
+            self._resume_attempts(run)
             free_threads = await self._wait_for_holders(run.progress.name)
             while len(run.outcomes) < run.progress.task_count:
                 self._start_attempts(run, free_threads)
@@ -121,8 +130,18 @@ class DaskExecutor:
                     seconds = time.monotonic() - run.start_time
                     self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), seconds))
                 free_threads = await self._wait_for_holders(run.progress.name)
+            if run.stage.digest:
+                self._scheduler.discard_duplicates(run.stage, run.used_workers)
         finally:
             self._scheduler.remove_stage(run.stage)
+
+    def _resume_attempts(self, run: _StageRun) -> None:
+        if self._cached_attempts and run.stage.digest and not self._is_closed:
+            workers = self._scheduler.get_responsive_workers()
+            for index, worker in self._cached_attempts.get(run.stage.digest, {}).items():
+                if worker in workers:
+                    attempt = Attempt(index, worker, time.monotonic())
+                    run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
 
     async def _wait_for_holders(self, stage: str) -> dict[str, int]:
         """Return the free threads by usable worker, once there is one and every file is on a responsive worker."""
@@ -190,7 +209,8 @@ class DaskExecutor:
         self._quarantine.observe_result(attempt, run.durations, now)
         if not is_used:
             return
-        run.durations.append(now - attempt.started_at)
+        run.durations.append(max(now - attempt.started_at, outcome.seconds))  # A cached attempt began earlier.
+        run.used_workers[attempt.index] = attempt.worker
         self.store.files.update(outcome.files)
         self._covering_workers.add(attempt.worker)
         del self._penalties[attempt.worker]

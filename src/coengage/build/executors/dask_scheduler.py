@@ -8,7 +8,7 @@ import time
 import uuid
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -33,6 +33,7 @@ _MISSED_HEARTBEATS = 3  # After these, a worker's tasks are duplicated and it ge
 _WORKER_WAIT_SECONDS = 5.0  # For registered workers to connect before a build starts without them.
 
 AttemptTask = asyncio.Task[TaskOutcome | Exception]
+CachedAttempts = Mapping[str, Mapping[int, str]]  # Their workers, by stage digest and task index.
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class Stage:
 
     build_id: str
     compressed_stage: bytes  # The pickled function and inputs.
+    digest: str | None = None  # If set, workers keep the stage's attempts in their AttemptCache.
     stage_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     recipients: set[WorkerState] = field(default_factory=set)
 
@@ -66,13 +68,13 @@ class BuildScheduler:
         if current is None or current.value != address:
             await self.etcd.put(SCHEDULER_KEY, address)
 
-    async def wait_for_workers(self) -> None:
-        """Return once all registered workers are responsive, or after a timeout. Then update `isolated_workers`."""
+    async def wait_for_workers(self, timeout: float = _WORKER_WAIT_SECONDS) -> None:
+        """Return once all registered workers are responsive, or after `timeout`. Then update `isolated_workers`."""
         await self.announce_address()
         registered = {node.address for node in await list_nodes(self.etcd, "worker")}
         self.has_failed_read |= bool(self.isolated_workers)
         self.isolated_workers = set()
-        deadline = time.monotonic() + _WORKER_WAIT_SECONDS
+        deadline = time.monotonic() + timeout
         while registered - self.get_responsive_workers().keys() and time.monotonic() < deadline:
             await asyncio.sleep(POLL_INTERVAL)
         if self.has_failed_read and (workers := list(self.get_responsive_workers())):
@@ -131,9 +133,33 @@ class BuildScheduler:
         return task
 
     def remove_stage(self, stage: Stage) -> None:
-        """Make the remaining attempts of `stage` fail at their current or next transfer."""
+        """Make the remaining attempts of `stage` fail at their current or next transfer, unless they are cached."""
         for worker in stage.recipients & self.scheduler.running:
             self._send_message(worker, "remove_stage", stage_id=stage.stage_id)
+
+    async def find_cached_attempts(self, build_id: str) -> CachedAttempts:
+        """Ask the responsive workers for their running and finished attempts of `build_id`."""
+        attempts: dict[str, dict[int, str]] = {}
+
+        async def query_worker(name: str, worker: WorkerState) -> None:
+            with contextlib.suppress(OSError):
+                request = self.scheduler.rpc(worker.address).list_attempts(build_id=build_id)
+                for digest, index in await asyncio.wait_for(request, _WORKER_WAIT_SECONDS):
+                    attempts.setdefault(digest, {})[index] = name
+
+        await asyncio.gather(*(query_worker(*item) for item in self.get_responsive_workers().items()))
+        return attempts
+
+    def discard_duplicates(self, stage: Stage, used_workers: Mapping[int, str]) -> None:
+        """Cancel the cached attempts of a finished stage, except that on `used_workers[index]` of each task."""
+        for worker in stage.recipients & self.scheduler.running:
+            indexes = [index for index, name in used_workers.items() if name == worker.name]
+            self._send_message(worker, "discard_duplicates", stage_digest=stage.digest, used_indexes=indexes)
+
+    def discard_other_builds(self, *build_ids: str) -> None:
+        """Cancel the cached attempts of all builds but `build_ids`."""
+        for worker in self.scheduler.running:
+            self._send_message(worker, "discard_other_builds", build_ids=build_ids)
 
     def _get_usable_workers(self) -> dict[str, WorkerState]:
         """Leave out the responsive workers whose disks stall writes, unless all do. Their files may be readable."""
@@ -159,7 +185,7 @@ class BuildScheduler:
         self.scheduler.worker_send(worker.address, {"op": handler, **arguments})
 
     async def _run_attempt(self, worker: WorkerState, stage: Stage, index: int) -> TaskOutcome | Exception:
-        arguments = stage.stage_id, index, stage.build_id
+        arguments = stage.stage_id, index, stage.build_id, stage.digest
         future = self.client.submit(execute_task, *arguments, key=f"task-{uuid.uuid4().hex}", workers=worker.address)
         outcome = asyncio.ensure_future(future)
         try:

@@ -10,6 +10,7 @@ from typing import Any, cast
 
 from distributed import Worker, WorkerPlugin, get_worker
 
+from coengage.build.executors.attempt_cache import AttemptCache, AttemptKey
 from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.remote_store import RemoteStore
 from coengage.core.files import FileReference
@@ -40,6 +41,7 @@ class TaskContext(WorkerPlugin):
 
     name = "coengage"
     exchange: FileExchange
+    attempts: AttemptCache
     stages: dict[str, _ReceivedStage] = field(default_factory=dict)
 
     def add_stage(self, stage_id: str, compressed_stage: bytes) -> None:
@@ -54,18 +56,24 @@ class TaskContext(WorkerPlugin):
             self.remove_stage(stage_id)
 
 
-def execute_task(stage_id: str, index: int, build_id: str) -> TaskOutcome | Exception:
+def execute_task(stage_id: str, index: int, build_id: str, stage_digest: str | None) -> TaskOutcome | Exception:
     """Run one attempt in a Dask worker thread. Pickling keeps Dask from traversing inputs and results."""
-    start_time, start_cpu_time = time.monotonic(), time.thread_time()
+
+    def run_task(cancellation: Future[None]) -> TaskOutcome:
+        start_time, start_cpu_time = time.monotonic(), time.thread_time()
+        task, inputs = stage.function_and_inputs
+        store = RemoteStore(context.exchange, build_id, cancellation)
+        result = pickle.dumps(task(store, inputs, index))
+        seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time
+        return TaskOutcome(result, seconds, cpu_seconds, store.network_bytes, store.files)
+
     context = cast(TaskContext, get_worker().plugins[TaskContext.name])
     try:
         stage = context.stages[stage_id]
-        task, inputs = stage.function_and_inputs
-        store = RemoteStore(context.exchange, build_id, stage.cancellation)
-        result = pickle.dumps(task(store, inputs, index))
+        if stage_digest is None:
+            return run_task(stage.cancellation)
+        return context.attempts.run_attempt(AttemptKey(build_id, stage_digest, index), run_task, stage.cancellation)
     except Exception as error:
         if stage_id in context.stages:
             raise
         return error  # The stage has ended, so Dask must not log a failure.
-    seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time
-    return TaskOutcome(result, seconds, cpu_seconds, store.network_bytes, store.files)

@@ -12,8 +12,9 @@ from functools import partial
 import structlog
 
 from coengage.build.executor import Executor, Result
+from coengage.build.executors.attempt_cache import compute_digest
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
-from coengage.build.executors.dask_scheduler import BuildScheduler
+from coengage.build.executors.dask_scheduler import BuildScheduler, CachedAttempts
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tuning.planning import HoldoutCache
 from coengage.config import Config
@@ -21,7 +22,8 @@ from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
-from coengage.etcd.membership import list_nodes, read_members
+from coengage.etcd.client import Delete
+from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
@@ -30,19 +32,30 @@ from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.log.retractions import may_retract_cut
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
-from coengage.publication.records import BuildFailure, BuildStatus, GraphFigures, GraphSummary
+from coengage.publication.records import BuildFailure, BuildInputs, BuildStatus, GraphFigures, GraphSummary
 from coengage.publication.store import (
+    BUILD_INPUTS_PREFIX,
     BUILD_REQUEST_KEY,
+    decode_record,
     encode_aggregates,
+    encode_build_inputs,
     encode_manifest,
+    encode_record,
     encode_worker_names,
     get_build_suffix,
     read_aggregates,
+    read_build_inputs,
     read_manifest,
 )
 from coengage.roles.controller.aggregate_copies import locate_parts
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
-from coengage.roles.controller.deadline import REREAD_TIME_SHARE, BuildBudget, get_allowed_seconds, get_cut_interval
+from coengage.roles.controller.deadline import (
+    REREAD_TIME_SHARE,
+    BuildBudget,
+    get_allowed_seconds,
+    get_cut_interval,
+    should_resume_build,
+)
 from coengage.roles.controller.event_budget import choose_default_budget, choose_graph_budget
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.quality_gate import QualityGate, exclude_retracted, exclude_rolled_back
@@ -56,6 +69,7 @@ LOST_FILES_REASON = "lost files"
 AGGREGATES_SUFFIX = "-aggregates"  # After a build ID, for the directory of that build's aggregates.
 PROJECTION_INTERVAL = 0.5
 MIN_PROGRESS_TIMEOUT = 1800.0  # Under a short deadline, a slow build is late, but must not fail every time.
+RECONNECT_DEADLINE_SHARE = 0.004  # For the workers that hold an interrupted build's attempts: about 1 minute of 4 h.
 RECENT_GRAPH_COUNT = 12
 MAX_RESTARTS = 2  # Of one build, after all copies of one of its files were lost.
 
@@ -89,7 +103,7 @@ class BuildRunner:
         self.status = BuildStatus()
         self._progress_time = 0.0
         self._empty_cut_time = float("-inf")  # Of the last cut without events. No unpublished event is older.
-        self._cut: LogCut | None = None  # Of the running build.
+        self._cut: LogCut | BuildInputs | None = None  # Of the running build.
         self._config = config
         self._leadership = leadership
         self._etcd = leadership.etcd
@@ -104,7 +118,12 @@ class BuildRunner:
     async def run_build(self, reason: str, request_id: int) -> None:
         """Build a graph, publish or hold it, and record the outcome in `status`."""
         try:
-            graph = await self._build_with_restarts(reason, request_id > self.status.completed_request_id)
+            graph = None
+            if inputs := await self._find_interrupted_build():
+                newest_request_id, request_id = request_id, inputs.request_id  # A later request needs a later cut.
+                if (graph := await self._resume_build(inputs)) is None:
+                    request_id = newest_request_id
+            graph = graph or await self._build_with_restarts(reason, request_id)
         except Exception as error:
             self._record_failure(error, request_id)
         else:
@@ -132,6 +151,9 @@ class BuildRunner:
 
     async def delete_unused_builds(self) -> None:
         """Remove the files and manifests of the builds that no version needs. Call it only between builds."""
+        if await self._find_interrupted_build():
+            return
+        self._scheduler.discard_other_builds()
         await self._cleanup.delete_unused_manifests()
         await self._cleanup.delete_unused_files(
             {*self._scheduler.get_free_threads(), *self._scheduler.isolated_workers}
@@ -142,7 +164,12 @@ class BuildRunner:
             error = BuildError(self.status.stage or CUT_STAGE, f"{type(error).__name__}: {error}")
         logger.exception("build failed", build_id=self.status.build_id, stage=error.stage, cause=error.cause)
         failure = BuildFailure(error.stage, error.cause[:2000], time.time(), request_id)
-        self.status = replace(self.status, failure_count=self.status.failure_count + 1, last_error=failure)
+        self.status = replace(
+            self.status,
+            failed_request_id=max(self.status.failed_request_id, request_id),
+            failure_count=self.status.failure_count + 1,
+            last_error=failure,
+        )
 
     async def _publish_graph(self, graph: GraphSummary, cut_clock_time: float | None = None) -> None:
         served, recent_graphs = self._switch_driver.publication.current, self.status.recent_graphs
@@ -154,11 +181,53 @@ class BuildRunner:
         recent_graphs = [*(exclude_rolled_back(recent_graphs, served.graph) if served else recent_graphs), figures]
         self.status = replace(self.status, recent_graphs=recent_graphs[-RECENT_GRAPH_COUNT:])
 
-    async def _build_with_restarts(self, reason: str, is_requested: bool) -> GraphSummary:
+    def _compute_context_digest(self) -> str:
+        driver = self._switch_driver
+        newest_ids = [graph.build_id for graph in driver.get_published_graphs()[-1:]]
+        return compute_digest((self._config, newest_ids, driver.is_rolled_back))
+
+    def _get_cut_age(self, inputs: BuildInputs) -> float:
+        return max((self._switch_driver.get_newest_age() or 0.0) - inputs.graph_age, 0.0)
+
+    async def _find_interrupted_build(self) -> BuildInputs | None:
+        """Return the inputs of the last build, if the deadline needs its resumption and it has failed at most once."""
+        inputs, status, publication = await read_build_inputs(self._etcd), self.status, self._switch_driver.publication
+        if (
+            inputs is None
+            or publication.current is None
+            or publication.switching  # That version may have the build's graph.
+            or (inputs.build_id, inputs.context_digest) != (status.build_id, self._compute_context_digest())
+            or status.failure_count > inputs.failure_count + 1
+        ):
+            return None
+        cut_age, deadline = self._get_cut_age(inputs), self._config.build.freshness_deadline
+        build_seconds = max(status.last_build_seconds or 0.0, cut_age)
+        return inputs if should_resume_build(deadline, inputs.event_age + cut_age, build_seconds) else None
+
+    async def _resume_build(self, inputs: BuildInputs) -> GraphSummary | None:
+        """Finish an interrupted build. Return None if a new one is needed instead."""
+        await self._scheduler.wait_for_workers(RECONNECT_DEADLINE_SHARE * self._config.build.freshness_deadline)
+        running_ids = inputs.attempt_id, inputs.build_id + AGGREGATES_SUFFIX
+        await self._disks.prepare_build(*running_ids, has_failed=self.status.failure_count > 0)
+        if not (cached_attempts := await self._scheduler.find_cached_attempts(inputs.attempt_id)):
+            return None
+        logger.info("build resumed", build_id=inputs.build_id, attempt_count=sum(map(len, cached_attempts.values())))
+        self._cut, self.status = inputs, replace(self.status, state="building")
+        self._reset_progress()
+        budget = BuildBudget(math.inf, None)  # A restart with lower budgets would lose the attempts.
+        nodes, cut_clock_time = await list_nodes(self._etcd), read_clock() - self._get_cut_age(inputs)
+        try:
+            manifest = await self._build_graph(inputs, budget, read_clock(), cut_clock_time, None, cached_attempts)
+            return await self._publish_or_hold(inputs, manifest, nodes, cut_clock_time)
+        except (FilesLostError, RetractedGraphError) as error:
+            logger.warning("resumed build abandoned", build_id=inputs.build_id, stage=error.stage, cause=error.cause)
+            return None
+
+    async def _build_with_restarts(self, reason: str, request_id: int) -> GraphSummary:
         loss_count = 0
         while True:
             try:
-                return await self._build_and_publish(reason, is_requested)
+                return await self._build_and_publish(reason, request_id)
             except RetractedGraphError:
                 reason = "retraction"
             except FilesLostError as error:
@@ -177,7 +246,7 @@ class BuildRunner:
             retraction.offset > current.graph.log_offset for retraction in cut.retractions
         )
 
-    async def _build_and_publish(self, reason: str, is_requested: bool) -> GraphSummary:
+    async def _build_and_publish(self, reason: str, request_id: int) -> GraphSummary:
         build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
         build_id += get_build_suffix(await self._leadership.etcd.read_cluster_id())
         aggregates_id = build_id + AGGREGATES_SUFFIX
@@ -229,44 +298,74 @@ class BuildRunner:
             deadline, event_age, start_time - cut_clock_time, self._get_cut_interval()
         )
         budget = BuildBudget(allowed_seconds, self.status.full_budget_seconds)
-        due_time = cut_clock_time + deadline - event_age
-        arguments = cut, aggregates, event_budget, budget, start_time, due_time, HoldoutCache()
+        inputs = BuildInputs(
+            build_id=build_id,
+            attempt_id=build_id,
+            request_id=request_id,
+            failure_count=self.status.failure_count,
+            context_digest=self._compute_context_digest(),
+            log_offset=cut.log_offset,
+            cut_time_ms=cut.cut_time_ms,
+            is_backdated=cut.is_backdated,
+            graph_age=graph_age,
+            event_age=event_age,
+            row_count=cut.row_count,
+            rows_read=sum_read_rows(cut, aggregates),
+            must_replace_graph=self._must_replace_graph(cut),
+            previous_build_id=self._get_served_build_id(cut),
+            aggregates=aggregates,
+            event_budget=event_budget,
+            budget_scale=budget.scale,
+            version_memory=estimate_version_memory(await list_nodes(self._etcd)),
+            attribute_count=await count_names(self._etcd),
+        )
+        arguments = budget, start_time, cut_clock_time, HoldoutCache()
         try:
-            manifest = await self._build_graph(build_id, *arguments)
+            manifest = await self._build_graph(inputs, *arguments, {})
         except _LateBuildError:
             logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
             self._reset_progress()
-            attempt_id = f"{build_id}-{budget.scale}"  # The files of the abandoned attempt are removed.
-            await self._disks.prepare_build(attempt_id, aggregates_id)
-            manifest = await self._build_graph(attempt_id, *arguments)
+            inputs = replace(inputs, attempt_id=f"{build_id}-{budget.scale}", budget_scale=budget.scale)
+            await self._disks.prepare_build(inputs.attempt_id, aggregates_id)  # Removes the abandoned attempt's files.
+            manifest = await self._build_graph(inputs, *arguments, {})
+        graph = await self._publish_or_hold(inputs, manifest, members.live, cut_clock_time)
+        if not self._switch_driver.hold:
+            self.status = replace(
+                self.status,
+                last_build_seconds=read_clock() - cut_clock_time,
+                full_budget_seconds=budget.estimate_full_seconds(read_clock() - start_time),
+            )
+        return graph
+
+    async def _publish_or_hold(
+        self, inputs: BuildInputs, manifest: Manifest, initial_nodes: list[NodeInfo], cut_clock_time: float
+    ) -> GraphSummary:
+        graphs, aggregates = self._switch_driver.get_published_graphs(), inputs.aggregates
         if graphs and manifest.event_count == 0 and manifest.ignored_event_counts:
             has_removed_type = not graphs[-1].retained_events.keys() <= manifest.event_weights.keys()
-            if has_removed_type or not self._must_replace_graph(cut):
+            if has_removed_type or not (inputs.must_replace_graph or self._switch_driver.switch.is_shard_lost):
                 raise BuildError(
                     INPUT_STAGE, f"events.weights lists none of the saved types {[*manifest.ignored_event_counts]}"
                 )
         self.status = replace(self.status, state="publishing", stage=PUBLICATION_STAGE, progress=1.0)
-        check_manifest(manifest, cut.row_count, self._config.serving.shards)
-        worker_names = encode_worker_names(manifest.build_id, members.live + await list_nodes(self._etcd))
+        check_manifest(manifest, inputs.row_count, self._config.serving.shards)
+        worker_names = encode_worker_names(manifest.build_id, initial_nodes + await list_nodes(self._etcd))
         for put in [worker_names, *encode_manifest(manifest), *encode_aggregates(manifest.build_id, aggregates)]:
             await self._leadership.write([put])
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
+        is_requested = self.status.is_request_pending(inputs.request_id)
         if not is_requested and (hold := await self._gate.decide_hold(graph, self.status)):
+            await self._leadership.write([Delete(BUILD_INPUTS_PREFIX, prefix=True)])  # This build has ended.
             logger.warning("graph held back", build_id=graph.build_id, deviations=hold.deviations)
             self._switch_driver.hold = hold
             return graph
         try:
-            await self._publish_graph(graph, cut_clock_time - graph_age if cut.is_backdated else cut_clock_time)
+            await self._publish_graph(graph, cut_clock_time - (inputs.graph_age if inputs.is_backdated else 0))
         except BuildError as error:
             workers = self._scheduler.get_responsive_workers().keys()
             if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
                 raise FilesLostError(error.stage, error.cause) from error
             raise
-        self.status = replace(
-            self.status,
-            last_build_seconds=read_clock() - cut_clock_time,
-            full_budget_seconds=budget.estimate_full_seconds(read_clock() - start_time),
-        )
         return graph
 
     async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
@@ -298,22 +397,20 @@ class BuildRunner:
         logger.info("loading the checkpoint", directory=checkpoint.directory)
         return await load_checkpoint(self._config, checkpoint, sorted(self._scheduler.get_free_threads()), directory)
 
-    async def _read_served_manifest(self, cut: LogCut) -> Manifest | None:
+    def _get_served_build_id(self, cut: LogCut) -> str | None:
         current = self._switch_driver.publication.current
         if current is None or cut.is_changed_by_retraction(current.graph.log_offset):
             return None
-        return await read_manifest(self._etcd, current.graph.build_id, with_export_files=False)
+        return current.graph.build_id
 
     async def _build_graph(
         self,
-        attempt_id: str,
-        cut: LogCut,
-        aggregates: StoredAggregates,
-        event_budget: int,
+        inputs: BuildInputs,
         budget: BuildBudget,
         start_time: float,
-        due_time: float,
-        holdout_cache: HoldoutCache,
+        cut_clock_time: float,
+        holdout_cache: HoldoutCache | None,
+        cached_attempts: CachedAttempts,
     ) -> Manifest:
         """Raise _LateBuildError if the stages must restart with the lowered `budget`."""
 
@@ -329,26 +426,31 @@ class BuildRunner:
             if must_restart:
                 raise _LateBuildError
 
-        self.status = replace(self.status, budget_scale=budget.scale)
-        build_config = self._config.build.model_copy(update={"event_budget": event_budget})
-        loop = asyncio.get_running_loop()
+        due_time = cut_clock_time + self._config.build.freshness_deadline - inputs.event_age
+        self.status = replace(self.status, budget_scale=inputs.budget_scale)
+        inputs = decode_record(encode_record(inputs), BuildInputs)  # Digests must not differ as 1 and 1.0 do.
+        with contextlib.suppress(UnavailableError):
+            for put in encode_build_inputs(inputs):
+                await self._leadership.write([put])
+        build_config = self._config.build.model_copy(update={"event_budget": inputs.event_budget})
+        loop, previous_id = asyncio.get_running_loop(), inputs.previous_build_id
         build = partial(
             build_graph,
-            source=aggregates,
+            source=inputs.aggregates,
             config=self._config.model_copy(update={"build": build_config}),
-            build_id=attempt_id,
-            log_offset=cut.log_offset,
-            cut_time_ms=cut.cut_time_ms,
+            build_id=inputs.attempt_id,
+            log_offset=inputs.log_offset,
+            cut_time_ms=inputs.cut_time_ms,
             shard_count=self._config.serving.shards,
-            budget_scale=budget.scale,
-            version_memory=estimate_version_memory(await list_nodes(self._etcd)),
-            attribute_count=await count_names(self._etcd),
-            previous=await self._read_served_manifest(cut),
+            budget_scale=inputs.budget_scale,
+            version_memory=inputs.version_memory,
+            attribute_count=inputs.attribute_count,
+            previous=await read_manifest(self._etcd, previous_id, with_export_files=False) if previous_id else None,
             holdout_cache=holdout_cache,
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
-        manifest = await self._run_stages(attempt_id, build, aggregates, check_deadline)
-        return manifest.model_copy(update={"rows_read": sum_read_rows(cut, aggregates)})
+        manifest = await self._run_stages(inputs.attempt_id, build, inputs.aggregates, check_deadline, cached_attempts)
+        return manifest.model_copy(update={"rows_read": inputs.rows_read})
 
     async def _run_stages(
         self,
@@ -356,9 +458,12 @@ class BuildRunner:
         run: Callable[[Executor], Result],
         inputs: StoredAggregates | None,
         check_deadline: Callable[[], None] = lambda: None,
+        cached_attempts: CachedAttempts | None = None,
     ) -> Result:
         executor = DaskExecutor(self._scheduler, directory, lambda stage: record_stage(stage))
         executor.require_files(inputs.files if inputs else ())
+        if cached_attempts is not None:
+            executor.enable_resumption(cached_attempts)
         task = asyncio.create_task(executor.run_build(run))
         disk_monitor = asyncio.create_task(self._disks.monitor_build())
 

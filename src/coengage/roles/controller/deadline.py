@@ -11,6 +11,7 @@ MIN_BUDGET_SCALE = 0.1
 FIXED_TIME_SHARE = 0.5  # The share of a full build's time that no budget changes, such as reading the events.
 REREAD_TIME_SHARE = 0.5  # Of the allowed time, after which a build starts no further round of rereading the log.
 SAFETY_FACTOR = 0.8  # Allows for a wrong estimate.
+RESUME_SAFETY_FACTOR = 0.5  # Lower, since only a lower bound of an interrupted build's duration is known.
 MIN_PROJECTION_PROGRESS = 0.1  # Start-up costs dominate a projection from less.
 
 
@@ -28,6 +29,11 @@ def get_allowed_seconds(
     max_seconds = min((freshness_deadline - cut_interval) / 2, freshness_deadline / BUILDS_PER_DEADLINE)
     remaining_seconds = min(freshness_deadline - graph_age, max_seconds) - elapsed_seconds
     return max(remaining_seconds, freshness_deadline / 16)
+
+
+def should_resume_build(freshness_deadline: float, event_age: float, build_seconds: float) -> bool:
+    """Return whether an interrupted build can still meet the deadline, while a new one of `build_seconds` may not."""
+    return event_age < freshness_deadline < event_age + build_seconds / RESUME_SAFETY_FACTOR
 
 
 def get_relative_duration(budget_scale: float) -> float:

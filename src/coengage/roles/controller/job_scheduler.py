@@ -111,7 +111,6 @@ class JobScheduler:
             await self._observe_log()
         request, status = self._keys.get(BUILD_REQUEST_KEY), self._runner.status
         request_id = request.mod_revision if request else 0
-        answered_id = max(status.completed_request_id, status.last_error.request_id if status.last_error else 0)
         self._schedule.refresh_interval = self._get_cut_interval(status.last_build_seconds)
         is_shard_lost = self._switch_driver.switch.is_shard_lost
         retraction_offset = self._switch_driver.switch.retraction_offset
@@ -121,7 +120,7 @@ class JobScheduler:
         if reason := self._schedule.get_build_reason(
             read_clock(),
             graph_age,
-            request_id > answered_id,
+            status.is_request_pending(request_id),
             is_shard_lost,
             self._switch_driver.history_complete,
             self._switch_driver.has_new_retraction,

@@ -20,6 +20,7 @@ class WorkerDisks:
         """Delete the files of interrupted builds before a build writes the directories `running_ids`."""
         self._running_ids, self._clean_workers = running_ids, set()
         await self._scheduler.wait_for_workers()
+        self._scheduler.discard_other_builds(*running_ids)
         free_bytes = self._scheduler.get_metric("free_disk_bytes")
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(DISK_CHECK_INTERVAL):
@@ -38,5 +39,6 @@ class WorkerDisks:
             with contextlib.suppress(UnavailableError):
                 await self._cleanup.evict_export_files({worker: free_bytes[worker] for worker in self._clean_workers})
                 if new_workers := free_bytes.keys() - self._clean_workers:
+                    self._scheduler.discard_other_builds(*self._running_ids)
                     await self._cleanup.delete_unused_files(free_bytes, self._running_ids)
                     self._clean_workers |= new_workers

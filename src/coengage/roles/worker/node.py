@@ -5,11 +5,13 @@ import contextlib
 import ctypes
 import gc
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pyarrow as pa
 import structlog
 from distributed import Status, Worker
 
+from coengage.build.executors.attempt_cache import AttemptCache
 from coengage.build.executors.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
 from coengage.build.executors.dask_task import TaskContext
 from coengage.build.executors.file_exchange import FileExchange
@@ -37,13 +39,21 @@ _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8  # From <malloc.h>.
 logger = structlog.get_logger(__name__)
 
 
+class _Worker(Worker):
+    async def close(self, *arguments: Any, **options: Any) -> Any:
+        """Dask also calls this when the scheduler exits. Waiting for running tasks would delay the next connection."""
+        return await super().close(*arguments, **options | {"executor_wait": False})
+
+
 def _get_thread_count(config: Config) -> int:
     return config.node.threads or read_core_count()
 
 
-def _create_worker(config: Config, scheduler_address: str, exchange: FileExchange, disk_monitor: DiskMonitor) -> Worker:
-    context = TaskContext(exchange)
-    worker = Worker(
+def _create_worker(
+    config: Config, scheduler_address: str, exchange: FileExchange, disk_monitor: DiskMonitor, attempts: AttemptCache
+) -> Worker:
+    context = TaskContext(exchange, attempts)
+    worker = _Worker(
         scheduler_address,
         name=config.node.address,
         nthreads=_get_thread_count(config) + SPARE_THREAD_COUNT,
@@ -59,8 +69,13 @@ def _create_worker(config: Config, scheduler_address: str, exchange: FileExchang
         **configure_dask(config),
     )
     worker.stream_handlers.update(
-        add_stage=context.add_stage, remove_stage=context.remove_stage, set_peers=exchange.peers.set_peers
+        add_stage=context.add_stage,
+        remove_stage=context.remove_stage,
+        set_peers=exchange.peers.set_peers,
+        discard_duplicates=attempts.discard_duplicates,
+        discard_other_builds=attempts.discard_other_builds,
     )
+    worker.handlers.update(list_attempts=attempts.list_attempts)
     return worker
 
 
@@ -75,12 +90,14 @@ async def _run_worker(worker: Worker) -> None:
             await asyncio.to_thread(_LIBC.malloc_trim, 0)
 
 
-async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExchange, disk_monitor: DiskMonitor) -> None:
+async def _serve_scheduler(
+    config: Config, etcd: EtcdClient, exchange: FileExchange, disk_monitor: DiskMonitor, attempts: AttemptCache
+) -> None:
     """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
     scheduler = await etcd.get(SCHEDULER_KEY)
     if scheduler is None:
         return
-    worker = _create_worker(config, scheduler.value.decode(), exchange, disk_monitor)
+    worker = _create_worker(config, scheduler.value.decode(), exchange, disk_monitor, attempts)
     task = asyncio.create_task(_run_worker(worker))
     try:
         # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.
@@ -92,7 +109,7 @@ async def _serve_scheduler(config: Config, etcd: EtcdClient, exchange: FileExcha
     finally:
         task.cancel()
         await asyncio.gather(task, return_exceptions=True)
-        await asyncio.wait_for(worker.close(timeout=1, executor_wait=False), _CONNECT_TIMEOUT)
+        await asyncio.wait_for(worker.close(timeout=1), _CONNECT_TIMEOUT)
 
 
 def _retain_freed_memory() -> None:
@@ -127,9 +144,13 @@ async def run_node(config: Config) -> None:
         await registration.is_registered.wait()
         cache_limit = config.build.task_memory * _get_thread_count(config)
         exchange = FileExchange(client, service.store, config.node.address, cache_limit)
-        while True:
-            try:
-                await run_isolated(_serve_scheduler(config, etcd, exchange, disk_monitor))
-            except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
-                logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
-            await asyncio.sleep(_POLL_INTERVAL / 4)
+        attempts = AttemptCache()
+        try:
+            while True:
+                try:
+                    await run_isolated(_serve_scheduler(config, etcd, exchange, disk_monitor, attempts))
+                except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
+                    logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
+                await asyncio.sleep(_POLL_INTERVAL / 4)
+        finally:
+            attempts.discard_other_builds()
