@@ -1,3 +1,4 @@
+import structlog
 from hypothesis import HealthCheck, settings
 
 pytest_plugins = [
@@ -6,6 +7,10 @@ pytest_plugins = [
     "tests.support.cluster_storage",
     "tests.support.prerequisites",
 ]
+
+# Rendering a traceback's local variables can block the event loop until an in-process leader's lease expires.
+*processors, _ = structlog.get_config()["processors"]
+structlog.configure([*processors, structlog.dev.ConsoleRenderer(exception_formatter=structlog.dev.plain_traceback)])
 
 # The first example of a kernel test includes compilation, so there is no deadline.
 settings.register_profile(
