@@ -16,3 +16,14 @@ builds make no probe.
 **Test.** tests/build/test_worker_partitions.py, with two real Dask workers.
 
 **Rejected.** Probing before every build: a busy worker that misses the timeout would be left out, with its aggregates.
+
+**Refuted: that a one-directional partition stops builds.** In a cluster with one network namespace per node, some workers' connections
+to others were dropped silently, while those in the other direction worked. Each case ran once, with 60,000 events:
+
+| Workers | Blocked | Published after |
+| --- | --- | --- |
+| 2 | 0 to 1 | 8 s |
+| 4 | 0 to all; all to 0; or 0 and 1 to 2 and 3 | 10 s each |
+| 4 | 0 to 1 and 2, 1 to 2 and 3, 2 to 3, and 3 to 0 | 83 s |
+
+A failed read would start the probe, which treats a link as broken if either direction is.

@@ -76,7 +76,7 @@ def test_late_events_are_a_problem(age_hours, build, newest_offset, expected_tex
     assert list_deadline_problems(replace(controller, previous=rolled_back)) == []
 
 
-@pytest.mark.xfail(strict=True, reason="recovery-5, journal-13: builds don't overlap, and budgets can't shorten all")
+@pytest.mark.xfail(strict=True, reason="recovery-5: work that a fault destroys is repeated, and builds don't overlap")
 def test_builds_that_no_budget_shortens_leave_time_for_a_failed_one():
     _, delays = simulate_builds([1.45] * 5, fixed_share=1)
     assert max(delays) + 1.45 <= 4
