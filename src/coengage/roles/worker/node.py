@@ -42,7 +42,8 @@ logger = structlog.get_logger(__name__)
 class _Worker(Worker):
     async def close(self, *arguments: Any, **options: Any) -> Any:
         """Dask also calls this when the scheduler exits. Waiting for running tasks would delay the next connection."""
-        return await super().close(*arguments, **options | {"executor_wait": False})
+        options["executor_wait"] = False
+        return await super().close(*arguments, **options)
 
 
 def _get_thread_count(config: Config) -> int:
