@@ -32,10 +32,18 @@ from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.log.retractions import may_retract_cut
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
-from coengage.publication.records import BuildFailure, BuildInputs, BuildStatus, GraphFigures, GraphSummary
+from coengage.publication.records import (
+    BuildFailure,
+    BuildInputs,
+    BuildStatus,
+    GraphFigures,
+    GraphSummary,
+    RollbackRequest,
+)
 from coengage.publication.store import (
     BUILD_INPUTS_PREFIX,
     BUILD_REQUEST_KEY,
+    ROLLBACK_REQUEST_KEY,
     decode_record,
     encode_aggregates,
     encode_build_inputs,
@@ -510,7 +518,10 @@ class BuildRunner:
     async def _find_fulfilled_request(self, graph: GraphSummary) -> int:
         """Return the newest request's ID if no event was saved after the cut of `graph`, or else 0."""
         try:
-            request = await self._etcd.get(BUILD_REQUEST_KEY)
+            request, rollback = await self._etcd.get(BUILD_REQUEST_KEY), await self._etcd.get(ROLLBACK_REQUEST_KEY)
+            previous = self._switch_driver.publication.previous
+            if rollback and previous and decode_record(rollback.value, RollbackRequest).version > previous.version:
+                return 0  # The request may have followed a rollback of `graph`.
             return request.mod_revision if request and await read_newest_offset(self._etcd) <= graph.log_offset else 0
         except UnavailableError:
             return 0
