@@ -92,17 +92,20 @@ def select_expected_events(rows, deletions, config, published_offset, now_ms):
             key = *event, min(max(event[3], 0), saved_at)
             epochs[key] = max(epochs.get(key, 0), saved_at // epoch_ms)
     events = [event for event in epochs if event[2] in config.events.weights]
-    events.sort(key=lambda e: (int(HASHES[e[0]]) % 2**32, -e[4], TIE_KEYS[e[:2]], HASHES[e[2]], (e[3] - e[4]) % 2**64))
+    dates = {event: min(max(event[3], 0), event[4] + DAY_MS) for event in events}
+    events.sort(key=lambda e: (HASHES[e[2]], (e[3] - dates[e]) % 2**64, -e[4]))
+    events.sort(key=lambda e: (int(HASHES[e[0]]) % 2**32, -dates[e], TIE_KEYS[e[:2]]))
     epochs = {event: max(epoch, (now_ms - window_ms) // epoch_ms - 1) for event, epoch in epochs.items()}
     levels, latest_copies = {}, set({event[:4]: event for event in sorted(events)}.values())
     for index, event in enumerate(events):
         newer_events = latest_copies.intersection(events[: index + 1])
         rank = sum(other[:3:2] == event[:3:2] and epochs[other] >= epochs[event] for other in newer_events)
-        levels[event] = compute_level(rank, max(now_ms - event[4], 0), config.events.lifetimes.get(event[2], 1))
+        levels[event] = compute_level(rank, max(now_ms - dates[event], 0), config.events.lifetimes.get(event[2], 1))
     counted = sorted(filter(latest_copies.__contains__, events), key=levels.get)
     budget = config.build.event_budget
     limit = max(levels[counted[budget]], -1000) if budget < len(counted) else math.inf
-    selected = sorted(counted[:budget] + [event for event in events if levels[event] < limit], reverse=True)
+    kept = {(e[:4], dates[e]) for e in counted[:budget] + [event for event in events if levels[event] < limit]}
+    selected = sorted((e for e in events if (e[:4], dates[e]) in kept and levels[e] <= limit), reverse=True)
     return sorted({event[:4]: event for event in selected}.values())
 
 

@@ -164,6 +164,20 @@ def mark_distinct_events(events: EventSet, *, latest: bool) -> NDArray[np.bool_]
     return is_marked
 
 
+def advance_future_times(events: EventSet, max_skew_ms: int) -> tuple[EventSet, NDArray[np.int64] | slice]:
+    """Move up to `max_skew_ms` from each skew to its time. Return the sorted entries, and their rows in `events`."""
+    users, _, types, times, skews = events.entries[:5]
+    if not (is_future := skews > 0).any():
+        return events, slice(None)
+    shifts = np.clip(skews, 0, max_skew_ms)
+    times, skews = times + shifts, skews - shifts
+    events = events._replace(entries=events.entries._replace(times=times, skews=skews))
+    rows, order = np.flatnonzero(np.isin(users, users[is_future])), np.arange(len(users))
+    keys = users, times.max() - times, _compute_tie_keys(events), types, skews.view(np.uint64)
+    order[rows] = rows[sort_lexically(*(key[rows] for key in keys))]
+    return events.select_entries(order), order
+
+
 def remove_future_copies(events: EventSet) -> EventSet:
     """Keep the earliest copy of each event with a future timestamp."""
     return events.select_entries(mark_distinct_events(events, latest=False))

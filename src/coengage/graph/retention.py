@@ -2,8 +2,8 @@
 
 An event's rank counts its user's events of the same type that are at least as new, and that leave the history window no
 earlier. Rank and age never decrease, so select(select(A) | B) == select(A | B). See journal/stored-aggregates.md.
-Of an event's copies with different times, only the latest counts, in ranks and in the budget. With the earliest,
-a merge of older segments would lower ranks.
+An event dates from its timestamp, but at most from a day after its acknowledgement. So its copies have the same level,
+unless it was further ahead. Only the latest copy counts: with the earliest, merging older segments would lower ranks.
 """
 
 from collections.abc import Collection, Sequence
@@ -13,13 +13,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.aggregates import MAX_LEVEL, RetentionRule
-from coengage.graph.event_sets import Entries, EventSet, mark_distinct_events
-from coengage.graph.sorting import find_distinct, sort_lexically
+from coengage.graph.event_sets import Entries, EventSet, advance_future_times, mark_distinct_events
+from coengage.graph.sorting import find_distinct, mark_run_starts, sort_lexically
 from coengage.jit.compile import compile_kernel
 
 _HOUR_MS = 3_600_000
 _MIN_RANK = 8  # Keeps a short session whole.
 _PROTECTED_AGE_MS, _PROTECTED_RANK = 24 * _HOUR_MS, 1000  # Events within both have level 0, and always stay.
+_MAX_SKEW_MS = 24 * _HOUR_MS  # Covers wrong time zones. Without a limit, events of a wrong year would always stay.
 # A level is the exponent and 3 mantissa bits of the float32 cost in hours, counted from a cost of 2^-16.
 _LEVEL_SHIFT, _LEVEL_BIAS = 20, (127 - 16) << 3
 
@@ -56,14 +57,22 @@ def _compute_levels(
     return levels
 
 
-def compute_levels(events: EventSet, rule: RetentionRule) -> tuple[NDArray[np.uint16], NDArray[np.bool_]]:
-    """Return each entry's level, and whether it counts. Another copy's level is at least that of the counted one."""
+def _compute_sorted_levels(events: EventSet, is_counted: NDArray[np.bool_], rule: RetentionRule) -> NDArray[np.uint16]:
     lifetimes = np.array([rule.lifetimes.get(name, 1) for name in events.types.decode_ids()], np.float64)
-    epochs, is_counted = events.entries.epochs, mark_distinct_events(events, latest=True)
+    epochs = events.entries.epochs
     if rule.epoch_ms:  # All epochs before the window leave it together, at the next build.
         _, epochs = find_distinct(np.maximum(epochs - rule.first_epoch + 1, 0))
     epoch_count = int(epochs.max(initial=0)) + 1
-    return _compute_levels(events.entries, is_counted, epochs, epoch_count, rule.cut_time_ms, lifetimes), is_counted
+    return _compute_levels(events.entries, is_counted, epochs, epoch_count, rule.cut_time_ms, lifetimes)
+
+
+def compute_levels(events: EventSet, rule: RetentionRule) -> tuple[NDArray[np.uint16], NDArray[np.bool_]]:
+    """Return each entry's level, and whether it counts. Another copy's level is at least that of the counted one."""
+    is_counted = mark_distinct_events(events, latest=True)
+    advanced, order = advance_future_times(events, _MAX_SKEW_MS)
+    levels = np.empty(len(is_counted), np.uint16)
+    levels[order] = _compute_sorted_levels(advanced, is_counted[order], rule)
+    return levels, is_counted
 
 
 def mark_listed_types(events: EventSet, event_types: Collection[str]) -> NDArray[np.bool_]:
@@ -82,11 +91,18 @@ def select_retained(events: EventSet, rule: RetentionRule, limit: EventLimit, ev
     """Apply `limit`. Its share counts only `event_types`, and goes to pseudorandom users."""
     if limit == EventLimit():
         return events
-    levels, is_counted = compute_levels(events, rule)
-    rows = np.flatnonzero((levels == limit.level) & is_counted & mark_listed_types(events, event_types))
-    rows = rows[sort_lexically(events.users.hashes[events.entries.users[rows]].astype(np.uint32))]
+    advanced, order = advance_future_times(events, _MAX_SKEW_MS)
+    is_counted = mark_distinct_events(events, latest=True)[order]
+    levels = _compute_sorted_levels(advanced, is_counted, rule)
     is_retained = levels <= limit.level
     if limit.share < 1:
+        rows = np.flatnonzero((levels == limit.level) & is_counted & mark_listed_types(advanced, event_types))
+        rows = rows[sort_lexically(advanced.users.hashes[advanced.entries.users[rows]].astype(np.uint32))]
         is_retained &= is_counted | (levels < limit.level)
-    is_retained[rows[int(limit.share * len(rows)) :]] = False
-    return events.select_entries(is_retained)
+        is_retained[rows[int(limit.share * len(rows)) :]] = False
+        if not is_counted.all():  # Copies with the same advanced time stay or leave with the first of them.
+            is_first = mark_run_starts(*advanced.entries[:5])
+            is_retained = is_retained[is_first][np.cumsum(is_first) - 1] & (levels <= limit.level)
+    is_selected = np.empty_like(is_retained)
+    is_selected[order] = is_retained
+    return events.select_entries(is_selected)
