@@ -13,7 +13,8 @@ from tests.support.memory_log import MemoryLog
 @pytest.mark.parametrize(("id_length", "expected_count"), [(10, 1), (250, 8)])
 def test_partition_count_follows_the_length_of_the_ids(tmp_path, id_length, expected_count):
     builder, ids = Builder(tmp_path, log := MemoryLog()), [f"{index:0{id_length}}" for index in range(3000)]
-    log.append_events(create_events(ids, ids), ACKNOWLEDGED_AT)
+    users, items = sorted(ids[:60] * 50), ids[:50] * 60  # Too few nodes to need more partitions.
+    log.append_events(create_events(users, items), ACKNOWLEDGED_AT)
     size = len(ids) * (15 + 2 * id_length)
     log.tables = {msgspec.structs.replace(segment, decoded_size=size): rows for segment, rows in log.tables.items()}
     config = parse_config({"build": {"task_memory": "1.25MiB", "event_budget": 10_000}})

@@ -1,5 +1,6 @@
 """The arrays of a build task must fit into `build.task_memory`."""
 
+import threading
 import tracemalloc
 
 import numpy as np
@@ -7,9 +8,7 @@ import pytest
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from tests.build.test_pipeline import run_build
-from tests.support.graph_reference import create_events
-
-TASK_MEMORY, EVENT_COUNT, ID_LENGTH = 4 << 20, 50_000, 250
+from tests.support.graph_reference import ACKNOWLEDGED_AT, create_events
 
 
 class TracingExecutor(LocalExecutor):
@@ -17,7 +16,7 @@ class TracingExecutor(LocalExecutor):
 
     def __init__(self, store):
         super().__init__(store, 1)
-        self.peak_bytes = {}
+        self.peak_bytes, self._lock = {}, threading.Lock()
 
     def run_stage(self, name, task, inputs, task_count, **options):
         def trace_task(*arguments):
@@ -28,31 +27,36 @@ class TracingExecutor(LocalExecutor):
             self.peak_bytes[name] = max(self.peak_bytes.get(name, 0), task_bytes)
             return result
 
-        return super().run_stage(name, trace_task, inputs, task_count, **options)
+        with self._lock:  # The peak is that of the whole process.
+            return super().run_stage(name, trace_task, inputs, task_count, **options)
 
 
-@pytest.fixture(scope="module")
-def peak_bytes(tmp_path_factory):
+@pytest.mark.parametrize(
+    ("task_mib", "event_count", "events_per_node", "id_length", "expected_stages"),
+    [
+        (4, 50_000, (8, 4), 250, set()),
+        (4, 50_000, (8, 4), 10, set()),
+        (64, 95_000, (20, 40), 10, {"tune-1", "tune-replay"}),
+        (32, 300_000, (20, 40), 10, {"tune-sample", "tune-replay"}),
+    ],
+)
+def test_all_stages_stay_within_task_memory(
+    tmp_path, monkeypatch, task_mib, event_count, events_per_node, id_length, expected_stages
+):
+    monkeypatch.setattr("coengage.build.tuning.search._SMALL_ROUND_COUNT", 1)
     generator = np.random.default_rng(0)
     users, items = (
-        [f"{number:0{ID_LENGTH}}" for number in generator.integers(count, size=EVENT_COUNT)]
-        for count in (EVENT_COUNT // 8, EVENT_COUNT // 4)
+        [f"{number:0{id_length}}" for number in generator.integers(event_count // count, size=event_count)]
+        for count in events_per_node
     )
-    events, directory = create_events(users, items), tmp_path_factory.mktemp("traced")
-    config = {"build": {"task_memory": TASK_MEMORY, "record_count": 1250}, "ranking": {"tune": False}}
-    run_build(tmp_path_factory.mktemp("warmup"), events, config)  # Loading and compiling kernels must not count.
+    events = create_events(users, items, timestamps=ACKNOWLEDGED_AT - 1000 * np.arange(event_count))
+    config = {"build": {"task_memory": task_mib << 20}, "ranking": {"tune": bool(expected_stages)}}
+    run_build(tmp_path / "warmup", events, config)  # Loading and compiling kernels must not count.
     tracemalloc.start()
     try:
-        run_build(directory, events, config, executor := TracingExecutor(LocalStore(directory, "build")))
+        executor = TracingExecutor(LocalStore(tmp_path / "traced", "build"))
+        run_build(tmp_path / "traced", events, config, executor)
     finally:
         tracemalloc.stop()
-    return executor.peak_bytes
-
-
-def test_stages_that_read_events_stay_within_task_memory(peak_bytes):
-    assert max(peak_bytes[stage] for stage in ("merge", "aggregate", "index")) <= TASK_MEMORY
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="damage-12: later stages exceed build.task_memory")
-def test_all_stages_stay_within_task_memory(peak_bytes):
-    assert {stage: size for stage, size in peak_bytes.items() if size > TASK_MEMORY} == {}
+    assert expected_stages <= executor.peak_bytes.keys()
+    assert {stage: size for stage, size in executor.peak_bytes.items() if size > task_mib << 20} == {}

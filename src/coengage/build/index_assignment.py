@@ -1,9 +1,10 @@
 """Selects the graph's events from the aggregates, and runs the stages that give their nodes indexes."""
 
 import math
+from itertools import chain
 
 from coengage.build.executor import Executor
-from coengage.build.plan import Plan, get_partition_count
+from coengage.build.plan import Plan, get_max_task_nodes, get_max_tuning_events, get_partition_count
 from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.stages.edges import (
     SampleInputs,
@@ -19,6 +20,7 @@ from coengage.config import Config
 from coengage.config.events import get_weight_unit
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.errors import InvalidInputError
+from coengage.core.files import FileReference
 from coengage.core.rows import NO_INDEX, compute_offsets
 from coengage.graph.aggregation import compute_median_values
 from coengage.graph.budgets import get_list_budget, get_sampling_budget
@@ -38,13 +40,13 @@ def select_events(aggregates: StoredAggregates, config: Config, event_budget: in
     # The files may hold some of the events above `max_level`.
     limit = min(find_limit(counts, event_budget or math.inf), EventLimit(aggregates.max_level))
     id_bytes = sum(aggregates.level_id_bytes[: limit.level + 1]) / max(sum(counts[: limit.level + 1]), 1)
-    return GraphEvents(aggregates.files, aggregates.rule, limit, list(config.events.weights), event_count, id_bytes)
+    event_types, max_tuning_events = list(config.events.weights), get_max_tuning_events(config.build, id_bytes)
+    return GraphEvents(aggregates.files, aggregates.rule, limit, event_types, event_count, id_bytes, max_tuning_events)
 
 
 def _assign_indexes(
-    executor: Executor, events: GraphEvents, config: Config, budget_scale: float, has_values: bool
+    executor: Executor, events: GraphEvents, config: Config, budget_scale: float, has_values: bool, partition_count: int
 ) -> SampleInputs:
-    partition_count = get_partition_count(events.event_count, config.build, events.mean_id_bytes)
     inputs = AggregateInputs(events, partition_count, config.events.weights, config.ranking)
     if has_values:
         value_counts = executor.run_stage("values", count_partition_values, inputs, partition_count)
@@ -73,13 +75,33 @@ def _assign_indexes(
     return SampleInputs(plan, aggregates, indexes)
 
 
+def _list_files(indexed: SampleInputs) -> dict[str, FileReference]:
+    values = chain(*indexed.aggregates, *indexed.indexes)
+    return {value.name: value for value in values if isinstance(value, FileReference)}
+
+
+def _assign_fitting_indexes(
+    executor: Executor, events: GraphEvents, config: Config, budget_scale: float, has_values: bool
+) -> SampleInputs:
+    """Repeat the stages with more partitions, if the lists of a partition's nodes would exceed `task_memory`."""
+    count = get_partition_count(events.event_count, config.build, events.mean_id_bytes)
+    indexed = _assign_indexes(executor, events, config, budget_scale, has_values, count)
+    min_count = max(map(indexed.plan.get_node_count, NodeType)) / get_max_task_nodes(config.build, indexed.plan.lists)
+    if count >= min_count:
+        return indexed
+    repeated = _assign_indexes(executor, events, config, budget_scale, has_values, 1 << math.ceil(math.log2(min_count)))
+    used_files = _list_files(repeated)  # Equal files of both runs have one name.
+    executor.store.delete_files([file for name, file in _list_files(indexed).items() if name not in used_files])
+    return repeated
+
+
 def assign_bounded_indexes(
     executor: Executor, aggregates: StoredAggregates, config: Config, event_budget: int | None, budget_scale: float
 ) -> tuple[SampleInputs, int | None]:
     """Lower `event_budget`, so that idle nodes leave, until all nodes have an index. Also return the final budget."""
     while True:
         events = select_events(aggregates, config, event_budget)
-        indexed = _assign_indexes(executor, events, config, budget_scale, aggregates.has_values)
+        indexed = _assign_fitting_indexes(executor, events, config, budget_scale, aggregates.has_values)
         user_count, item_count = map(indexed.plan.get_node_count, NodeType)
         if (excess := max(user_count / MAX_USER_COUNT, item_count / MAX_ITEM_COUNT)) <= 1:
             return indexed, event_budget

@@ -16,6 +16,8 @@ from coengage.graph.weights import LogSummary
 _BYTES_PER_EVENT, _INCLUDED_ID_BYTES = 320, 20
 _BYTES_PER_ID_BYTE = 4
 BYTES_PER_REFERENCE = 1500
+_BYTES_PER_NODE, _BYTES_PER_NEIGHBOR = 1000, 28
+_TUNING_BYTES_PER_EVENT, _TUNING_BYTES_PER_ID_BYTE = 700, 7
 
 _EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
 DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
@@ -51,6 +53,17 @@ def get_partition_count(event_count: int, config: BuildConfig, id_bytes: float =
     parallel_bits = min(round(math.log2(max(event_count / 12_000, 1)) / 2), SLOT_BITS)
     memory_bits = math.ceil(math.log2(max(event_count / get_max_task_events(config, id_bytes), 1)))
     return 1 << max(parallel_bits, memory_bits)
+
+
+def get_max_tuning_events(config: BuildConfig, id_bytes: float) -> int:
+    """Like `get_max_task_events`, for the tasks that hold a sample's table, or its whole graph."""
+    table_bytes = _BYTES_PER_EVENT + _TUNING_BYTES_PER_ID_BYTE * (id_bytes - _INCLUDED_ID_BYTES)
+    return config.task_memory // int(max(table_bytes, _TUNING_BYTES_PER_EVENT))
+
+
+def get_max_task_nodes(config: BuildConfig, lists: ListBudget) -> int:
+    """Return for how many users, or items, a task can hold PageRank lists and embeddings."""
+    return config.task_memory // (_BYTES_PER_NODE + _BYTES_PER_NEIGHBOR * lists.min_item_neighbors)
 
 
 def split_evenly(count: int, max_part_count: int) -> NDArray[np.int64]:

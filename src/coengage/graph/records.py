@@ -84,9 +84,14 @@ class Edges(NamedTuple):
 _EDGE_TYPE_BY_ITEM_COUNT = np.array([EdgeType.USER_USER, EdgeType.USER_ITEM, EdgeType.ITEM_ITEM], np.uint8)
 
 
+def get_max_record_count(task_memory: int) -> int:
+    """Return how many edges, and as many anchors, training can hold."""
+    return task_memory // _BYTES_PER_RECORD
+
+
 def get_record_count(node_count: int, task_memory: int) -> int:
     """Return how many edges the encoder trains on by default."""
-    return max(min(node_count // _NODES_PER_RECORD, task_memory // _BYTES_PER_RECORD), _MIN_RECORD_COUNT)
+    return min(max(node_count // _NODES_PER_RECORD, _MIN_RECORD_COUNT), get_max_record_count(task_memory))
 
 
 def _take_edges(

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from coengage.core.array_file import Arrays
 from coengage.core.ids import hash_ids
 from coengage.core.rows import NeighborLists
-from coengage.graph.records import EdgeRecords, NodeFeatures, NodesWithIds
+from coengage.graph.records import EdgeRecords, NodeFeatures, NodesWithIds, get_max_record_count
 from coengage.model.aggregation import gather_vectors, scatter_vectors, select_anchors
 
 DIMENSION = 64  # An untrained row holds the bits of its anchor's key.
@@ -108,20 +108,22 @@ class NeighborEncoder:
     table: NDArray[np.float32]
 
     @classmethod
-    def initialize(cls, records: EdgeRecords, seed: int) -> Self:
+    def initialize(cls, records: EdgeRecords, seed: int, task_memory: int | None = None) -> Self:
         """Return an untrained encoder, whose anchors are the most frequent item neighbors in `records`."""
         nodes = cast(NodesWithIds, records.nodes)
         items, counts = np.unique(nodes.item_neighbors.indexes, return_counts=True)
-        # The largest index estimates the item count. The edge count bounds the table by the task's memory.
+        # The largest index estimates the item count.
         anchor_count = max(min(items.max(initial=0) // ITEMS_PER_ANCHOR, len(records.weights)), BASE_ANCHOR_COUNT)
+        if task_memory:
+            anchor_count = min(anchor_count, get_max_record_count(task_memory))
         anchors = np.sort(items[np.argsort(-counts, kind="stable")[:anchor_count]])
         keys = hash_ids(nodes.read_item_ids(anchors), 1 + seed % 2**30)
         bits = np.unpackbits(keys.view(np.uint8)).reshape(-1, DIMENSION)
         return cls(anchors, keys, normalize_rows(bits - np.float32(0.5))[0])
 
     @classmethod
-    def fit(cls, records: EdgeRecords, seed: int, previous: Self | None = None) -> Self:
-        encoder = cls.initialize(records, seed)
+    def fit(cls, records: EdgeRecords, seed: int, previous: Self | None = None, task_memory: int | None = None) -> Self:
+        encoder = cls.initialize(records, seed, task_memory)
         if len(encoder.anchors) == 0:
             return encoder
         lists = encoder._select_anchors(records.nodes)

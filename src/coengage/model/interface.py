@@ -21,7 +21,7 @@ class Encoder(Protocol):
 
     @classmethod
     def fit(cls, records: EdgeRecords, seed: int) -> Self:
-        """Train on a sample of the graph's edges. It may also declare the parameters `options` and `previous`."""
+        """Train on a sample of the graph's edges. It may also declare `options`, `previous` and `task_memory`."""
 
     def encode(self, nodes: NodeFeatures) -> NDArray[np.float32]:
         """Return one row of unit length per node, or a zero row if the node can't be embedded."""
@@ -56,7 +56,9 @@ def load_encoder_class(config: BuildConfig) -> type[Encoder]:
 
 def fit_encoder(config: BuildConfig, records: EdgeRecords, previous: Encoder | None) -> Encoder:
     fit = load_encoder_class(config).fit
-    arguments = _select_arguments(fit, options=deepcopy(config.encoder_options), previous=previous)
+    arguments = _select_arguments(
+        fit, options=deepcopy(config.encoder_options), previous=previous, task_memory=int(config.task_memory)
+    )
     return fit(records, config.seed, **arguments)
 
 

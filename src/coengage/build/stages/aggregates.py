@@ -88,6 +88,7 @@ class GraphEvents(NamedTuple):
     event_types: Collection[str]
     event_count: int  # An upper bound.
     mean_id_bytes: float = 0
+    max_tuning_events: float = math.inf  # As many of these events fit in `build.task_memory`.
 
     def read_partition(self, store: Store, partition: int, partition_count: int) -> EventSet:
         parts = _read_parts(store, self.files, partition, partition_count)

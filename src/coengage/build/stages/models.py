@@ -11,7 +11,7 @@ import structlog
 from numpy.typing import NDArray
 
 from coengage.build.executor import RowFiles, Store
-from coengage.build.plan import Plan
+from coengage.build.plan import Plan, get_max_task_nodes
 from coengage.build.stages.edges import GraphFiles, PageRankInputs, PageRankResult, compute_neighbors
 from coengage.build.tables import (
     concatenate_columns,
@@ -176,9 +176,11 @@ def read_quantizer(store: Store, models: ModelFiles) -> Quantizer:
 
 def _embed_users(store: Store, graph: RecordInputs, encoder: Encoder, start: int, end: int) -> NDArray[np.float32]:
     """Return the nonzero embeddings of a range of users. Indexes are in hash order, so a range is a random sample."""
-    features = _fetch_features(store, graph, NodeType.USER, np.arange(start, end, dtype=np.uint32))
-    vectors = encode_nodes(encoder, add_node_ids(store, graph, features))
-    return vectors[vectors.any(axis=1)]
+    parts, block_size = [], get_max_task_nodes(graph.plan.config, graph.plan.lists)
+    for users in np.array_split(np.arange(start, end, dtype=np.uint32), (end - start) // block_size + 1):
+        vectors = encode_nodes(encoder, add_node_ids(store, graph, _fetch_features(store, graph, NodeType.USER, users)))
+        parts.append(vectors[vectors.any(axis=1)])
+    return np.concatenate(parts)
 
 
 def _read_previous_models(

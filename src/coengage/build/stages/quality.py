@@ -64,7 +64,7 @@ def _read_users(store: Store, graph: ListInputs) -> _Users:
     return concatenate_columns(parts)
 
 
-def _read_lists(store: Store, inputs: QualityInputs, users: _Users) -> ListSample:
+def _read_list_block(store: Store, inputs: QualityInputs, users: _Users) -> ListSample:
     boundaries, user_count = inputs.graph.plan.boundaries[NodeType.ITEM], len(users.hashes)
     files = RowFiles([rank.neighbors[NodeType.ITEM][NodeType.ITEM] for rank in inputs.graph.ranks])
     items, rows = find_distinct(users.newest_items.astype(np.int64))
@@ -74,6 +74,12 @@ def _read_lists(store: Store, inputs: QualityInputs, users: _Users) -> ListSampl
     lists = np.zeros((user_count, _LIST_LENGTH), np.uint64)
     lists[get_entry_rows(neighbors.offsets), get_entry_positions(neighbors.offsets)] = hashes[user_count:]
     return ListSample(users.hashes, users.newest_times, hashes[:user_count], lists)
+
+
+def _read_lists(store: Store, inputs: QualityInputs, users: _Users) -> ListSample:
+    user_count = len(users.hashes)
+    blocks = np.array_split(np.arange(user_count), user_count * _LIST_LENGTH // inputs.graph.plan.block_size + 1)
+    return concatenate_columns([_read_list_block(store, inputs, select_columns(users, rows)) for rows in blocks])
 
 
 def compare_samples(served: ListSample, recent: ListSample, followed: ListSample) -> GraphQuality:

@@ -42,6 +42,7 @@ from coengage.graph.weights import (
 )
 
 _MAX_PAGERANK_EDGES = 2_000_000  # In a denser graph the first hop ranks almost alike, at half a trial's cost.
+_BYTES_PER_PAGERANK_EDGE = 100
 _BLOCK_COUNT = 4
 
 
@@ -73,7 +74,7 @@ def _mark_seeds(sample: ValidationSample) -> NDArray[np.bool_]:
     return np.bincount(sample.user_histories.items, minlength=sample.item_ids.row_count) > 0
 
 
-def prepare_join(sample: ValidationSample) -> SharedJoin:
+def prepare_join(sample: ValidationSample, task_memory: float = np.inf) -> SharedJoin:
     sampling, budget = get_budgets(sample)
     statistics = compute_item_statistics(sample.histories, 0, RankingConfig())
     features, _ = create_item_features(statistics, len(sample.histories.items), RankingConfig(), sampling)
@@ -93,8 +94,9 @@ def prepare_join(sample: ValidationSample) -> SharedJoin:
     caps = get_lengths(degrees, budget.min_item_edges, budget.max_item_edges).clip(max=len(degrees))
     offsets = compute_offsets(np.bincount(histories.items[entries], minlength=len(degrees)))
     weights = np.ones(len(entries), np.float32)
+    max_edge_count = min(_MAX_PAGERANK_EDGES, task_memory / _BYTES_PER_PAGERANK_EDGE)
     return SharedJoin(
-        np.minimum(term_counts, caps).sum(keepdims=True) <= _MAX_PAGERANK_EDGES,
+        np.minimum(term_counts, caps).sum(keepdims=True) <= max_edge_count,
         histories,
         References(offsets, segments[entries], weights, time_positions[entries], weights / probabilities[entries]),
         entries,

@@ -16,7 +16,7 @@ from coengage.build.memory_source import MemoryEventSource
 from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tuning.sample import MIN_VALIDATION_USERS, get_sample_share
 from coengage.build.tuning.source_weights import TARGET_COUNT, choose_live_parameters, label_items, score_labels
-from coengage.build.tuning.trials import THREADS_PER_TASK
+from coengage.build.tuning.trials import get_thread_count
 from coengage.config import Config
 from coengage.config.build import BuildConfig
 from coengage.config.fusion import FusionNetwork
@@ -33,6 +33,7 @@ _MAX_REPLAYED_EVENTS = 80_000
 _EVENTS_PER_QUERY = 10  # Keeps the replay of a small log short.
 _MAX_WEIGHT_QUERIES = 3000
 _MAX_NETWORK_QUERIES = 20_000
+_BYTES_PER_QUERY = 40_000  # Twice the peak of its candidates, which leaves room for the events.
 _NEW_USER_SHARE = 0.1  # Of the network's queries, at most.
 _MIN_QUERY_COUNT = 500
 _TRAINING_SHARE = 0.75
@@ -60,7 +61,7 @@ def _build_version(inputs: ReplayInputs, log: ReplayLog, cut: int, directory: Pa
     """Build the graph of the first `cut` events with the default encoder, so that a custom one runs only once."""
     config, cut_time_ms = inputs.config, int(log.times[cut])
     manifest = inputs.build_graph(
-        LocalExecutor(LocalStore(directory, "replay"), THREADS_PER_TASK),
+        LocalExecutor(LocalStore(directory, "replay"), get_thread_count(config)),
         MemoryEventSource(log.events[:cut], cut_time_ms),
         Config(
             build=BuildConfig(seed=config.build.seed, task_memory=config.build.task_memory),
@@ -103,31 +104,31 @@ def _estimate_count_ratio(log: ReplayLog, user_share: float) -> float:
     return float(user_share ** np.mean(np.bincount(items)[items] > 1))
 
 
-def _sample_weight_queries(log: ReplayLog, cut: int, event_count: int) -> Indexes | None:
+def _sample_weight_queries(log: ReplayLog, cut: int, event_count: int, task_memory: int) -> Indexes | None:
     """Return None if too few users return after the first `cut` events."""
-    rows = log.sample_queries(cut, len(log.times), min(event_count // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES), 0)
+    query_count = min(event_count // _EVENTS_PER_QUERY // 4, _MAX_WEIGHT_QUERIES, task_memory // _BYTES_PER_QUERY)
+    rows = log.sample_queries(cut, len(log.times), query_count, 0)
     has_enough = len(rows) >= _MIN_QUERY_COUNT and len(np.unique(log.users[rows])) >= MIN_VALIDATION_USERS // 2
     return rows if has_enough else None
 
 
 def fit_live_weights(
-    replay: Replay, ranking: RankingConfig, configured: RankingConfig, user_share: float = 1.0
+    replay: Replay, ranking: RankingConfig, config: Config, user_share: float = 1.0
 ) -> RankingConfig | None:
-    """Return `ranking` with the live parameters that `configured` leaves unset, or None without enough queries."""
-    if (rows := _sample_weight_queries(replay.log, replay.cut, replay.event_count)) is None:
+    """Return `ranking` with the live parameters that `config` leaves unset, or None without enough queries."""
+    if (rows := _sample_weight_queries(replay.log, replay.cut, replay.event_count, config.build.task_memory)) is None:
         return None
     values = choose_live_parameters(replay, rows, ranking.model_copy(update={"fusion": None})) | {"fusion": None}
     values["trending_weight"] = round(values["trending_weight"] * user_share**_SAMPLE_TRENDING_EXPONENT, 3)
-    return ranking.model_copy(update={name: values[name] for name in values.keys() - configured.model_fields_set})
+    return ranking.model_copy(update={name: values[name] for name in values.keys() - config.ranking.model_fields_set})
 
 
-def fit_fusion(
-    replay: Replay, ranking: RankingConfig, configured: RankingConfig, user_share: float = 1.0
-) -> RankingConfig:
-    """Return `ranking` with a network, if `configured` allows one and it beats the weighted sum."""
-    if not ranking.learn_fusion or configured.model_fields_set & {"fusion", *_FUSION_WEIGHTS}:
+def fit_fusion(replay: Replay, ranking: RankingConfig, config: Config, user_share: float = 1.0) -> RankingConfig:
+    """Return `ranking` with a network, if `config` allows one and it beats the weighted sum."""
+    if not ranking.learn_fusion or config.ranking.model_fields_set & {"fusion", *_FUSION_WEIGHTS}:
         return ranking
     log, query_count = replay.log, min(replay.event_count // _EVENTS_PER_QUERY, _MAX_NETWORK_QUERIES)
+    query_count = min(query_count, config.build.task_memory // _BYTES_PER_QUERY)
     rows = log.sample_queries(replay.cut, len(log.times), query_count, int(_NEW_USER_SHARE * query_count))
     if network := _fit_validated_network(replay, rows, ranking):
         network = network.model_copy(update={"sample_share": _estimate_count_ratio(log, user_share)})
@@ -136,7 +137,7 @@ def fit_fusion(
 
 def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConfig:
     """Return `inputs.ranking` with the live parameters, or unchanged if the log's times allow no replay."""
-    configured, user_share = inputs.config.ranking, get_sample_share(inputs.source)
+    config, user_share = inputs.config, get_sample_share(inputs.source)
     events = inputs.source.read_events(store, user_share)
     if inputs.end_time_ms:
         events = events.filter(pc.field("acknowledged_at") < inputs.end_time_ms)
@@ -145,9 +146,9 @@ def tune_on_replay(store: Store, inputs: ReplayInputs, task: int) -> RankingConf
     cut_time_ms = log.times[-min(int(_REPLAYED_SHARE * len(log.times)), _MAX_REPLAYED_EVENTS)]
     # Most times may be unknown, and so equal to the first.
     cut = int(np.searchsorted(log.times, max(cut_time_ms, log.times[0] + 1)))
-    if _sample_weight_queries(log, cut, len(log.times)) is None:
+    if _sample_weight_queries(log, cut, len(log.times), config.build.task_memory) is None:
         return inputs.ranking
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
         replay = _build_version(inputs, log, cut, Path(directory))
-        ranking = fit_live_weights(replay, inputs.ranking, configured, user_share)
-        return fit_fusion(replay, ranking, configured, user_share) if ranking else inputs.ranking
+        ranking = fit_live_weights(replay, inputs.ranking, config, user_share)
+        return fit_fusion(replay, ranking, config, user_share) if ranking else inputs.ranking

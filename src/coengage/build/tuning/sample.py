@@ -74,7 +74,7 @@ def hold_out_items(aggregate: Aggregate) -> ValidationSample:
 
 def get_sample_share(source: GraphEvents) -> float:
     """Return the share of the users whose events tuning reads."""
-    return min(MAX_SAMPLE_EVENTS / source.event_count, 1.0)
+    return min(min(MAX_SAMPLE_EVENTS, source.max_tuning_events) / source.event_count, 1.0)
 
 
 class OrganicSample(NamedTuple):

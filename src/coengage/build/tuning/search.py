@@ -84,12 +84,12 @@ def _list_neighbors(center: RankingConfig, name: str, grid: Sequence[Any], direc
 
 
 def _run_trials(
-    executor: Executor, file: FileReference, round_number: int, rankings: Sequence[RankingConfig]
+    executor: Executor, file: FileReference, thread_count: int, round_number: int, rankings: Sequence[RankingConfig]
 ) -> dict[RankingConfig, float]:
     groups = defaultdict(list)
     for ranking in rankings:
         groups[ranking.model_dump_json(include=_JOIN_PARAMETERS)].append(ranking)
-    inputs = TrialInputs(file, list(groups.values()))
+    inputs = TrialInputs(file, list(groups.values()), thread_count)
     results = executor.run_stage(f"tune-{round_number}", score_rankings, inputs, len(groups))
     return dict(zip(chain(*inputs.groups), chain(*results), strict=True))
 
@@ -97,7 +97,7 @@ def _run_trials(
 def tune_on_holdout(
     executor: Executor, sample: SampleSummary, ranking: RankingConfig, event_count: int
 ) -> RankingConfig:
-    properties, file = sample
+    properties, file, thread_count = sample
     if file is None:
         return ranking
     round_count = _SMALL_ROUND_COUNT if event_count <= _MAX_SMALL_EVENT_COUNT else _ROUND_COUNT
@@ -109,8 +109,9 @@ def tune_on_holdout(
         ranking = ranking.model_copy(update={"popularity_exponent": _FEEDBACK_POPULARITY_EXPONENTS[0]})
         grids["popularity_exponent"] = _FEEDBACK_POPULARITY_EXPONENTS
     if free_grids := {name: grid for name, grid in grids.items() if name not in ranking.model_fields_set}:
-        rankings = search_grids(ranking, free_grids, partial(_run_trials, executor, file), round_count)
-        results = executor.run_stage("tune-final", finalize_ranking, (file, rankings), len(rankings))
+        rankings = search_grids(ranking, free_grids, partial(_run_trials, executor, file, thread_count), round_count)
+        inputs = TrialInputs(file, [[candidate] for candidate in rankings], thread_count)
+        results = executor.run_stage("tune-final", finalize_ranking, inputs, len(rankings))
         _, ranking = max(results, key=itemgetter(0))
     executor.store.delete_files([file])
     return ranking

@@ -60,8 +60,9 @@ def _write_window(store: Store, inputs: tuple[GraphEvents, int, int], task: int)
     events = events.select_entries(mark_listed_types(events, source.event_types))
     ages = cut_time_ms - events.entries.times
     earlier_ages = ages[(ages >= 0) & (ages <= pool_window_ms)]
-    max_age = min(_find_max_distance(earlier_ages, _MAX_EARLIER_EVENTS // part_count), pool_window_ms)
-    min_age = -_find_max_distance(-ages[ages < 0], _MAX_LATER_EVENTS // part_count)
+    divisor = part_count * max((_MAX_EARLIER_EVENTS + _MAX_LATER_EVENTS) / source.max_tuning_events, 1)
+    max_age = min(_find_max_distance(earlier_ages, int(_MAX_EARLIER_EVENTS / divisor)), pool_window_ms)
+    min_age = -_find_max_distance(-ages[ages < 0], int(_MAX_LATER_EVENTS / divisor))
     rows = np.flatnonzero((ages >= min_age) & (ages <= max_age))
     file = write_part(store, "tuning-events", task, events.select_entries(rows))
     return _Window([file], cut_time_ms - max_age, cut_time_ms - min_age, int(np.sum(ages[rows] < 0)))
@@ -97,11 +98,11 @@ def _replay_window(store: Store, inputs: _Inputs, task: int) -> RankingConfig | 
     log = log._replace(is_new_user=log.is_new_user & (users["index"] == NO_INDEX))
     cut = int(np.searchsorted(log.times, version.cut_time_ms, "right"))
     replay = Replay(log, cut, manifest, directory, config.serving.pool_window)
-    if (ranking := fit_live_weights(replay, version.ranking, config.ranking)) is None:
+    if (ranking := fit_live_weights(replay, version.ranking, config)) is None:
         return None
     # The window lacks the items' earlier users, so it can't show that items with a single user should trend.
     ranking = ranking.model_copy(update={"trending_min_users": config.ranking.trending_min_users})
-    return fit_fusion(replay, ranking, config.ranking)
+    return fit_fusion(replay, ranking, config)
 
 
 def plan_version_replay(

@@ -51,6 +51,7 @@ from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import DEFAULT_COUNT
 
 THREADS_PER_TASK = 4  # A round has few groups, and one of them has about ten rankings.
+_BYTES_PER_THREAD = 128 << 20  # Of `build.task_memory`. Each thread holds its own lists or engine.
 CUTOFF_WEIGHTS = {20: 0.2, 50: 0.2, 200: 0.6}
 _COST_PER_BUDGET_DOUBLING = 0.003  # In units of log recall.
 _MAX_HEAD_LIMIT_COST = 0.022
@@ -70,24 +71,31 @@ class _TrialData(NamedTuple):
 class SampleSummary(NamedTuple):
     properties: SampleProperties
     file: FileReference | None  # Of the trial data, if the sample resembles the graph.
+    thread_count: int = THREADS_PER_TASK  # Of each trial's task.
 
 
 class TrialInputs(NamedTuple):
     file: FileReference
     groups: Sequence[Sequence[RankingConfig]]  # A group's members have the same I-I join.
+    thread_count: int = THREADS_PER_TASK
+
+
+def get_thread_count(config: Config) -> int:
+    return min(math.ceil(config.build.task_memory / _BYTES_PER_THREAD), THREADS_PER_TASK)
 
 
 def write_trial_data(store: Store, inputs: tuple[GraphEvents, Config], task: int) -> SampleSummary | None:
-    result = read_validation_sample(store, *inputs)
+    source, config = inputs
+    result = read_validation_sample(store, source, config)
     if result is None:
         return None
     sample, properties = result
     if not properties.resembles_graph:
         return SampleSummary(properties, None)
     with ThreadPoolExecutor(1) as pool:
-        join = pool.submit(prepare_join, sample)
+        join = pool.submit(prepare_join, sample, config.build.task_memory)
         data = _TrialData(sample, cluster_users(get_clustered_histories(sample)), join.result())
-    return SampleSummary(properties, write_columns(store, "trial-data", task, data))
+    return SampleSummary(properties, write_columns(store, "trial-data", task, data), get_thread_count(config))
 
 
 def _encode_other_tables(
@@ -118,7 +126,7 @@ def _encode_other_tables(
 
 
 def _write_serving_files(
-    store: LocalStore, data: _TrialData, group: Sequence[RankingConfig]
+    store: LocalStore, data: _TrialData, group: Sequence[RankingConfig], thread_count: int
 ) -> dict[float, list[FileReference]]:
     """Return the files by `edge_exponent`."""
     histories, rankings = data.sample.histories, {ranking.edge_exponent: ranking for ranking in group}
@@ -134,7 +142,7 @@ def _write_serving_files(
             for exponent, lists in zip(rankings, block.compute_lists(), strict=True)
         }
 
-    with ThreadPoolExecutor(THREADS_PER_TASK) as pool:
+    with ThreadPoolExecutor(thread_count) as pool:
         results = pool.map(write_lists, plan_item_lists(data.sample, data.join, statistics, list(rankings.values())))
         tables = _encode_other_tables(data, statistics, newest_time, group[0])
         files = [store.write_arrays("tables", arrays) for arrays in tables]
@@ -177,11 +185,13 @@ class _ServedGroup:
 
 
 @contextmanager
-def _serve_group(store: Store, file: FileReference, group: Sequence[RankingConfig]) -> Iterator[_ServedGroup]:
+def _serve_group(
+    store: Store, file: FileReference, group: Sequence[RankingConfig], thread_count: int
+) -> Iterator[_ServedGroup]:
     data = read_columns(store, file, _TrialData)
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory:
         trial_store = LocalStore(Path(directory), build_id=".")  # Creating a subdirectory would sync the disk.
-        files = _write_serving_files(trial_store, data, group)
+        files = _write_serving_files(trial_store, data, group, thread_count)
         served = _ServedGroup(data.sample, data.sample.user_ids.to_arrow().to_pylist(), trial_store.directory, files)
         for ranking in {ranking.edge_exponent: ranking for ranking in group}.values():
             validate_shard(served.create_manifest(ranking), 0, served.directory)
@@ -189,7 +199,10 @@ def _serve_group(store: Store, file: FileReference, group: Sequence[RankingConfi
 
 
 def score_rankings(store: Store, inputs: TrialInputs, task: int) -> list[float]:
-    with _serve_group(store, inputs.file, inputs.groups[task]) as group, ThreadPoolExecutor(THREADS_PER_TASK) as pool:
+    with (
+        _serve_group(store, inputs.file, inputs.groups[task], inputs.thread_count) as group,
+        ThreadPoolExecutor(inputs.thread_count) as pool,
+    ):
         return list(pool.map(group.score_ranking, inputs.groups[task]))
 
 
@@ -209,12 +222,10 @@ def _limit_head_items(group: _ServedGroup, ranking: RankingConfig) -> RankingCon
     return set_limit(bisect(range(1, DEFAULT_COUNT // 2), max_share, key=measure_share))
 
 
-def finalize_ranking(
-    store: Store, inputs: tuple[FileReference, Sequence[RankingConfig]], task: int
-) -> tuple[float, RankingConfig]:
+def finalize_ranking(store: Store, inputs: TrialInputs, task: int) -> tuple[float, RankingConfig]:
     """Return a ranking's score, and that ranking with a `soft_head_limit` unless that costs too much recall."""
-    file, ranking = inputs[0], inputs[1][task]
-    with _serve_group(store, file, [ranking]) as group, ThreadPoolExecutor(1) as pool:
+    [ranking] = inputs.groups[task]
+    with _serve_group(store, inputs.file, [ranking], inputs.thread_count) as group, ThreadPoolExecutor(1) as pool:
         score = pool.submit(group.score_ranking, ranking)
         limited = _limit_head_items(group, ranking)
         cost = score.result() - group.score_ranking(limited) + _COST_DEVIATION / math.sqrt(len(group.user_ids))
