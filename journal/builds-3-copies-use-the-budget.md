@@ -16,7 +16,19 @@ takes the earliest time among them. Aggregates of 0.5.0 that have evicted anythi
 **Test.** tests/controller/test_event_copies.py. The plain reference in test_aggregates.py counted copies too, and now counts distinct
 events, with the same 80 seeds.
 
-**Still open.** Once distinct events exceed the budget, a copy makes its event newer for eviction, at most up to its timestamp. That
-can change which event is evicted, though not how many. Counting the earliest copy would avoid that, but an incremental build would
-then differ from one from the whole log: an evicted event leaves no trace, so its copy looks new, and a reread from the newest segment
-would lower ranks after evictions. A trace of every evicted event with a future timestamp has no bound. This was reasoned, not built.
+**Second fix, for a binding budget.** A copy still made its event newer for eviction, which changed which other event was evicted.
+Eviction now dates an event by its timestamp, up to a day after its acknowledgement. That covers wrong time zones and ordinary clock
+errors, and all copies of such an event have one level and rank. In 10 seeded runs of 20 builds, the graphs' events now equal those of a
+log without copies. Before, all 10 differed. The plain reference has the same new rule. It costs one more sort of the entries of users
+with future timestamps, and such an event stays up to a day longer.
+
+**Still open, for events that were over a day ahead.** No rule meets all three promises here:
+
+1. A new event of the last day is in the graph, whatever its timestamp.
+2. A copy changes nothing.
+3. The aggregates are bounded by the budget, and a retry needs no reread.
+
+Let any number of far-future events be evicted. A further row must enter the graph if it is new (1), and must not if it is one of those
+(2). Deciding that takes at least a bit per evicted event, against 3. Dating all events by their timestamps gives 1 and 2, but then a
+client with a wrong year fills the graph for good. Rereading the log for each such row gives them too, but one wrong clock then causes
+a reread in every build. Both are worse than this bug, and neither was built.

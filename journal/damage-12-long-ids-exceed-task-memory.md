@@ -17,9 +17,25 @@ upgrade doesn't know the stored IDs' lengths yet.
 
 **Wrong guess.** That the stored files' sizes show the lengths. They are compressed, and gave 2 parts instead of 8.
 
-**Result.** In one run of the same case, the worker grew by 127 MiB up to `aggregate`, where the report has 51 to 58 MiB with short IDs.
-It reached 262 MiB while `lists` and `quality` ran beside the training. The causes of both excesses were not determined.
+**Second fix, for the later stages.** The worker still grew by 261 MiB, and by 243 MiB with IDs of 10 bytes. These are the peaks of one
+task's NumPy arrays with 64 MiB and short IDs, in one run each:
 
-**Still open.** A repetition gave 123 and 261 MiB. With IDs of 10 bytes it gave 59 and 243 MiB, so the later excess hardly depends on
-the IDs. In a small build with 4 MiB, the arrays of `train`, `quality` and `encode` exceed the limit with either length, and those of
-`pagerank` and `lists` with short IDs. tests/build/test_task_memory.py has the expected failure. No fix was tried.
+| Stage | Cause | Fix | MiB before | MiB after |
+| --- | --- | --- | --- | --- |
+| `pagerank` | Lists are per node, but partitions followed only the events | Repeat `aggregate` and `index` with more partitions | 82 | 44 |
+| `train` | At least 131,072 anchors, and by default 300,000 edges | One of each per 3 kB | 156 | 49 |
+| `encode` | Both | Both | 101 | 38 |
+| `tune-sample` | Up to 3M events | One per 700 bytes, fewer with long IDs | 356 | 18 |
+| `tune-replay` | Also 20,000 queries, and four threads | One query per 40 kB, and one thread per 128 MiB | 372 | 48 |
+
+The first three rows are for 1.6M events. Tuning's runs had 1.6M before and 800,000 after; its sample's size is the same for both now.
+`quality` and `residuals` read their samples in blocks, and a trial runs PageRank only if its edges fit. The reported case now grows by
+117 MiB in the merge, and by 140 MiB once two stages run at once.
+
+**Cost.** A sparse graph repeats two stages, about a fifth of a build. Below 860 MiB the encoder trains on fewer edges, and below 2 GiB
+or with long IDs, tuning has a smaller sample. The effect on recall was not measured.
+
+**Wrong guess.** That a trial's 69 MiB came from its four threads. It took as much with one: the cause was PageRank on the whole sample.
+
+**Still open.** Some sizes are fixed. The log reader decodes groups of 16 MiB and fetches the next one meanwhile, and a task holds all
+codebooks, up to 64 MB. tests/build/test_task_memory.py has the passing cases, and an expected failure for the reader.

@@ -25,7 +25,7 @@ class BuildConfig(Section):
     encoder_options: dict[str, Any] = Field(default={})
     """A table that a custom encoder receives as `options`."""
     record_count: int | None = Field(default=None, ge=1, le=1 << 30)
-    """Edges that the encoder trains on. If unset, one per 40 nodes within `task_memory`, and at least 300,000."""
+    """Edges that the encoder trains on. If unset, one per 40 nodes and at least 300,000, within `task_memory`."""
     task_memory: ByteSize = Field(default=ByteSize(2 << 30), ge=1 << 20)
     """Memory that one build task may use, such as "2GiB". A worker runs one task per thread."""
     # Set 0 if nobody exports: workers then need a third less disk space. See journal/disk-use.md.
