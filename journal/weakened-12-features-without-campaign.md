@@ -24,6 +24,9 @@ No event, hide or deletion was wrong.
 - `pool` (141) and `broadcast` (16): in graphs with the flood, the items were present, but scored 3e-6 to 8e-6, below the checker's 1e-5. Probably the flood's
   long histories lower a new user's influence, as the tuning events do. The threshold is unchanged.
 
-**Still without a campaign:** held graphs, restores, undone retractions, live events without any timestamp, and an item's presence in trending.
+The archive scenario also backs up during each fault, restores into a new cluster, and gives that graph to `saved_events`.
+tests/controller/test_hold_faults.py kills each node in turn while a graph is held.
+
+**Still without a campaign:** undone retractions, live events without any timestamp, and an item's presence in trending.
 
 **Test.** tests/faults/test_checks.py: `test_removed_event_must_not_be_served`.

@@ -318,7 +318,7 @@ class Recommender:
 
     def delete_users(self, user_ids: Id | Iterable[Id]) -> Acknowledgement:
         """Remove the users from all results. Only their events with a later timestamp, or with none, count again."""
-        ids = format_directive_ids(user_ids)
+        ids = [validate_id(user_id, "user_ids", row) for row, user_id in enumerate(format_directive_ids(user_ids))]
         with self._write_lock:
             if ids:
                 self._offset += 1

@@ -36,6 +36,12 @@ def _format_by_attribute(values: object, format_value: Callable[[Any], Any]) -> 
     return {format_id(name): format_value(value) for name, value in values.items()}
 
 
+def _format_exclude_seen(value: object) -> bool:
+    if isinstance(value, str | bytes):
+        raise InvalidInputError(f"exclude_seen must be True or False, got {value!r:.100}")
+    return bool(value)
+
+
 _FORMATTERS: dict[str, Callable[[Any], Any]] = {
     "count": operator.index,
     "filter": lambda values: _format_by_attribute(values, _format_values),
@@ -43,7 +49,7 @@ _FORMATTERS: dict[str, Callable[[Any], Any]] = {
     "max_per_value": lambda limits: _format_by_attribute(limits, operator.index),
     "scenario": format_id,
     "sources": _join_names,
-    "exclude_seen": bool,
+    "exclude_seen": _format_exclude_seen,
 }
 
 

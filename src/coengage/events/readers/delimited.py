@@ -102,6 +102,8 @@ class DelimitedReader:
                     self._reject_possible_escapes(chunk)
                 if b"\0" in data:
                     self._mark_unclosed_quotes(chunk)
+                if "# " in block and not self._selector.options.id_format:
+                    self._mark_comments(block, chunk)
                 yield self._drop_non_events(block, chunk)
                 first_line, first_row = first_line + line_count, first_row + row_count
 
@@ -260,6 +262,16 @@ class DelimitedReader:
             rows = chunk.rows[pc.indices_nonzero(pc.equal(chunk.columns[field], MALFORMED_CELL.encode())).to_numpy()]
             cause = f"a quote in {field} is not closed at the value's end; {_LITERAL_ADVICE}"
             chunk.malformed_rows = {**chunk.malformed_rows, **dict.fromkeys(rows.tolist(), cause)}
+
+    def _mark_comments(self, block: str, chunk: Chunk) -> None:
+        id_names = [self._cell_names.get(field) for field in self._selector.id_fields]
+        if self._header.names[0] in id_names and re.search(r"(?<![^\r\n])# ", block):
+            records = zip(chunk.rows.tolist(), self._dialect.split_records(block), strict=True)
+            cause = (
+                f"the line may be a comment; remove it, or set {describe_option('id_format')} to text if it is a row"
+            )
+            comment_rows = {row: cause for row, record in records if record[0].startswith("# ")}
+            chunk.malformed_rows = {**chunk.malformed_rows, **comment_rows}
 
     def _locate_row(self, block: str, first_line: int, first_row: int, row: int) -> str:
         record = self._dialect.split_records(block)[row - first_row]

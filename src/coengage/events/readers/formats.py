@@ -45,6 +45,8 @@ def choose_reader(file: InputFile, table_name: str | None) -> Reader:
         raise InvalidInputError("unsupported binary format; expected Parquet, CSV, TSV, JSON or a spreadsheet")
     if re.match(r"\[\s*[{\]]", text):
         return read_json_array
+    if re.match(r"\[?\{'", text):
+        raise InvalidInputError("the file has Python dicts, with single quotes; write it with json.dumps")
     is_json = re.match(r'\{\s*["}]', text) or file.path.lower().endswith(("json", "jsonl"))
     return read_json_objects if is_json else read_delimited_file
 
