@@ -24,6 +24,7 @@ from coengage.events.schema import (
     EVENT_SCHEMA,
     LOGGED_EVENT_SCHEMA,
     MAX_TIMESTAMP,
+    UNKNOWN_TIMESTAMP,
     concatenate_events,
     select_event_columns,
 )
@@ -108,12 +109,15 @@ class GraphEvents(NamedTuple):
             is_sampled = (events.users.hashes >> 32 < user_share * 2**32)[events.entries.users]
             is_sampled &= mark_listed_types(events, self.event_types)
             events = remove_future_copies(events.select_entries(is_sampled))
-            users, items, types, times, skews, _, values = events.entries
-            user_ids, item_ids, type_names = (vocabulary.ids.to_arrow().cast(pa.string()) for vocabulary in events[:3])
-            event_types = pa.DictionaryArray.from_arrays(types.astype(np.int32), type_names)
-            columns = [user_ids.take(users), item_ids.take(items), event_types, times + skews, times]
-            tables.append(append_values(pa.table(columns, names=_COLUMNS), values))
+            tables.append(append_values(_decode_entries(events), events.entries.values))
         return _concatenate_tables(tables)
+
+
+def _decode_entries(events: EventSet) -> pa.Table:
+    users, items, types, times, skews = events.entries[:5]
+    user_ids, item_ids, type_names = (vocabulary.ids.to_arrow().cast(pa.string()) for vocabulary in events[:3])
+    event_types = pa.DictionaryArray.from_arrays(types.astype(np.int32), type_names)
+    return pa.table([user_ids.take(users), item_ids.take(items), event_types, times + skews, times], names=_COLUMNS)
 
 
 def _create_filter(rows: LogRows, slots: range) -> RowFilter:
@@ -210,14 +214,24 @@ class MergeResult(NamedTuple):
 
 def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row_filter: RowFilter) -> EventSet:
     """Remove the events that have expired, or whose user was deleted, since the cut at `stored_offset`."""
+
+    def mark_kept_rows(rows: pa.Table, **values: int) -> NDArray[np.bool_]:
+        for name, value in ({"offset": stored_offset, "acknowledged_at": MAX_TIMESTAMP} | values).items():
+            rows = rows.append_column(name, [np.full(len(rows), value)])
+        is_kept = np.zeros(len(rows), np.bool_)
+        is_kept[row_filter(rows.append_column("index", [np.arange(len(rows))]))["index"].to_numpy()] = True
+        return is_kept
+
     # Only a deletion after `stored_offset` removes these rows, and it removes all of the user's stored events.
-    count = len(events.users.hashes)
-    values = {"offset": stored_offset, "timestamp": MAX_TIMESTAMP, "acknowledged_at": MAX_TIMESTAMP}
-    columns = {name: np.full(count, value) for name, value in values.items()}
-    users = row_filter(pa.table({"user_id": events.users.ids.to_arrow(), "index": np.arange(count), **columns}))
-    is_kept = np.zeros(count, np.bool_)
-    is_kept[users["index"].to_numpy()] = True
-    return events.select_entries(is_kept[events.entries.users] & (events.entries.epochs >= first_epoch))
+    users = pa.table({"user_id": events.users.ids.to_arrow()})
+    is_user_kept = mark_kept_rows(users, timestamp=MAX_TIMESTAMP)
+    is_kept = is_user_kept[events.entries.users] & (events.entries.epochs >= first_epoch)
+    # An amendment of an earlier deletion removes single events of a returning user.
+    if (is_returning := is_user_kept & ~mark_kept_rows(users, timestamp=UNKNOWN_TIMESTAMP)).any():
+        indexes = np.flatnonzero(is_kept & is_returning[events.entries.users])
+        rows = _decode_entries(events.select_entries(indexes)).drop_columns("acknowledged_at")
+        is_kept[indexes] = mark_kept_rows(rows, is_legacy=True)  # Their timestamps have already been checked.
+    return events.select_entries(is_kept)
 
 
 def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
