@@ -22,6 +22,7 @@ _SYNC_INTERVAL, _MAX_SYNC_AGE = 5.0, 15.0
 SYNC_TIMEOUT = 3.0
 _DISAGREEMENT_TIMEOUT = 0.5  # How long a majority that disagrees waits for the other nodes.
 _MAX_SKEW = 1.0
+_NEGLIGIBLE_SKEW = 0.01  # A majority whose clocks are further apart waits for the other nodes, to find the median.
 _MAX_DRIFT = 0.0005  # Between two clocks, in seconds per second.
 _STEP_RETENTION = 120.0  # Longer than a user counts as active.
 
@@ -184,14 +185,15 @@ class ClusterClock:
                 break
             samples += filter(None, (read.result() for read in done))
             if len(samples) >= self._majority:
-                if (skew := _compute_skew([sample.offsets for sample in samples])) <= _MAX_SKEW:
+                if (skew := _compute_skew([sample.offsets for sample in samples])) <= _NEGLIGIBLE_SKEW:
                     return samples
                 timeout = _DISAGREEMENT_TIMEOUT
         if len(samples) < self._majority:
             raise UnavailableError(
                 f"no majority of the {len(self._addresses)} storage nodes reported the time of their clocks"
             )
-        logger.warning("the clocks of the storage nodes disagree", skew_seconds=round(skew, 1))
+        if skew > _MAX_SKEW:
+            logger.warning("the clocks of the storage nodes disagree", skew_seconds=round(skew, 1))
         return samples
 
     async def _read_sample(self, address: str) -> _Sample | None:

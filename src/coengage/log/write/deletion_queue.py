@@ -19,6 +19,7 @@ from coengage.log.write.commit_queue import Batch
 from coengage.log.write.committer import Committer
 from coengage.log.write.conflict_check import MarkerStore
 from coengage.log.write.deletion_locks import DeletionLock, LockLostError
+from coengage.log.write.deletion_times import DeletionTimeMarker
 from coengage.log.write.direct_queues import RecordQueue
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.log.write.user_scan import IncompleteScanMark, ScanResult, UserScan
@@ -40,6 +41,7 @@ class DeletionQueue(RecordQueue):
         etcd, clock, lock = self._markers.etcd, self._markers.clock, self._lock
         user_ids = pa.concat_tables(batch.rows for batch in batches)["user_id"]
         times, after_revision = [self._get_deletion_time(batch.origin) for batch in batches], 0
+        time_marker = DeletionTimeMarker(self._markers, max(times))
         scans: list[ScanResult] = []
         for timeout in _LOCK_TIMEOUTS:
             now_ms = clock.convert_time(read_clock()).latest_ms
@@ -53,7 +55,7 @@ class DeletionQueue(RecordQueue):
                 events = concatenate_events([scan.events for scan in scans])
                 records = await asyncio.to_thread(_create_records, batches, times, events, await get_hash_key(etcd))
                 marks = [] if all(scan.is_complete for scan in scans) else [IncompleteScanMark()]
-                return await super()._commit_batches(records, [*checks, lock, *marks])
+                return await super()._commit_batches(records, [*checks, lock, time_marker, *marks])
             except LockLostError:
                 after_revision = lock.revision
             except SettledWritesError:

@@ -27,11 +27,13 @@ from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PREFIXES, MarkerStore
 from coengage.log.write.deletion_locks import UnlockedUsersCheck
 from coengage.log.write.deletion_queue import DeletionQueue
+from coengage.log.write.deletion_times import wait_for_deletion_times
 from coengage.log.write.direct_queues import AttributeQueue, DirectQueue, HideQueue, RetractionQueue
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.stalled_events import StalledEventCheck, find_conflict_start
 from coengage.log.write.user_scan import UserScan
+from coengage.log.write.write_ids import cancel_write_ids
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
@@ -56,6 +58,7 @@ class LogWriter:
 
         reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
         markers = {kind: MarkerStore(etcd, reader, self.clock, prefix) for kind, prefix in MARKER_PREFIXES.items()}
+        self._deletion_markers = markers[RecordType.DELETION]
         self._command_markers = MarkerStore(etcd, reader, self.clock, COMMAND_MARKERS_PREFIX)
         self._live_queue = _LiveQueue(config, self._relay, markers[RecordType.DELETION])
         self._backfill_queue = _BackfillQueue(config, create_committer(), markers[RecordType.DELETION])
@@ -108,9 +111,13 @@ class LogWriter:
     async def append_deletions(self, user_ids: Sequence[str], *, origin: WriteOrigin | None = None) -> int:
         rows = pa.table({"user_id": pa.array(user_ids, pa.string())})
         offset = await self._append_rows(self._deletion_queue, rows, origin)
-        # The deletion's time is an upper bound. It must have passed before the client dates the user's next event.
-        now = self.clock.convert_time(read_clock())
-        await asyncio.sleep((now.latest_ms - now.earliest_ms + 2) / 1000)
+        await wait_for_deletion_times(self._deletion_markers)
+        return offset
+
+    async def cancel_writes(self, write_ids: Sequence[str]) -> int:
+        """Return an offset above which none of the writes is saved. A deletion among them may already be."""
+        offset = await cancel_write_ids(self._etcd, write_ids)
+        await wait_for_deletion_times(self._deletion_markers)
         return offset
 
     async def append_retraction(

@@ -8,7 +8,7 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.results import Acknowledgement, CurrentTime
 from coengage.core.write_ids import CALL_TIME_HEADER, MAX_CANCELLED_IDS, WRITE_ID_HEADER
 from coengage.log.write.origin import WriteOrigin
-from coengage.log.write.write_ids import ID_PATTERN, cancel_write_ids, validate_write_id
+from coengage.log.write.write_ids import ID_PATTERN, validate_write_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
@@ -40,4 +40,4 @@ async def get_time(context: ServerContext) -> CurrentTime:
 
 async def cancel_writes(context: ServerContext, body: WriteIds) -> Acknowledgement:
     """Refuse all further copies of the requests with these write IDs. One that is already saved stays."""
-    return Acknowledgement(len(body.write_ids), await cancel_write_ids(context.etcd, body.write_ids))
+    return Acknowledgement(len(body.write_ids), await context.log_writer.cancel_writes(body.write_ids))
