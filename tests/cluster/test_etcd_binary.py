@@ -1,4 +1,5 @@
 import itertools
+import shutil
 from pathlib import Path
 
 import pytest
@@ -6,9 +7,10 @@ import rattler
 
 from coengage.cli.node_files import override_config
 from coengage.config import Config, parse_config
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import CoengageError, InvalidInputError
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.roles.storage import etcd_binary
+from tests.support.damaged_log import flip_bit
 
 
 def write_fake_etcd(directory, version, name="etcd"):
@@ -28,6 +30,7 @@ def test_etcd_on_path_is_used_only_if_supported(tmp_path, monkeypatch, version, 
     system_path, installed_path = write_fake_etcd(tmp_path, version), Path("installed")
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setattr("platform.machine", lambda: "x86_64")
     monkeypatch.setattr(etcd_binary, "install_program", lambda *_: installed_path)
     assert etcd_binary.find_etcd(Config()) == (system_path if is_supported else installed_path)
 
@@ -63,17 +66,39 @@ def cache_directory(tmp_path, monkeypatch):
     return directory
 
 
+@pytest.fixture
+def release_path(tmp_path, monkeypatch):
+    """A local archive that replaces etcd's release for Arm."""
+    directory = tmp_path / "etcd-v3.4.16-linux-arm64"
+    write_fake_etcd(directory, "3.4.16")
+    write_fake_etcd(directory, "unknown", "etcdctl")
+    monkeypatch.setattr(etcd_binary, "_ARM_RELEASE_URL", tmp_path.as_uri() + "/etcd-v{version}-linux-arm64.tar.gz")
+    return Path(shutil.make_archive(directory, "gztar", tmp_path, directory.name))
+
+
 async def select_version(config, data_directory):
     config = override_config(config, node={"data_directory": data_directory})
     return etcd_binary._read_version(await etcd_binary.select_member_etcd(config))
 
 
-@pytest.mark.parametrize(("machine", "expected"), [("x86_64", (3, 4, 16)), ("aarch64", (3, 7, 3))])
-async def test_new_cluster_downloads_the_tested_version_where_it_exists(
-    tmp_path, monkeypatch, cache_directory, machine, expected
-):
+@pytest.mark.parametrize("machine", ["x86_64", "aarch64"])
+async def test_new_cluster_downloads_the_tested_version(tmp_path, monkeypatch, cache_directory, release_path, machine):
     monkeypatch.setattr("platform.machine", lambda: machine)
-    assert await select_version(Config(), tmp_path / "new") == expected
+    assert await select_version(Config(), tmp_path / "new") == (3, 4, 16)
+    release_path.unlink()
+    assert await select_version(Config(), tmp_path / "second") == (3, 4, 16)
+    assert etcd_binary.find_etcd(Config(), (3, 7)).name == "etcd-for-0.5.0"
+
+
+def test_damaged_release_archive_is_not_cached(monkeypatch, cache_directory, release_path):
+    monkeypatch.setattr("platform.machine", lambda: "aarch64")
+    content = release_path.read_bytes()
+    for damaged_content in (b"<html>", content[:-1], flip_bit(content, len(content) - 8)):
+        release_path.write_bytes(damaged_content)
+        with pytest.raises(CoengageError, match=r"cannot install etcd from .*: put it on PATH"):
+            etcd_binary.find_etcd(Config())
+    release_path.write_bytes(content)
+    assert etcd_binary._read_version(etcd_binary.find_etcd(Config())) == (3, 4, 16)
 
 
 async def test_existing_cluster_keeps_its_minor_version(tmp_path, monkeypatch, cache_directory):

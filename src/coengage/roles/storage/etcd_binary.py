@@ -1,14 +1,20 @@
-"""Finds the etcd executable, and installs it from conda-forge on first use."""
+"""Finds the etcd executable, and downloads it on first use."""
 
 import asyncio
 import contextlib
+import gzip
+import http.client
+import io
 import os
 import platform
 import re
 import shutil
 import subprocess
 import sys
+import tarfile
 import tempfile
+import urllib.request
+import zlib
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -33,7 +39,9 @@ Version: TypeAlias = tuple[int, ...]  # Empty if unknown.
 _UNSUPPORTED_RANGES = [((), (3, 4, 0)), ((3, 4, 20), (3, 4, 42)), ((3, 5, 0), (3, 5, 28)), ((3, 6, 0), (3, 6, 9))]
 _SUPPORTED_VERSIONS = ">=3.4,<3.4.20|>=3.4.42,<3.5|>=3.5.28,<3.6|>=3.6.9"
 _TESTED_VERSION = (3, 4, 16)
-_TESTED_MACHINE = "x86_64"  # conda-forge has no Arm build of _TESTED_VERSION.
+# conda-forge has no Arm build of _TESTED_VERSION.
+_ARM_RELEASE_URL = "https://github.com/etcd-io/etcd/releases/download/v{version}/etcd-v{version}-linux-arm64.tar.gz"
+_DOWNLOAD_TIMEOUT = 60.0  # Per socket operation.
 _PEER_TIMEOUT = 1.0
 
 
@@ -67,7 +75,7 @@ async def select_member_etcd(config: Config) -> Path:
 
 
 def find_etcd(config: Config, minor_version: Version = ()) -> Path:
-    """Return `node.etcd_path`, else a supported etcd of any given `minor_version`, from PATH or conda-forge."""
+    """Return `node.etcd_path`, else a supported etcd of any given `minor_version`, from PATH or a download."""
     if configured_path := config.node.etcd_path:
         if not _is_supported(configured_path):
             raise InvalidInputError(
@@ -76,17 +84,36 @@ def find_etcd(config: Config, minor_version: Version = ()) -> Path:
         return configured_path
     if (system_path := shutil.which("etcd")) and _is_supported(system_path, minor_version):
         return Path(system_path)
-    is_tested = platform.machine() == _TESTED_MACHINE and minor_version in ((), _TESTED_VERSION[:2])
-    minor_version = _TESTED_VERSION[:2] if is_tested else minor_version
+    minor_version = minor_version or _TESTED_VERSION[:2]
     for path in sorted(platformdirs.user_cache_path("coengage").glob("etcd*"), reverse=True):
-        if minor_version and _is_supported(path, minor_version):
+        if _is_supported(path, minor_version):
             return path
-    if is_tested:
-        version_text = ".".join(map(str, _TESTED_VERSION))
-        return install_program("etcd", f"etcd =={version_text}", f"etcd-{version_text}")
-    if minor_text := ".".join(map(str, minor_version)):
+    if minor_version != _TESTED_VERSION[:2]:
+        minor_text = ".".join(map(str, minor_version))
         return install_program("etcd", f"etcd {minor_text}.*,({_SUPPORTED_VERSIONS})", f"etcd-{minor_text}")
-    return install_program("etcd", f"etcd {_SUPPORTED_VERSIONS}", "etcd-newest")
+    version_text = ".".join(map(str, _TESTED_VERSION))
+    if platform.machine() == "aarch64":
+        return _install_release(_ARM_RELEASE_URL.format(version=version_text), f"etcd-{version_text}")
+    return install_program("etcd", f"etcd =={version_text}", f"etcd-{version_text}")
+
+
+def _install_release(url: str, cached_name: str) -> Path:
+    """Return the cached etcd executable of the release archive at `url`."""
+    path = platformdirs.user_cache_path("coengage", ensure_exists=True) / cached_name
+    with filelock.FileLock(f"{path}.lock"):
+        if path.exists():
+            return path
+        try:
+            with urllib.request.urlopen(url, timeout=_DOWNLOAD_TIMEOUT) as response:
+                content = gzip.decompress(response.read())  # Unlike tarfile, this verifies the checksum.
+            with tarfile.open(fileobj=io.BytesIO(content)) as archive:
+                (member,) = (member for member in archive if member.isfile() and Path(member.name).name == "etcd")
+            temporary_path = path.with_name(f"download-{cached_name}")
+            write_atomically(temporary_path, [content[member.offset_data : member.offset_data + member.size]])
+            temporary_path.chmod(0o755)
+            return temporary_path.replace(path)
+        except (OSError, EOFError, ValueError, zlib.error, http.client.HTTPException, tarfile.TarError) as error:
+            raise CoengageError(f"cannot install etcd from {url} ({error}): put it on PATH") from error
 
 
 async def _read_peer_version(config: Config) -> Version:
