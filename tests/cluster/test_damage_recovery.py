@@ -77,7 +77,6 @@ async def test_damaged_lease_id_needs_no_operator_once_the_excluded_node_returns
     assert not cluster.count_log_entries("readmitted", [0])
 
 
-@pytest.mark.xfail(strict=True, reason="members1-2: an excluded node can't decide between two members that differ")
 async def test_damaged_key_version_needs_no_operator_once_the_excluded_node_returns(storage_cluster):
     cluster = storage_cluster
     cluster.kill_node(2)
@@ -90,6 +89,10 @@ async def test_damaged_key_version_needs_no_operator_once_the_excluded_node_retu
         await alter_database(cluster, client, 1, old, new)
         cluster.restart_nodes(range(3))
         await client.put("/other", b"", timeout=30)
+        assert (await client.get("/key", timeout=30)).version == version
+    wait_until(lambda: cluster.count_log_entries("readmitted", [1]), "the repair", 90)
+    cluster.wait_until_ready()
+    assert not cluster.count_log_entries("readmitted", [0])
 
 
 async def test_sole_member_with_a_damaged_status_value_serves_the_other_keys(tmp_path):

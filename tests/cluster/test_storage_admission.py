@@ -57,11 +57,11 @@ def test_fault_schedules_lose_no_write_and_end_with_all_members():
     print(dict(counts))
     for kind in ("faults", "writes", "lost disks", "exclusions", "readmissions", "recoveries"):
         assert counts[kind] >= SCHEDULE_COUNT / 2, kind
+    assert counts["avoidable recoveries"] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="journal-17: the newest log can belong to a member that etcd has removed")
 def test_removed_member_with_the_newest_log_needs_no_operator():
-    assert run_schedules([2188, 2583])["final recoveries"] == 0
+    assert run_schedules([2188, 2583, 4009])["final recoveries"] == 0
 
 
 # Rule -> (module, source text, replacement, expected violation)

@@ -41,6 +41,11 @@ class Disk(NamedTuple):
     def has_removed(self, member_id):
         return self.applied is not None and member_id in self.applied.removed_ids
 
+    def postpone_removal(self, index):
+        member_ids = (*self.applied.member_ids[:index], self.member_id, *self.applied.member_ids[index + 1 :])
+        removed_ids = self.applied.removed_ids - {self.member_id}
+        return self._replace(applied=self.applied._replace(member_ids=member_ids, removed_ids=removed_ids))
+
     def has_history(self, history):
         return self.log is not None and self.log.history[: len(history)] == history
 
@@ -57,7 +62,15 @@ class Node:
         self.stop_member()
 
     def stop_member(self):
-        self.is_running = self.is_voting = self.is_leader = self.has_crashed = False
+        self.is_running = self.is_voting = self.is_leader = self.has_crashed = self.lacks_own_removal = False
+
+    def record_failure(self):
+        disk, is_removing = self.disk, self.disk.record.is_removing(self.index)
+        if is_removing and disk.has_removed(disk.member_id):
+            self.disk = disk.postpone_removal(self.index)
+        else:
+            self.has_crashed = True
+            self.lacks_own_removal = is_removing and not (disk.log and disk.member_id in disk.log.removed_ids)
 
 
 class Simulation:
@@ -92,11 +105,13 @@ class Simulation:
             self.run_steps(20)
             if all(node.is_voting and node.disk.has_history(self.committed.history) for node in self.nodes):
                 return
-            # A node that helped to commit its own removal can be the only one left with the newest log.
             for node in self.nodes:
                 node.has_crashed &= step_index % 1000 != 500
             if step_index % 2000 == 1000 and self.committed.record.removal:
                 self.counts["final recoveries"] += 1
+                self.counts["avoidable recoveries"] += any(
+                    node.disk.log and not node.disk.is_corrupt for node in self.nodes
+                )
                 self.recover(self.nodes[0])
         assert self.has_lost_majority, "stuck: the cluster did not recover although all nodes run"
 
@@ -269,7 +284,7 @@ class Simulation:
         peers = [peer for peer in self.nodes if peer.is_voting and self.can_reach(node, peer)]
         if any(peer.disk.has_removed(node.disk.member_id) for peer in peers):
             self.start_process(node)
-            node.has_crashed = True
+            node.record_failure()
 
     def commit_entry(self, client, get_changes=lambda entry: {}):
         """Return the committed entry, or None if the outcome is unknown or `get_changes` returns None."""
@@ -288,7 +303,12 @@ class Simulation:
     def get_state(self, node):
         disk = node.disk
         return self.admission.MemberState(
-            disk.record, disk.position, node.is_running, node.has_crashed, is_joining=disk.is_joining and not disk.log
+            disk.record,
+            disk.position,
+            node.is_running,
+            node.has_crashed,
+            is_joining=disk.is_joining and not disk.log,
+            lacks_own_removal=node.lacks_own_removal,
         )
 
     def adopt_record(self, node, record):
@@ -389,6 +409,8 @@ class Simulation:
                     yield from self.advance_exclusions(node, [node.index])
                 case "DISCARD_LOG":
                     node.disk, node.has_crashed = Disk(node.disk.record), False
+                case "REPEAT_RECOVERY":
+                    self.adopt_record(node, self.admission.plan_recovery(observation))
                 case "COPY_SEGMENTS":
                     has_segments = True
                 case "READMIT_SELF":
@@ -405,8 +427,10 @@ class Simulation:
             peers = [peer for peer in self.nodes if peer.is_voting and peer.disk.log and self.can_reach(node, peer)]
             member_id = self.random.choice(peers).disk.applied.member_ids[node.index] if peers else None
             node.disk = Disk(node.disk.record, member_id, is_joining=self.get_state(node).is_joining)
-        node.has_crashed = node.disk.is_corrupt or node.disk.member_id is None
-        node.is_running = node.is_voting = not node.has_crashed
+        node.has_crashed = node.lacks_own_removal = False
+        node.is_running = node.is_voting = not node.disk.is_corrupt and node.disk.member_id is not None
+        if not node.is_running:
+            node.record_failure()
         self.has_changed = True
 
 

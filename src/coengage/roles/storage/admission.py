@@ -35,6 +35,7 @@ class MemberState(msgspec.Struct, frozen=True):
     needs_space: bool = False  # etcd is stopped, and its disk is too full to start it.
     is_joining: bool = False  # The member is new, and has never had a log. So it lags, but has lost nothing.
     discarded_log: DiscardedLog | None = None
+    lacks_own_removal: bool = False  # etcd failed on a log without the entry that removes its member.
 
     @property
     def has_log(self) -> bool:
@@ -80,6 +81,7 @@ class Action(enum.Enum):
     EXCLUDE_SELF = enum.auto()
     DISCARD_LOG = enum.auto()
     RESTORE_LOG = enum.auto()
+    REPEAT_RECOVERY = enum.auto()
     COPY_SEGMENTS = enum.auto()
     READMIT_SELF = enum.auto()
     # The node first reports `is_running`, and starts only if a later observation gives START again. Of two nodes that
@@ -134,7 +136,8 @@ def find_awaited_nodes(observation: Observation) -> frozenset[int]:
         awaited_indexes |= empty_indexes
     # A member exits when it is removed, although its log is intact.
     for index in filter(record.is_removing, voters):
-        if voters[index].position > max(state.usable_position for state in voters.values()):
+        is_newest = voters[index].position > max(state.usable_position for state in voters.values())
+        if is_newest and not voters[index].lacks_own_removal:
             awaited_indexes |= {index}
     return awaited_indexes
 
@@ -202,6 +205,12 @@ def _form_quorum(observation: Observation) -> Decision:
         reason = "waiting for {nodes}, whose data may include acknowledged writes that the other storage nodes lack"
         return Decision(Action.WAIT, reason, awaited_indexes, can_recover(observation))
     own_index, record, voters = observation.own_index, observation.record, observation.voters
+    # etcd can't commit a recovery if a member of its majority was already removed. No write has been acknowledged
+    # since that recovery, so one that includes the returned nodes gives up nothing more.
+    if record.is_uncommitted_recovery and record.abandoned and not observation.absent_indexes:
+        has_failed = any(voters[index].has_crashed for index in filter(record.is_removing, voters))
+        if has_failed and plan_recovery(observation):
+            return Decision(Action.REPEAT_RECOVERY)
     best_position = max(state.usable_position for state in voters.values())
     if record.is_uncommitted_recovery and not best_position.entry_index:
         discarded_logs = [(state.discarded_log, index) for index, state in voters.items() if state.discarded_log]

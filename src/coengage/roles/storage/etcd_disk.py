@@ -30,12 +30,14 @@ class _SavedState(msgspec.Struct, frozen=True):
     is_discarded_log_intact: bool = True
     # Of the database file, because etcd installs the leader's database as a new file. None: the first database.
     confirmed_inode: int | None = None
+    damaged_inode: int | None = None  # Of a database file with a damaged mod_revision. Its effects outlast the record.
     format_version: Literal[2] = 2
 
 
 class EtcdDisk:
     def __init__(self, config: Config) -> None:
         self.directory = get_etcd_directory(config)
+        self.database_path = self.directory / "member/snap/db"
         self._addresses = config.cluster.storage_nodes
         self._state_path, self._discarded_directory = self.directory / "voters", self.directory / "discarded"
         self._state = _read_state(self._state_path)
@@ -85,7 +87,7 @@ class EtcdDisk:
 
     def read_database_inode(self) -> int:
         with contextlib.suppress(OSError):
-            return (self.directory / "member/snap/db").stat().st_ino
+            return self.database_path.stat().st_ino
         return -1
 
     def is_unconfirmed_copy(self) -> bool:
@@ -98,6 +100,13 @@ class EtcdDisk:
     def confirm_database(self, inode: int) -> None:
         with contextlib.suppress(OSError):
             self._update_state(confirmed_inode=inode)
+
+    def has_damaged_revision(self) -> bool:
+        return self._state.damaged_inode == self.read_database_inode()
+
+    def set_damaged_inode(self, inode: int | None) -> None:
+        with contextlib.suppress(OSError):
+            self._update_state(damaged_inode=inode)
 
     def repair_state_file(self) -> None:
         if _read_state(self._state_path) != self._state:
@@ -121,7 +130,7 @@ class EtcdDisk:
             shutil.rmtree(target, ignore_errors=True)
             member_directory.rename(target)
             sync_directory(self.directory)
-        self._update_state(damage="", confirmed_inode=0)
+        self._update_state(damage="", confirmed_inode=0, damaged_inode=None)
 
     def read_discarded_log(self) -> DiscardedLog | None:
         position = read_log_position(self.directory, self._discarded_directory.name)

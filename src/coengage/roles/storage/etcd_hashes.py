@@ -20,9 +20,12 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_process import get_peer_url
+from coengage.roles.storage.etcd_revisions import find_superseded_members
 from coengage.roles.storage.etcd_status_repair import delete_damaged_status_values
-from coengage.roles.storage.peers import StoragePeers
+from coengage.roles.storage.peers import PeerReport, StoragePeers
 from coengage.transport.security import create_tls_context, get_tls_files
+
+REVISION_DAMAGE = "etcd's database is damaged: a key's mod_revision differs from the revision of its record"
 
 _CURRENT_REVISION = 0
 _TIMEOUT = 2.0
@@ -105,16 +108,44 @@ async def _compare_once(config: Config, members: list[EtcdClient], peers: Storag
         with contextlib.suppress(UnavailableError, OSError):
             reports = await peers.collect_reports()
             copied_indexes -= {index for index, report in reports.items() if not report.is_unconfirmed_copy}
+    hashes, revision_damages = apply_revision_reports(hashes, peers.last_reports, own_index)
+    damages |= dict.fromkeys(revision_damages, REVISION_DAMAGE)
     verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
     if verdict is Verdict.DISPUTED and not damages:
         with contextlib.suppress(UnavailableError):  # Unless all members answer, the dispute remains.
             damages = {index: damage for index in hashes if (damage := await _find_damaged_lease_id(members[index]))}
+            damages = damages or dict.fromkeys(
+                await find_superseded_members({index: members[index] for index in hashes}, own_hash.revisions[1]),
+                "a key's version or create_revision is damaged in this or another member's etcd database",
+            )
             verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
     differing_addresses = [addresses[index] for index, value in sorted(hashes.items()) if value != own_hash.value]
     if verdict in (Verdict.INTACT, Verdict.UNKNOWN):
         return Comparison(verdict, is_confirmed=len(hashes) - len(differing_addresses) > majority)
     difference = f"etcd's database differs from that of {' and '.join(differing_addresses)}"
     return Comparison(verdict, damages.get(own_index, difference))
+
+
+def apply_revision_reports(
+    hashes: dict[int, int], reports: dict[int, PeerReport], own_index: int
+) -> tuple[dict[int, int], set[int]]:
+    """Return the hashes to judge, and the indexes of the members with a damaged mod_revision or a copy of one.
+
+    That damage changes the results of transactions, after which the members may have no comparable hashes. A negative
+    value then represents a missing hash. A report is obsolete if an independent member has the same hash.
+    """
+    reports = {index: report for index, report in reports.items() if report.state.is_running}
+    all_hashes = {index: -1 - index for index in reports} | hashes
+    damaged_hashes = {all_hashes[index] for index, report in reports.items() if report.has_damaged_revision}
+    for index, report in reports.items():
+        if not (report.has_damaged_revision or report.is_unconfirmed_copy):
+            damaged_hashes.discard(all_hashes[index])
+    damaged_members = {index: value for index, value in all_hashes.items() if value in damaged_hashes}
+    if own_index in damaged_members:
+        hashes = all_hashes
+    elif own_index in reports and not reports[own_index].is_unconfirmed_copy:
+        hashes = hashes | damaged_members
+    return hashes, hashes.keys() & damaged_members
 
 
 def judge_hashes(

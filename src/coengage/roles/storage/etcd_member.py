@@ -1,6 +1,7 @@
 """Executes the decisions of admission.py: starts a storage node's etcd member whenever that is safe."""
 
 import asyncio
+import contextlib
 import datetime
 import errno
 import math
@@ -24,7 +25,7 @@ from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, check_etcd_ports
 from coengage.roles.storage.etcd_supervisor import EtcdSupervisor
 from coengage.roles.storage.etcd_verification import SNAPSHOT_DAMAGE
-from coengage.roles.storage.etcd_wal import read_member_id
+from coengage.roles.storage.etcd_wal import postpone_removal, read_member_id, read_own_removal
 from coengage.roles.storage.peers import PeerReport, StoragePeers
 from coengage.roles.storage.recovery import check_recovery
 from coengage.roles.storage.segment_repair import SegmentRepairer
@@ -61,6 +62,7 @@ class EtcdMember:
             check_etcd_ports(self._config)
             mode = await self._wait_for_admission()
             self._peers.is_running, self._peers.crash_time = True, -math.inf
+            self._peers.lacks_own_removal = False
             self._readmission, executable = None, await select_member_etcd(self._config)
             retry_delay = 0.0
             try:
@@ -71,13 +73,24 @@ class EtcdMember:
                     self.wait_reason = self._outage_reason = f"etcd cannot run on {self._config.node.name}: {error}"
                     retry_delay = _START_RETRY_DELAY
                 else:
-                    self._peers.crash_time = read_clock()
+                    await self._record_failure()
                 logger.error("etcd failed", cause=str(error))
             except MemberStoppedError as error:
                 logger.warning("etcd was stopped", cause=str(error))
             self._peers.is_running = False
             self._repairer.request_catch_up()
             await asyncio.sleep(retry_delay)
+
+    async def _record_failure(self) -> None:
+        """Report a crash, unless the member exited at its own removal. The others may then need its log."""
+        if self._disk.record.is_removing(self._own_index) and not self._disk.damage:
+            with contextlib.suppress(OSError):
+                removal = await asyncio.to_thread(read_own_removal, self._disk.directory)
+                if removal is not None and await asyncio.to_thread(postpone_removal, self._disk.directory, removal):
+                    logger.warning("etcd exited at its own removal: it restarts only if the quorum needs its log")
+                    return
+                self._peers.lacks_own_removal = removal is None
+        self._peers.crash_time = read_clock()
 
     def is_voter(self) -> bool:
         return self._own_index not in self._disk.record.nonvoters
@@ -154,6 +167,8 @@ class EtcdMember:
                 logger.warning("no storage node has a usable etcd log: continuing from this node's discarded one")
                 self._disk.restore_discarded_member()
                 self._peers.crash_time = -math.inf
+            case Action.REPEAT_RECOVERY:
+                self._disk.adopt_record(plan_recovery(observation) or observation.record)
             case Action.COPY_SEGMENTS:
                 await wait_for_event(self._repairer.has_caught_up, _LOG_DELAY)
             case Action.READMIT_SELF:

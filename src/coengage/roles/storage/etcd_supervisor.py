@@ -16,9 +16,10 @@ from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_hashes import Verdict, compare_databases, verify_database
+from coengage.roles.storage.etcd_hashes import REVISION_DAMAGE, Verdict, compare_databases, verify_database
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
 from coengage.roles.storage.etcd_quota import has_quota_alarm, reclaim_space
+from coengage.roles.storage.etcd_revisions import has_damaged_mod_revision
 from coengage.roles.storage.etcd_verification import LogVerifier
 from coengage.roles.storage.peers import StoragePeers
 
@@ -38,7 +39,7 @@ class EtcdSupervisor:
     def __init__(self, config: Config, disk: EtcdDisk, peers: StoragePeers, admin: EtcdAdmin) -> None:
         self._config, self._disk, self._peers, self._admin = config, disk, peers, admin
         self._own_member = admin.member_clients[peers.own_index]
-        self._database_size = 0
+        self._database_size, self._next_scan_time = 0, 0.0
         self._database_damage = self._quota_fault = ""
         self._is_current = asyncio.Event()
         self.is_responsive = False  # etcd answered the last request that needs no quorum.
@@ -100,6 +101,10 @@ class EtcdSupervisor:
         verdict, damage, is_confirmed = await compare(self._config, self._admin.member_clients, self._peers)
         if verdict is not Verdict.UNKNOWN:
             self._database_damage, self._peers.is_disputed = damage, verdict is Verdict.DISPUTED
+        if verdict is Verdict.INTACT:
+            self._disk.set_damaged_inode(None)
+        elif damage == REVISION_DAMAGE or await self._find_damaged_revision():
+            self._disk.set_damaged_inode(inode)
         if is_confirmed:
             self._disk.confirm_database(inode)
             await asyncio.to_thread(self._disk.remove_discarded_members)
@@ -108,6 +113,13 @@ class EtcdSupervisor:
         elif verdict is Verdict.DISPUTED:
             logger.error("no etcd database is known to be intact: start all storage nodes", cause=damage)
         return verdict
+
+    async def _find_damaged_revision(self) -> bool:
+        if read_clock() >= self._next_scan_time:
+            self._next_scan_time = read_clock() + self._database_size / _COMPARED_BYTES_PER_SECOND
+            with contextlib.suppress(UnavailableError, OSError):
+                return await has_damaged_mod_revision(self._own_member, self._disk.database_path)
+        return False
 
     async def _stop_if_dispensable(self, error: CorruptFileError) -> None:
         if await self._admin.acquire_restart_lock():

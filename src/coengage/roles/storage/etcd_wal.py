@@ -6,8 +6,9 @@ A log file is a sequence of frames: a 64-bit length word, a Protocol Buffers rec
 import contextlib
 import errno
 import mmap
+import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
@@ -25,6 +26,9 @@ _METADATA_RECORD, _METADATA_MEMBER_ID = 1, 1
 _CHECKSUM_RECORD = 4  # Starts a file. A record's checksum covers the data of all records up to it.
 _ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
 _POSITION_FIELDS = {_ENTRY_RECORD: (2, 3), _SNAPSHOT_RECORD: (2, 1)}  # The field numbers of the term and the index.
+_ENTRY_TYPE, _ENTRY_DATA, _MEMBER_CHANGE_ENTRY = 1, 4, 1
+_CHANGE_TYPE, _CHANGE_MEMBER_ID, _REMOVAL_CHANGE = 2, 3, 1
+_STATE_RECORD, _STATE_COMMIT_INDEX = 3, 3  # etcd starts with the term, vote and commit index of the last such record.
 
 
 class LogPosition(NamedTuple):
@@ -110,6 +114,71 @@ def read_log_position(etcd_directory: Path, member_name: str = "member") -> LogP
     return position
 
 
+class OwnRemoval(NamedTuple):
+    """The entry that removes the log's own member, and the end of that log."""
+
+    entry_index: int
+    state: dict[int, int]  # The fields of the last state record.
+    cursor: LogCursor
+
+
+def read_own_removal(etcd_directory: Path) -> OwnRemoval | None:
+    member_id, cursor, removal_index = read_member_id(etcd_directory), LogCursor(), 0
+    state: dict[int, int] = {}
+    for path in list_log_files(etcd_directory):
+        with path.open("rb") as file:
+            for _, record_type, data in (cursor := LogCursor()).read_intact_records(file):
+                if record_type == _STATE_RECORD:
+                    state = _decode_fields(data)
+                elif record_type == _ENTRY_RECORD:
+                    entry_index = _decode_position(record_type, data).entry_index
+                    if not 0 < removal_index < entry_index:  # The first removal counts, unless a leader replaced it.
+                        removal_index = entry_index if _is_removal(_decode_fields(data), member_id) else 0
+    return OwnRemoval(removal_index, state, cursor) if removal_index else None
+
+
+def postpone_removal(etcd_directory: Path, removal: OwnRemoval) -> bool:
+    """Lower a stopped member's commit index to just below `removal`, at which etcd exits. Return whether it changed.
+
+    The member can then be elected, and replicate its log. Raft needs no durable commit index, and no entry changes.
+    """
+    removal_index, state, cursor = removal
+    if state.get(_STATE_COMMIT_INDEX, 0) < removal_index:
+        return False
+    data = _encode_fields(state | {_STATE_COMMIT_INDEX: removal_index - 1})
+    checksum = google_crc32c.extend(cursor.checksum, data)
+    frame = _encode_frame(_encode_fields({_RECORD_TYPE: _STATE_RECORD, _RECORD_CHECKSUM: checksum, _RECORD_DATA: data}))
+    with list_log_files(etcd_directory)[-1].open("r+b", buffering=0) as file:
+        if any(os.pread(file.fileno(), len(frame), cursor.offset)):  # A torn or corrupt record.
+            return False
+        os.pwrite(file.fileno(), frame, cursor.offset)
+        os.fsync(file)
+    return True
+
+
+def _is_removal(entry: dict[int, Any], member_id: int | None) -> bool:
+    change = _decode_fields(entry[_ENTRY_DATA]) if entry.get(_ENTRY_TYPE) == _MEMBER_CHANGE_ENTRY else {}
+    return change.get(_CHANGE_TYPE) == _REMOVAL_CHANGE and change.get(_CHANGE_MEMBER_ID) == member_id
+
+
+def _encode_frame(record: bytes) -> bytes:
+    padding = -len(record) % _LENGTH_WORD.size
+    return _LENGTH_WORD.pack(len(record) | (padding and (0x80 | padding) << 56)) + record + bytes(padding)
+
+
+def _encode_fields(fields: Mapping[int, int | bytes]) -> bytes:
+    return b"".join(
+        encode_varint(number << 3) + encode_varint(value)
+        if isinstance(value, int)
+        else encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
+        for number, value in fields.items()
+    )
+
+
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+
+
 def _split_length_word(word: int) -> tuple[int, int]:
     """Return the sizes of a frame's record and padding."""
     return word % (1 << 56), word >> 56 & 7
@@ -153,8 +222,8 @@ def _decode_fields(message: bytes) -> dict[int, Any]:
     fields: dict[int, Any] = {}
     offset = 0
     while offset < len(message):
-        tag, offset = _decode_varint(message, offset)
-        value, offset = _decode_varint(message, offset)
+        tag, offset = decode_varint(message, offset)
+        value, offset = decode_varint(message, offset)
         if tag & 7 == 2:
             fields[tag >> 3], offset = message[offset : offset + value], offset + value
         else:
@@ -162,7 +231,7 @@ def _decode_fields(message: bytes) -> dict[int, Any]:
     return fields
 
 
-def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:
+def decode_varint(message: bytes, offset: int) -> tuple[int, int]:
     value = 0
     for byte_index, byte in enumerate(message[offset : offset + 10]):
         value |= (byte & 0x7F) << 7 * byte_index

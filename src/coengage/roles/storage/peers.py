@@ -41,6 +41,7 @@ class PeerReport(msgspec.Struct, frozen=True):
     bootstrap_token: str
     is_unconfirmed_copy: bool
     is_disputed: bool
+    has_damaged_revision: bool
 
 
 class StoragePeers:
@@ -55,6 +56,8 @@ class StoragePeers:
         self.is_running = False
         self.is_disputed = False  # The last comparison of the databases could not tell which one is intact.
         self.crash_time = -math.inf
+        self.lacks_own_removal = False
+        self.last_reports: dict[int, PeerReport] = {}  # The last result of `collect_reports`.
 
     async def __aenter__(self) -> Self:
         return self
@@ -80,6 +83,7 @@ class StoragePeers:
         reports[self.own_index] = await self._create_report(needs_position)
         for index, report in reports.items():
             self._disk.set_node_name(index, report.name)
+        self.last_reports = reports
         return reports
 
     def get_absent_indexes(self, timeout: float) -> frozenset[int]:
@@ -110,6 +114,7 @@ class StoragePeers:
             needs_space=not self.is_running and self._disk.is_full(),
             is_joining=is_joining and not position.entry_index,
             discarded_log=discarded_log,
+            lacks_own_removal=self.lacks_own_removal,
         )
         return PeerReport(
             self._config.node.name,
@@ -119,6 +124,7 @@ class StoragePeers:
             self._disk.bootstrap_token,
             self._disk.is_unconfirmed_copy(),
             self.is_disputed,
+            self._disk.has_damaged_revision(),
         )
 
     async def _serve_report(self, http_request: web.Request) -> web.Response:
