@@ -19,3 +19,7 @@ We rejected stopping the member at once. Its memory may have the only intact sta
 
 **Test.** `test_member_with_a_damaged_log_acknowledges_nothing_and_counts_as_lost_after_a_restart`. The tester's script requires
 the acknowledgement, so it now ends with that 503.
+
+**Independent check** by a model that did not write the fix. The script is wrong for this fix, because its own report accepts
+a refusal. The test is as strict: it has the same faults, and requires the refusal, the reported damage and exactly the acknowledged
+rows. `test_flipped_bit_in_a_needed_log_costs_no_write_if_the_other_disk_remains` covers the script's two options together.

@@ -15,3 +15,6 @@ writes before the quota.
 
 **Test.** `tests/cluster/test_etcd_quota.py`, with a quota of 8 MiB. The real quota was never reached. The tester's load no
 longer reaches even 48 MiB, because the marker of a large write now refers to its segment.
+
+**Independent check** by a model that did not write the fix. The script's pass shows nothing about the alarm. The test does reach
+it, but wrote only a plain key afterward, and restarted nothing. It now also saves events before and after a restart of all nodes.

@@ -18,3 +18,7 @@ loss. A block is dropped only if every storage node answers that it lacks it.
 
 **Rerun.** The original case still fails, because it gives nothing up. With that command added, 3 of 3 builds, the
 backup, the export and the restarted server worked.
+
+**Independent check** by a model that did not write the fix. The script is wrong for this fix, because nothing may be given up
+without the operator. The cluster test is stricter: the script passes with one successful build, and the test also requires the report,
+the lost count, a backup, an export and a restarted server.

@@ -19,3 +19,8 @@ format version 2.
 
 **Rerun.** The damage was reported, the intact bundle was erased, and the graph had 11,580 events instead of 50. The
 original check expects the damaged block's events too, so it still fails.
+
+**Independent check** by a model that did not write the fix. The script is wrong, because no copy of the damaged block exists.
+The tests were as strict for erasure, but not for the graph: a fake log stood between the archive and the build.
+tests/archive/test_damaged_archive_cluster.py now requires the exact event count of a real cluster's version. It also showed that a
+retraction without later events stays unpublished, with a problem in the status, until an event arrives or the block is given up.

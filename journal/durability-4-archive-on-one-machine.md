@@ -18,3 +18,6 @@ members returns the same state, bundles and pin.
 
 **Rerun.** The original case times out, because it waits for the bundle. Waiting for its refusal instead, all three
 storage nodes had the events after the machine's replacement.
+
+**Independent check** by a model that did not write the fix. The script is wrong for this fix, because it waits for the bundle
+that must be refused. The test ended at that refusal. It now also replaces the machine and reads all events, as the script does.

@@ -14,3 +14,7 @@ and collector. Each of its commits requires that the leader's key is absent. It 
 the status forecasts.
 
 **Test.** tests/log/test_maintenance_progress.py.
+
+**On real processes.** Three storage nodes and three servers ran without a controller, with unchanged thresholds, under single-event
+writes. Merges took the segment count below 1,500 from peaks of 2,651, 2,383 and 2,399: with all nodes, with storage-0 killed, and after
+its restart. No write failed, and the exports and a later build had all 11,069 events. That was one run of 3 minutes.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import shutil
 import signal
 import threading
 
@@ -50,6 +51,12 @@ async def test_directory_that_one_storage_node_shares_with_the_controller_gets_n
             catalog = await log.collect_garbage()
             assert (catalog.bundles, len(catalog.event_segments)) == ((), 1)
             assert "no majority of the storage nodes can read" in error
+            cluster.kill_node(1)
+            for directory in cluster.get_data_directory(1), tmp_path / "unshared":
+                shutil.rmtree(directory)
+            cluster.start_node(1)
+            cluster.wait_until_ready()
+            assert await log.read_all_rows() == log.get_expected_rows()
 
 
 async def test_small_bundle_moves_once_a_disk_is_full_or_its_events_are_old(log, monkeypatch):

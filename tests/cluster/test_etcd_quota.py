@@ -9,6 +9,7 @@ from coengage.log.records import RecordType
 from coengage.log.write.conflict_check import MARKER_PREFIXES
 from coengage.roles.storage.etcd_binary import find_etcd
 from tests.support.cluster_storage import StorageCluster, read_values
+from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 
 
@@ -33,3 +34,9 @@ async def test_alarm_is_reported_and_ends_once_the_markers_expire(tmp_path):
             assert await read_values(cluster, range(3)) == [b"value"] * 3
             assert await client.get(recent_key, timeout=30)
         assert cluster.count_log_entries("etcd failed") == 0
+        async with open_log(cluster.config) as log:
+            for restarted_indexes in (), range(3):  # etcd stores its alarms, and a node with one acknowledges nothing.
+                cluster.restart_nodes(restarted_indexes)
+                cluster.wait_until_ready()
+                await log.append_events(10)
+            assert await log.read_all_rows() == log.get_expected_rows()
