@@ -56,7 +56,7 @@ class NodeConfig(Section):
     threads: int | None = Field(default=None, ge=1)
     """A worker's concurrent tasks (one per core if unset), or the threads of a storage node's etcd (4 if unset)."""
     etcd_path: Path | None = None
-    """A storage node's etcd executable. If unset, a supported one on PATH, or else one from conda-forge."""
+    """A storage node's etcd executable. If unset, a supported one on PATH, or else a downloaded one."""
     reserved_disk_mib: int = Field(default=512, ge=0)
     """Free disk space that the file service leaves unused, so that etcd keeps running on a full disk."""
     check_settings: bool = False
