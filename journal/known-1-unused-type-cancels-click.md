@@ -13,7 +13,7 @@ the weight of a new item. A user with only such live events got a cluster.
 users and items. The live writer skips them before it allocates anything.
 
 **Cost.** None in speed. Item IDs lose an unread column of 4 bytes. A graph of 0.5.0 lacks the cancelled clicks until the next build.
-These events still count toward the event budget, because the aggregates keep them for a later change of the weights.
+Their share of the event budget was [a separate bug](unused-types-in-event-budget.md).
 
 **Test.** `test_types_without_a_positive_weight_change_no_response` in tests/api/test_event_identity.py requires equal responses
 with and without such events, fitted and live. Both cases failed before. In tests/graph/test_aggregation.py, the plain fold no longer has dislikes, and

@@ -18,7 +18,7 @@ from coengage.build.stages.aggregates import (
     split_slot,
 )
 from coengage.config import Config
-from coengage.core.aggregates import AggregatePart, RetentionRule, StoredAggregates
+from coengage.core.aggregates import MAX_USED_LEVEL, AggregatePart, RetentionRule, StoredAggregates
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import EventSource
 from coengage.graph.retention import find_limit
@@ -94,6 +94,8 @@ class AggregateMerger:
         level_counts = np.sum([result.level_counts for result in results], axis=0)[: aggregates.max_level + 1].tolist()
         limit = find_limit(level_counts, STORED_EVENTS_PER_BUDGET * self._event_budget)
         max_level = min(limit.level, aggregates.max_level)
+        if limit.share < 1:  # One level is stored whole, and that of the unused types has no bound.
+            max_level = min(max_level, MAX_USED_LEVEL)
         level_id_bytes = np.sum([result.level_id_bytes for result in results], axis=0).tolist()
         return replace(
             aggregates,
@@ -106,7 +108,7 @@ class AggregateMerger:
 
 def merge_source(executor: Executor, source: EventSource, config: Config, cut_time_ms: int) -> StoredAggregates:
     """Return the aggregates of a build without a log."""
-    empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.lifetimes))
+    empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.get_lifetimes()))
     merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
     merger.merge_rows(LogRows(source.row_count, source.read_events, id_bytes=source.id_bytes), 0)
     return merger.aggregates

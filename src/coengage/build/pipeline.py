@@ -62,7 +62,7 @@ from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
-from coengage.core.aggregates import StoredAggregates
+from coengage.core.aggregates import MAX_USED_LEVEL, StoredAggregates
 from coengage.core.manifest import Manifest, ModelFiles
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
@@ -249,7 +249,8 @@ def build_graph(
         executor.run_stage("check-encoder", check_encoder, config.build, 1)
     aggregates = source if isinstance(source, StoredAggregates) else merge_source(executor, source, config, cut_time_ms)
     event_budget = config.build.event_budget
-    events = select_events(aggregates, config, event_budget)
+    used_count = sum(aggregates.level_counts[: MAX_USED_LEVEL + 1])
+    events = select_events(aggregates, config, min(event_budget or used_count, used_count) or 1)
     events = events._replace(event_types=list_engagement_types(config.events.weights))
     tuning_plan = plan_tuning(executor, events, config, previous, build_graph, holdout_cache)
     config = config.model_copy(update={"ranking": tuning_plan.ranking})

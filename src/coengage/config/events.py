@@ -50,6 +50,10 @@ class EventsConfig(Section):
             raise ValueError(f"lifetimes has the types {sorted(unknown_types)}, which weights lacks")
         return self
 
+    def get_lifetimes(self) -> dict[str, float]:
+        """Return `lifetimes`, with 0 for each type that is not used."""
+        return self.lifetimes | {name: 0.0 for name, weight in self.weights.items() if weight <= 0}
+
 
 class LogConfig(Section):
     retention: Duration | None = None

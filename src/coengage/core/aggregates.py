@@ -7,6 +7,7 @@ from coengage.core.files import FileReference
 FORMAT_VERSION = 2  # Of this description and of the files. Aggregates of another version are recomputed.
 RANK_VERSION = 2  # Version 1 counted copies of events, and so may have evicted too many.
 MAX_LEVEL = 511  # An event's level grows with the logarithm of its cost: see graph/retention.py.
+MAX_USED_LEVEL = MAX_LEVEL - 1  # The last level has the types with a lifetime of 0, which change no response.
 
 
 @dataclass(frozen=True)

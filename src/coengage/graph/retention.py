@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.aggregates import MAX_LEVEL, RetentionRule
+from coengage.core.aggregates import MAX_LEVEL, MAX_USED_LEVEL, RetentionRule
 from coengage.graph.event_sets import Entries, EventSet, advance_future_times, mark_distinct_events
 from coengage.graph.sorting import find_distinct, mark_run_starts, sort_lexically
 from coengage.jit.compile import compile_kernel
@@ -51,9 +51,11 @@ def _compute_levels(
         for epoch in range(epochs[row] + 1):
             ranks[event_type, epoch] += is_counted[row]
         rank, age_ms = ranks[event_type, epochs[row]], max(cut_time_ms - times[row], 0)
-        if age_ms > _PROTECTED_AGE_MS or rank > _PROTECTED_RANK:
+        if lifetimes[event_type] == 0:
+            levels[row] = MAX_LEVEL
+        elif age_ms > _PROTECTED_AGE_MS or rank > _PROTECTED_RANK:
             cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetimes[event_type])
-            levels[row] = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_LEVEL)
+            levels[row] = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_USED_LEVEL)
     return levels
 
 

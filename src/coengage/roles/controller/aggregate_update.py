@@ -9,7 +9,14 @@ import structlog
 from coengage.build.aggregate_merger import AggregateMerger
 from coengage.build.executor import Executor
 from coengage.build.stages.aggregates import LogRows
-from coengage.core.aggregates import MAX_LEVEL, RANK_VERSION, AggregatePart, RetentionRule, StoredAggregates
+from coengage.core.aggregates import (
+    MAX_LEVEL,
+    MAX_USED_LEVEL,
+    RANK_VERSION,
+    AggregatePart,
+    RetentionRule,
+    StoredAggregates,
+)
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
@@ -36,7 +43,7 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     """
     last_time_ms = max([cut.cut_time_ms, *(segment.acknowledged_at for segment in cut.event_segments)])
     last_epoch = last_time_ms // cut.epoch_ms if cut.epoch_ms else None
-    rule = RetentionRule(cut.cut_time_ms, cut.config.events.lifetimes, cut.epoch_ms, cut.first_epoch, last_epoch)
+    rule = RetentionRule(cut.cut_time_ms, cut.config.events.get_lifetimes(), cut.epoch_ms, cut.first_epoch, last_epoch)
     if (
         previous is None
         or previous.rule.epoch_ms != rule.epoch_ms
@@ -141,7 +148,7 @@ def update_aggregates(
         # Release 0.5.0 recorded neither the segments that it gave up, nor those that it expired early.
         logger.error("discarding aggregates that exceed the log", event_count=event_count, row_count=cut.row_count)
         return update_aggregates(executor, cut, None, published_offset, event_budget, has_time, is_overdue)
-    if not stored.unread_offset and stored.max_level < MAX_LEVEL and sum(stored.level_counts) <= event_budget:
+    if not stored.unread_offset and stored.max_level < MAX_USED_LEVEL and sum(stored.level_counts) <= event_budget:
         merger.aggregates = _mark_unread(stored)  # The budget has room for evicted events.
         read_old_segments()
     offsets = checksums.keys() & {segment.last_offset for segment in cut.event_segments if not segment.committed_rows}
