@@ -116,6 +116,7 @@ class Context(Struct):
     popular: SharedList
     value_lists: ValueLists
     scenario_counts: Array[int]  # The rows of scenario_counts.py, or none.
+    scenario_hashes: Array[UInt32]  # By row.
     trending_time_ms: int
     blocked_change_count: int  # Of the live items, when both lists were computed.
     # Scratch memory, valid during one kernel call.

@@ -1,6 +1,6 @@
 """The request engine of one server and version. It does no I/O: calls that may need other shards are generators."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -30,6 +30,7 @@ from coengage.retrieval.messages import (
     exchange_with_peers,
     get_message_kind,
 )
+from coengage.retrieval.options import hash_scenario
 from coengage.retrieval.planning import open_batch, plan_list_reads
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT, MAX_SEED_ITEMS, Envelope, Request, Responses
@@ -157,9 +158,10 @@ class Engine:
         """Return the candidates and the network's inputs if a request was rescored since the last call."""
         return take_fusion_inputs(self._context.fusion)
 
-    def set_scenario_counts(self, counts: Array[int]) -> None:
-        """Count the requests that this engine ranks in `counts`, as scenario_counts.py describes."""
+    def set_scenario_counts(self, counts: Array[int], names: Iterable[str]) -> None:
+        """Count the requests that this engine ranks in `counts`: a row for no scenario, and one for each of `names`."""
         self._context.scenario_counts = counts
+        self._context.scenario_hashes = Array.convert(UInt32, [hash_scenario(name) for name in ("", *names)])
 
     def expire_trending(self) -> None:
         self._context.trending_time_ms = -(1 << 62)

@@ -3,6 +3,7 @@
 An option that is declared here is a parameter of the HTTP routes, a keyword of Recommender, and a key of a scenario.
 """
 
+import zlib
 from collections.abc import Callable, Mapping
 from typing import Annotated, Any, TypeAlias
 
@@ -124,12 +125,17 @@ def parse_options(options: Mapping[str, Any], scenarios: Scenarios) -> dict[str,
         raise InvalidInputError(f"invalid option: {error}") from error
 
 
+def hash_scenario(name: str) -> int:
+    """Return 32 bits that identify the scenario on every server. The empty name gives 0."""
+    return zlib.crc32(name.encode())
+
+
 def parse_scenarios(configs: Mapping[str, ScenarioConfig]) -> Scenarios:
     scenarios = {}
-    for number, (name, config) in enumerate(configs.items(), 1):
+    for name, config in configs.items():
         weights = {f"{source}_weight": weight for source, weight in config.source_weights.items()}
         try:
-            scenarios[name] = parse_options(config.model_extra or {}, {}) | weights | {"scenario": number}
+            scenarios[name] = parse_options(config.model_extra or {}, {}) | weights | {"scenario": hash_scenario(name)}
         except InvalidInputError as error:
             raise InvalidInputError(f"invalid configuration at scenarios.{name}: {error}") from error
     return scenarios

@@ -49,7 +49,7 @@ class Request(NamedTuple):
     filter: Sequence[bytes] = ()
     exclude_filter: Sequence[bytes] = ()
     max_per_value: Sequence[bytes] = ()
-    # Of the scenario: its number, from 1, and the factors of the sources' weights.
+    # Of the scenario: the hash of its name, and the factors of the sources' weights.
     scenario: int = 0
     u2i2i_weight: float = 1.0
     u2u2i_weight: float = 1.0

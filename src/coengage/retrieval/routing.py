@@ -14,7 +14,7 @@ from coengage.index.encoded_ids import ID_HEADER_SIZE, MAX_ENCODED_SIZE, copy_id
 from coengage.index.formats import ROW_PADDING
 from coengage.jit.arrays import as_uint16, copy_elements, define_cast, define_view
 from coengage.jit.intrinsics import compile_entry, compile_helper
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, get_dtype, get_size
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_dtype, get_size
 from coengage.retrieval.attributes.conditions import Conditions, has_unknown_name
 from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.messages import MAX_MESSAGE_SIZE, RANK_REQUESTS, Outbox, append_query, get_shard, reset_outbox
@@ -27,7 +27,7 @@ class RequestOptions(Struct):
     count: UInt16
     sources: UInt8
     exclude_seen: bool
-    scenario: UInt16
+    scenario: UInt32
     u2i2i_weight: Float32
     u2u2i_weight: Float32
     fallback_weight: Float32

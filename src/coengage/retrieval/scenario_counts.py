@@ -12,10 +12,12 @@ SCENARIO_COLUMN_COUNT = FIRST_SOURCE_COLUMN + len(SOURCE_BITS)
 
 @compile_inline
 def count_response(context: Context, request: RequestState) -> None:
-    start, length = SCENARIO_COLUMN_COUNT * request.options.scenario, request.result_count
-    if start >= len(context.scenario_counts):
+    row, hashes, length = 0, context.scenario_hashes, request.result_count
+    while row < len(hashes) and hashes[row] != request.options.scenario:
+        row += 1
+    if row == len(hashes):
         return
-    counts = context.scenario_counts[start:]
+    counts = context.scenario_counts[SCENARIO_COLUMN_COUNT * row :]
     counts[RESPONSE_COLUMN] += 1
     counts[SHORT_RESPONSE_COLUMN] += length < request.options.count
     counts[ITEM_COLUMN] += length

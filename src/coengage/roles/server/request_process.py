@@ -138,7 +138,7 @@ class RequestProcess:
             loaded = await open_version(files, self._config.serving)
             await asyncio.to_thread(compile_direct_kernel)
             await asyncio.to_thread(lambda: loaded.engine)  # It allocates huge pages.
-            loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts)
+            loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts, self._config.scenarios)
             self._versions[files.version] = loaded
 
     async def warm_version(self, version: int) -> None:
