@@ -17,3 +17,19 @@ Only KuaiRand loses clearly, at 20. It is the only log whose tuning sets a `head
 
 The fixed splits agree with that. Against the manual's figures for 0.5.0, recall@20 falls from 18.75 to 17.76 on Gowalla (`head_limit` 0.18)
 and from 15.45 to 15.41 on Tmall (0.055), with the same recall@200. DeskDrop rises from 30.94 / 67.3 to 31.13 / 67.5, and TikTok and MovieLens are unchanged.
+
+## After tuning's limit became soft again
+
+Tuning now sets `soft_head_limit`, a share of 200 as in 0.5.0. This is one more run, with the changes of 62a1993, which also
+[rounds the trending counts differently](tied-new-items.md). KuaiRand gave the same figures with those of f82bcdf.
+
+| Log | 304adf9 | Now | New users at 304adf9 | New users now |
+| --- | --- | --- | --- | --- |
+| Globo | 69.47 / 90.29 | 69.56 / 90.33 | 72.25 / 85.80 | 72.25 / 85.70 |
+| DeskDrop | 82.28 / 88.26 | 82.28 / 88.26 | 63.95 / 77.91 | 63.95 / 79.07 |
+| KuaiRand | 18.91 / 58.91 | 19.00 / 59.03 | 17.67 / 45.98 | 16.67 / 44.38 |
+| REES46 | 51.89 / 74.96 | 51.71 / 74.95 | 9.75 / 27.55 | 9.55 / 27.45 |
+| Groceries | 2.90 / 11.85 | 2.86 / 11.86 | 2.04 / 14.29 | 2.04 / 14.29 |
+
+Gowalla is back at 18.75 / 48.46, and Tmall at 15.45 / 40.08. KuaiRand's new users remain 1.0 and 1.6 points lower. The first guess, that tiers now shared the
+quota, was wrong: f82bcdf undid that and changed nothing. The cause was not found. Each run fits its own fusion network, which may explain it.
