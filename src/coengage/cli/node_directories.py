@@ -77,7 +77,8 @@ def _share_files(directory: Path, other: Path) -> bool:
 def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
     """If log.merged_directory has changed, delete the old directory's segments, which erasure would not reach.
 
-    Raise InvalidInputError instead, unless the new directory has an equal copy of each.
+    Raise InvalidInputError instead, unless the new directory has an equal copy of each, and the old one is inside
+    node.data_directory. Any other may be in use by the node from which this one's directories were copied.
     """
     default_directory = config.node.data_directory.absolute() / "files" / MERGED_DIRECTORY
     directory, old_directory = get_merged_directory(config) or default_directory, default_directory
@@ -94,6 +95,15 @@ def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
         raise InvalidInputError(
             f"log.merged_directory or node.name has changed: move the {len(names)} segments in {old_directory} "
             f"to {directory}, or undo the change"
+        )
+    if copied_names and not old_directory.resolve().is_relative_to(config.node.data_directory.resolve()):
+        with contextlib.suppress(OSError):  # `old_directory` may be read-only.
+            if _share_files(directory, old_directory):
+                return
+        raise InvalidInputError(
+            f"log.merged_directory or node.name has changed, and {directory} has equal files for all segments in "
+            f"{old_directory}. If this node is a copy of one that uses the latter, delete "
+            f"{config.node.data_directory / OWNER_FILE_NAME}. Otherwise, delete or unmount the old copies"
         )
     if copied_names and _share_files(old_directory, directory):
         return

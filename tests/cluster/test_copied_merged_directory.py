@@ -1,0 +1,48 @@
+"""An old log.merged_directory may be read-only, or in use by the node whose directories were copied."""
+
+import errno
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from coengage.cli.node_directories import check_merged_location
+from coengage.config import parse_config
+from coengage.core.directory_owner import DirectoryOwner
+from coengage.core.errors import InvalidInputError
+from coengage.core.identity import ClusterIdentity
+
+
+def check_new_location(root):
+    node = {"name": "storage", "data_directory": root / "data"}
+    config = parse_config({"node": node, "log": {"merged_directory": root / "new"}})
+    check_merged_location(config, DirectoryOwner(ClusterIdentity("id"), merged_directory=str(root / "old/storage")))
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_segments_outside_the_data_directory_are_not_deleted(tmp_path, monkeypatch, is_read_only):
+    old, create_file = tmp_path / "old/storage", tempfile.NamedTemporaryFile
+
+    def create_writable_file(**options):
+        if is_read_only and options["dir"] == old:
+            raise OSError(errno.EROFS, "Read-only file system")
+        return create_file(**options)
+
+    monkeypatch.setattr(tempfile, "NamedTemporaryFile", create_writable_file)
+    for directory in old, tmp_path / "new/storage":
+        directory.mkdir(parents=True)
+        (directory / "segment").write_bytes(b"events")
+    with pytest.raises(InvalidInputError, match="delete or unmount"):
+        check_new_location(tmp_path)
+    assert list(old.iterdir()) == [old / "segment"]
+    old.rename(tmp_path / "unmounted")
+    check_new_location(tmp_path)
+
+
+def test_second_mount_of_the_old_directory_is_accepted(tmp_path, monkeypatch):
+    (old := tmp_path / "old/storage").mkdir(parents=True)
+    (old / "segment").write_bytes(b"events")
+    (tmp_path / "new").symlink_to(old.parent)
+    monkeypatch.setattr(Path, "samefile", lambda *_: False)  # A FUSE or NFS mount has its own device number.
+    check_new_location(tmp_path)
+    assert list(old.iterdir()) == [old / "segment"]
