@@ -1,16 +1,17 @@
 """Copying the log to a backup, without the IDs and events of deleted users."""
 
 import asyncio
+import contextlib
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.config import Config
-from coengage.core.errors import CoengageError, InvalidInputError
+from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import map_concurrently
-from coengage.etcd.client import EtcdClient
+from coengage.etcd.client import EtcdClient, Put, Range
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_segments
@@ -38,6 +39,7 @@ from coengage.log.tombstones import Tombstones
 from coengage.transport.files.client import FileClient, MissingFileError
 
 _CONCURRENT_COPIES = 4
+_COUNTERS_PREFIX = "/log/backups/"  # + the generation that created the key, with an empty value.
 
 
 async def back_up_log(
@@ -48,13 +50,16 @@ async def back_up_log(
     async with EtcdClient(config) as etcd, FileClient(config) as files:
         cluster_id = await etcd.read_cluster_id()
         loss_offsets = await read_loss_offsets(etcd)
-        _check_no_lost_writes(_read_own_manifest(location, cluster_id), loss_offsets)
+        _check_no_lost_writes(previous := _read_own_manifest(location, cluster_id), loss_offsets)
+        await check_no_restore(etcd)
+        await _check_log_continues(etcd, previous)
         generation = start_generation(location)
         store = _SegmentStore(location, generation, _read_own_manifest(location, cluster_id))
         record_base(location, generation, store.previous)
         copier = _LogCopier(config, etcd, files, store, report_progress)
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
+        counter_key, counter_version = await _increment_counter(etcd, store.previous, generation)
         hash_key, backup_files = await copier.copy_log(catalog)
         _check_no_lost_writes(store.previous, await read_loss_offsets(etcd))
     manifest = BackupManifest(
@@ -65,6 +70,8 @@ async def back_up_log(
         backup_files,
         published_time_ms=published_time_ms,
         loss_keys=tuple(loss_offsets),
+        counter_key=counter_key,
+        counter_version=counter_version,
     )
     write_manifest(location, manifest)
     newest = _read_own_manifest(location, cluster_id)
@@ -94,6 +101,27 @@ def _check_no_lost_writes(previous: BackupManifest, loss_offsets: dict[str, int]
             "the backup at the destination may be the only copy of writes that `coengage recover` has given up: "
             "keep it, and choose a new destination"
         )
+
+
+async def _check_log_continues(etcd: EtcdClient, previous: BackupManifest) -> None:
+    """Raise InvalidInputError if etcd's state has returned to one before `previous`, without `coengage recover`."""
+    counter = await etcd.range(previous.counter_key or _COUNTERS_PREFIX)
+    version = counter.items[0].version if counter.items else 0
+    has_later_offset = any(file.segment.last_offset > counter.revision for file in previous.files)
+    if version < previous.counter_version or has_later_offset:
+        raise InvalidInputError(
+            "the cluster continues from disks that predate the backup at the destination, which may be the only copy "
+            "of later writes: keep it, and choose a new destination"
+        )
+
+
+async def _increment_counter(etcd: EtcdClient, previous: BackupManifest, generation: str) -> tuple[str, int]:
+    """Return the next manifest's `counter_key` and `counter_version`."""
+    key = previous.counter_key or _COUNTERS_PREFIX + generation
+    with contextlib.suppress(UnavailableError):  # A backup must work while etcd refuses writes.
+        result = await etcd.txn([], [Put(key, b""), Range(key)], idempotent=True)
+        return key, result.ranges[0].items[0].version
+    return previous.counter_key, previous.counter_version
 
 
 class _SegmentStore:

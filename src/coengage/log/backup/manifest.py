@@ -54,6 +54,8 @@ class BackupManifest(msgspec.Struct, frozen=True):
     format_version: int = _FORMAT_VERSION
     published_time_ms: int | None = None  # The cut time of the source's version, or 0. Unknown before format version 3.
     loss_keys: tuple[str, ...] = ()  # Of the recoveries and given-up segments that preceded this backup.
+    counter_key: str = ""  # Each backup to this destination writes that etcd key, after it has read the catalog.
+    counter_version: int = 0  # The key's version after this backup's write.
 
     @property
     def backup_id(self) -> str:
