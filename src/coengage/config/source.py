@@ -1,6 +1,5 @@
 """Generated configuration files, and their source, from which the servers of `up` reload their keys."""
 
-import contextlib
 import os
 from pathlib import Path
 
@@ -35,16 +34,22 @@ def write_config(path: Path, config: Config) -> None:
     write_atomically(path, [tomli_w.dumps(values).encode()])
 
 
+def apply_file_edits(path: Path, config: Config) -> Config:
+    """Return `config` with the edits of reloaded fields in `path`. Each holds until `config` changes the field."""
+    try:
+        previous_values = msgspec.json.decode(path.with_suffix(".source").read_bytes(), type=dict)
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+        return config
+    if not path.exists():
+        return config
+    values, edited = config.security.model_dump(mode="json", include=RELOADED_FIELDS), load_config(path).security
+    kept = {name: getattr(edited, name) for name in values if values[name] == previous_values.get(name)}
+    return config.model_copy(update={"security": config.security.model_copy(update=kept)})
+
+
 def regenerate_config(path: Path, config: Config) -> Config:
-    """Write a node's file for `up`. An edit of a reloaded field in that file holds until `config` changes the field."""
-    source_path = path.with_suffix(".source")
+    """Write a node's file for `up`, and return its content."""
     values = config.security.model_dump(mode="json", include=RELOADED_FIELDS)
-    with contextlib.suppress(FileNotFoundError):
-        previous_values = msgspec.json.decode(source_path.read_bytes())
-        if path.exists():
-            edited = load_config(path).security
-            kept = {name: getattr(edited, name) for name in values if values[name] == previous_values.get(name)}
-            config = config.model_copy(update={"security": config.security.model_copy(update=kept)})
-    write_config(path, config)
-    write_atomically(source_path, [msgspec.json.encode(values | {"format_version": 1})])
+    write_config(path, config := apply_file_edits(path, config))
+    write_atomically(path.with_suffix(".source"), [msgspec.json.encode(values | {"format_version": 1})])
     return config

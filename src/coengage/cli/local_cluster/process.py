@@ -6,15 +6,16 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
-from coengage.config import Config, is_setting_variable
+from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
 from coengage.config.source import read_config_source, regenerate_config
 from coengage.core.errors import InvalidInputError
-from coengage.roles.server.reloading import update_generated_file
+from coengage.roles.server.reloading import read_source_changes, update_generated_file
 
 MAX_LOG_BYTES = 16 << 20
 
@@ -30,7 +31,12 @@ class NodeProcess:
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
         self.config = regenerate_config(self._config_path, config)
-        edited, source = self.config.security, config.security
+        self._source_config, self._is_file_outdated = config, False  # As of the last valid reload.
+        self._file_lock = threading.RLock()  # Reloads and restarts run in different threads.
+        self._check_file_edits()
+
+    def _check_file_edits(self) -> None:
+        edited, source = load_config(self._config_path).security, self._source_config.security
         lacks_keys = any(source.api_keys.values()) and not any(edited.api_keys.values())
         if lacks_keys or (source.tls_certificate and not edited.tls_certificate):
             name = "api_keys" if lacks_keys else "tls_certificate"
@@ -41,6 +47,9 @@ class NodeProcess:
     def start(self) -> None:
         """Start the node. It exits when this process does, because that closes its stdin."""
         self.started_at = time.monotonic()
+        if self.role == "server":
+            self._update_file()
+            self._check_file_edits()
         # `up` has applied the overrides to the node's file, where its own ports and directories replace them.
         environment = {name: value for name, value in os.environ.items() if not is_setting_variable(name)}
         with self.log_path.open("ab") as log_file:
@@ -56,9 +65,16 @@ class NodeProcess:
     def reload_security(self) -> None:
         """Update a server's file before the signal, which is lost if the server has exited or has just started."""
         if source := read_config_source():
-            with contextlib.suppress(InvalidInputError, OSError):  # The server gets the same error, and logs it.
-                update_generated_file(self._config_path, self.config, source)
+            with self._file_lock, contextlib.suppress(InvalidInputError, OSError):  # The server logs an invalid file.
+                self._source_config, self._is_file_outdated = read_source_changes(self.config, source), True
+                self._update_file()
         self.process.send_signal(signal.SIGHUP)
+
+    def _update_file(self) -> None:
+        with self._file_lock:
+            if self._is_file_outdated or not self._config_path.exists():
+                update_generated_file(self._config_path, self._source_config)
+                self._is_file_outdated = False
 
     def rotate_log(self) -> None:
         """Move a full log's content to NAME.log.1. The node keeps its descriptor, which appends."""

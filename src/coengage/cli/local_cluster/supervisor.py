@@ -80,6 +80,7 @@ class Supervisor:
         self._description_path = directory / "cluster.json"
         self._exit_counts: collections.Counter[NodeProcess] = collections.Counter()
         self._reported_cause = ""
+        self._start_errors: dict[NodeProcess, str] = {}
         self._is_stopping = threading.Event()
         self._monitor = threading.Thread(target=self._monitor_nodes, daemon=True)
         scheme = "https" if nodes[0].config.security.tls_certificate else "http"
@@ -184,13 +185,23 @@ class Supervisor:
             if (exit_code := node.process.poll()) is None:
                 continue
             node.kill()
-            if time.monotonic() - node.started_at >= _MIN_SECONDS_BETWEEN_STARTS:
-                node.start()
+            if time.monotonic() - node.started_at >= _MIN_SECONDS_BETWEEN_STARTS and self._restart_node(node):
                 self._exit_counts[node] += 1
                 has_restarted = True
                 if self._monitor.is_alive():
-                    click.echo(f"Restarted {node.config.node.name} after {exit_code=}; see {node.log_path}", err=True)
+                    _print_message(f"Restarted {node.config.node.name} after {exit_code=}; see {node.log_path}")
         return has_restarted
+
+    def _restart_node(self, node: NodeProcess) -> bool:
+        """Return whether `node` has started. A repeated error is printed once."""
+        previous_error = self._start_errors.pop(node, None)
+        try:
+            node.start()
+        except (CoengageError, OSError) as error:
+            self._start_errors[node] = cause = getattr(error, "strerror", None) or str(error)
+            if cause != previous_error:
+                _print_message(f"Cannot restart {node.config.node.name}: {cause}")
+        return node not in self._start_errors
 
     def _write_description(self) -> None:
         nodes = [
@@ -205,6 +216,11 @@ class Supervisor:
         ]
         description = json.dumps({"format_version": 1, "endpoints": self.endpoints, "nodes": nodes}, indent=2)
         write_atomically(self._description_path, [description.encode()], sync=False)
+
+
+def _print_message(message: str) -> None:
+    with contextlib.suppress(OSError):  # The terminal or the pipe may be closed.
+        click.echo(message, err=True)
 
 
 def _is_healthy(endpoint: str, path: str = "/healthz") -> bool:

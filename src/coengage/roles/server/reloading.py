@@ -1,6 +1,7 @@
 """Reloads the public port's API keys and certificate on SIGHUP."""
 
 import asyncio
+import contextlib
 import os
 import signal
 from pathlib import Path
@@ -10,7 +11,13 @@ import structlog
 
 from coengage.config import Config, load_config
 from coengage.config.cluster import SecurityConfig
-from coengage.config.source import RELOADED_FIELDS, ConfigSource, read_config_source, regenerate_config
+from coengage.config.source import (
+    RELOADED_FIELDS,
+    ConfigSource,
+    apply_file_edits,
+    read_config_source,
+    regenerate_config,
+)
 from coengage.core.errors import InvalidInputError
 from coengage.etcd.membership import Registration
 from coengage.roles.server.http.tls import read_public_certificate
@@ -19,8 +26,7 @@ from coengage.roles.server.process_pool import ProcessPool
 _logger = structlog.get_logger(__name__)
 
 
-def _load_security(source: ConfigSource, initial: SecurityConfig) -> SecurityConfig:
-    loaded = load_config(Path(source.path), source.variables).security
+def _merge_security(loaded: SecurityConfig, initial: SecurityConfig) -> SecurityConfig:
     if any(loaded.api_keys.values()) != any(initial.api_keys.values()):
         raise InvalidInputError("turning security.api_keys on or off needs a restart")
     if (loaded.tls_certificate is None) != (initial.tls_certificate is None):
@@ -28,10 +34,26 @@ def _load_security(source: ConfigSource, initial: SecurityConfig) -> SecurityCon
     return initial.model_copy(update={name: getattr(loaded, name) for name in RELOADED_FIELDS})
 
 
-def update_generated_file(config_path: Path, config: Config, source: ConfigSource) -> None:
-    """Copy valid changes from the file of `up --config` to the server's, which a restart reads too."""
-    read_public_certificate(security := _load_security(source, config.security))
-    regenerate_config(config_path, load_config(config_path).model_copy(update={"security": security}))
+def read_source_changes(config: Config, source: ConfigSource) -> Config:
+    """Return `config` with the reloaded fields from the file of `up --config`. Raise an error if they are invalid."""
+    security = _merge_security(load_config(Path(source.path), source.variables).security, config.security)
+    read_public_certificate(security)
+    return config.model_copy(update={"security": security})
+
+
+def update_generated_file(config_path: Path, config: Config) -> None:
+    """Copy `config.security` to the server's file, which a restart reads. A missing file gets all of `config`."""
+    base = load_config(config_path) if config_path.exists() else config
+    regenerate_config(config_path, base.model_copy(update={"security": config.security}))
+
+
+def _load_security(config_path: Path, config: Config) -> SecurityConfig:
+    if source := read_config_source():
+        changed = read_source_changes(config, source)
+        with contextlib.suppress(OSError):  # On a full disk, `up` updates the file before it restarts this server.
+            update_generated_file(config_path, changed)
+        return _merge_security(apply_file_edits(config_path, changed).security, config.security)
+    return _merge_security(load_config(config_path, os.environ).security, config.security)
 
 
 async def reload_on_signal(
@@ -46,9 +68,7 @@ async def reload_on_signal(
             await reload_requested.wait()
             reload_requested.clear()
             try:
-                if source := read_config_source():
-                    update_generated_file(config_path, config, source)
-                security = _load_security(ConfigSource(str(config_path), dict(os.environ)), config.security)
+                security = _load_security(config_path, config)
                 await pool.set_security(security, read_public_certificate(security))
                 registration.set_config(config.model_copy(update={"security": security}))
             except (InvalidInputError, OSError) as error:

@@ -1,0 +1,112 @@
+"""Key changes and restarts under `up`, with a full disk, a damaged file or a closed stderr."""
+
+import asyncio
+import errno
+import signal
+import subprocess
+from unittest.mock import AsyncMock, Mock
+
+import click
+import pytest
+
+from coengage.cli.local_cluster import supervisor as supervisor_module
+from coengage.cli.local_cluster.process import NodeProcess
+from coengage.config import load_config, parse_config
+from coengage.config import source as source_module
+from coengage.core.tasks import cancel_tasks
+from coengage.roles.server import reloading
+from tests.support.waiting import wait_until
+
+
+def write_source(directory, key):
+    (path := directory / "source.toml").write_text(f"node.name = 'server-0'\nsecurity.api_keys.admin = ['{key}']")
+    return path
+
+
+def read_generated_keys(directory):
+    return load_config(directory / "config/server-0.toml").security.api_keys["admin"]
+
+
+def fail_writes(patch):
+    patch.setattr(source_module, "write_atomically", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+
+
+def list_restarted_roles(supervisor):
+    subprocess.Popen.reset_mock()
+    assert supervisor._restart_exited_nodes()
+    return [call.args[0][4] for call in subprocess.Popen.call_args_list]
+
+
+@pytest.fixture
+def supervisor(tmp_path, monkeypatch):
+    """Its server and worker exit at once after each start."""
+    monkeypatch.setenv("COENGAGE_CONFIG_SOURCE", "")  # Restores the variable after the test.
+    monkeypatch.setattr(subprocess, "Popen", Mock())
+    monkeypatch.setattr(NodeProcess, "kill", Mock())
+    monkeypatch.setattr(supervisor_module, "_MIN_SECONDS_BETWEEN_STARTS", 0)
+    source_module.export_config_source(path := write_source(tmp_path, "old"))
+    nodes = [NodeProcess("server", load_config(path), tmp_path), NodeProcess("worker", parse_config({}), tmp_path)]
+    for node in nodes:
+        node.start()
+    (supervisor := supervisor_module.Supervisor(nodes, tmp_path))._nodes.extend(nodes)
+    return supervisor
+
+
+def test_server_does_not_restart_while_an_edit_disables_its_keys(supervisor, tmp_path, capsys):
+    text = (path := tmp_path / "config/server-0.toml").read_text()
+    path.write_text(text.replace('"old",', ""))
+    for _ in range(2):
+        assert list_restarted_roles(supervisor) == ["worker"]
+    assert capsys.readouterr().err.count("disables security.api_keys") == 1
+    path.write_text(text.replace('"old"', '"new"'))
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+def test_deleted_file_is_generated_again_with_the_reloaded_keys(supervisor, tmp_path):
+    write_source(tmp_path, "new")
+    supervisor.reload_servers()
+    (tmp_path / "config/server-0.toml").unlink()
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+def test_server_restarts_only_with_the_keys_of_a_reload_on_a_full_disk(supervisor, tmp_path):
+    write_source(tmp_path, "new")
+    with pytest.MonkeyPatch.context() as patch:
+        fail_writes(patch)
+        assert list_restarted_roles(supervisor) == ["server", "worker"]
+        supervisor.reload_servers()
+        assert list_restarted_roles(supervisor) == ["worker"]
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+async def test_server_reloads_its_keys_on_a_full_disk(supervisor, tmp_path, monkeypatch):
+    path, pool = tmp_path / "config/server-0.toml", AsyncMock()
+    write_source(tmp_path, "new")
+    fail_writes(monkeypatch)
+    monkeypatch.setattr(reloading, "_logger", logger := Mock())
+    task = asyncio.create_task(reloading.reload_on_signal(path, load_config(path), pool, Mock()))
+    try:
+        await asyncio.sleep(0)  # The task installs its handler before its first wait.
+        signal.raise_signal(signal.SIGHUP)
+        await asyncio.to_thread(wait_until, lambda: logger.method_calls, "the result of the reload")
+    finally:
+        await cancel_tasks(task)
+        asyncio.get_running_loop().remove_signal_handler(signal.SIGHUP)
+    assert [call.args[0].api_keys for call in pool.set_security.call_args_list] == [{"admin": ("new",)}]
+
+
+@pytest.mark.parametrize("content", [b"", b"[]", b'{"api_keys": "\xff"}'])
+def test_damaged_record_of_the_source_counts_as_missing(supervisor, tmp_path, content):
+    (tmp_path / "config/server-0.source").write_bytes(content)
+    write_source(tmp_path, "new")
+    supervisor.reload_servers()
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+def test_restarts_are_reported_to_the_caller_without_stderr(supervisor, monkeypatch):
+    monkeypatch.setattr(click, "echo", Mock(side_effect=BrokenPipeError))
+    monkeypatch.setattr(supervisor._monitor, "is_alive", lambda: True)
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
