@@ -97,7 +97,8 @@ class MainProcessService:
         except UnavailableError as error:
             is_explained = request.path.startswith("/v1/") and not isinstance(error, OverloadError)
             if is_explained and self._find_cause and (cause := await self._find_cause()):
-                raise UnavailableError(cause) from error
+                is_recovery = request.path == "/v1/recover"  # It has its own causes, such as the clocks.
+                raise UnavailableError(f"{error}. So far, {cause}" if is_recovery else cause) from error
             raise
 
     async def report_closed_client(self, request_id: int) -> None:
