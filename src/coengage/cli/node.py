@@ -36,6 +36,7 @@ SHUTDOWN_TIMEOUT = 10.0
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
 _PR_SET_PDEATHSIG = 1
+_STOP_MARKER_NAME = "stopped"  # An empty file. During a full stop, etcd can't record that the node has not crashed.
 _ROLE_MODULES = {
     "storage": "coengage.roles.storage.node",
     "server": "coengage.roles.server.node",
@@ -66,6 +67,10 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
         for warning in describe_unused_settings(config, role):
             structlog.get_logger(__name__).warning(warning)
     with lock_directory(config.node.data_directory):
+        stop_marker = config.node.data_directory / _STOP_MARKER_NAME
+        with contextlib.suppress(OSError):
+            stop_marker.unlink()
+            process_membership.follows_orderly_stop = True
         try:
             run_node = importlib.import_module(_ROLE_MODULES[role]).run_node
             if role == "server":
@@ -73,6 +78,9 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
             is_restart = uvloop.run(_run_until_signal(run_member(config, role, run_node)))
         except ExceptionGroup as group:
             raise _get_first_error(group) from group
+        if role != "storage":
+            with contextlib.suppress(OSError):
+                stop_marker.touch()
         if is_restart:
             os.execv(sys.executable, sys.orig_argv)
         if role != "storage":  # The cluster needs every storage node, so a stopped one is listed as down.

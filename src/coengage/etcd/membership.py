@@ -162,7 +162,7 @@ class Registration:
     async def _refresh_key(self) -> None:
         if not self._lease or not await self._etcd.renew_lease(self._lease):
             self._lease, self._stored_node = await self._etcd.grant_lease(self._ttl_seconds), None
-        if not self.is_registered.is_set():
+        if not (self.is_registered.is_set() or process_membership.follows_orderly_stop):
             await self._count_crashes()
         node = msgspec.structs.replace(
             self._node, fault=self._get_fault(), stray_paths=process_membership.stray_paths, warning=self._get_warning()
