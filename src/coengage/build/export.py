@@ -72,7 +72,7 @@ class GraphExport:
         path.parent.mkdir(exist_ok=True)
         if (first_batch := next(batches, None)) is not None:
             # Without the Arrow schema, readers get strings instead of dictionaries.
-            with pq.ParquetWriter(path, first_batch.schema, store_schema=False) as writer:
+            with pq.ParquetWriter(path.absolute(), first_batch.schema, store_schema=False) as writer:
                 writer.write_table(first_batch)
                 for batch in batches:
                     writer.write_table(batch)

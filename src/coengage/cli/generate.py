@@ -37,7 +37,7 @@ def command(output_directory: Path, part: tuple[int, int], as_json: bool, **popu
     def write_chunk(chunk: int) -> int:
         events = population.generate_chunk(chunk, end_time_ms)
         path = output_directory / f"events-{chunk:05}.parquet"
-        pq.write_table(events, path, compression="zstd", use_dictionary=["event_type"])
+        pq.write_table(events, path.absolute(), compression="zstd", use_dictionary=["event_type"])
         return len(events)
 
     chunks = range(part[0] - 1, population.chunk_count, part[1])

@@ -47,7 +47,7 @@ def command(
             download_file(client, Path(directory), file)
         task, temporary_path = progress.add_task("recommend", total=manifest.user_count), Path(directory, "output")
         # Without the Arrow schema, readers get strings instead of dictionaries.
-        with pq.ParquetWriter(temporary_path, RECOMMENDATION_SCHEMA, store_schema=False) as writer:
+        with pq.ParquetWriter(temporary_path.absolute(), RECOMMENDATION_SCHEMA, store_schema=False) as writer:
             for file in files:
                 user_ids = read_node_ids(Path(directory, file.name))
                 for start in range(0, len(user_ids), chunk_size):
