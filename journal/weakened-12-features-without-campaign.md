@@ -16,13 +16,15 @@ deleted, and then to be in no response, trending included.
 **Wrong guesses.** We expected dislikes to be missing from `event_count`, and a new item to be a seed of `explain` before a build. Neither is so.
 With the tuning events, a new user's pool entry scored 4e-6, below the checker's threshold, so that configuration raises `pool_weight`.
 
-**The only run of `small_memory` failed,** and it is not in CI. Its flood overlapped a restart of all servers, on a machine with a load of 60 on 32 cores.
+**The first run of `small_memory` failed,** and it is not in CI. Its flood overlapped a restart of all servers, on a machine with a load of 60 on 32 cores.
 No event, hide or deletion was wrong.
 
 - `degradation` (2,044 cases) and `availability` (9): the flag lasted 73 s after the flood, and 60 s are allowed. A pending rollback took the first 26 s, and a scheduled
   build the next 39 s. We did not separate the product's share from the machine's.
 - `pool` (141) and `broadcast` (16): in graphs with the flood, the items were present, but scored 3e-6 to 8e-6, below the checker's 1e-5. Probably the flood's
   long histories lower a new user's influence, as the tuning events do. The threshold is unchanged.
+
+Both [causes were found later](small-memory-frames-resent.md).
 
 The archive scenario also backs up during each fault, restores into a new cluster, and gives that graph to `saved_events`.
 tests/controller/test_hold_faults.py kills each node in turn while a graph is held.

@@ -39,7 +39,12 @@ CONFIGS = {
         "log": {"retention": f"{HISTORY_WINDOW}s"},
     },
     # With FloodWorkload.
-    "small_memory": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"live_memory": "64MiB"}},
+    "small_memory": {
+        **_BASE_CONFIG,
+        "ranking": _BASE_CONFIG["ranking"]
+        | {"pool_weight": 5.0},  # Beside the flood's histories, new users weigh 1/64.
+        "serving": _BASE_CONFIG["serving"] | {"live_memory": "64MiB"},
+    },
     # Deployment sets log.archive. The workload adds retractions, and enough events for tuning.
     "archive": {
         **_BASE_CONFIG,

@@ -28,6 +28,7 @@ from coengage.retrieval.live.pool import PROTECTED_SECONDS
 from coengage.retrieval.live.state import LiveState
 
 MAX_FRAME_LENGTH = 100_000  # A frame ends with the offset of this activity.
+MAX_FRAME_ID_BYTES = 10 << 20  # Lowers that length if the IDs of new items are long.
 MAX_FRAME_BLOCK_COUNT = 1000  # A quiet log has one small block per read, and each takes about 10 µs of the event loop.
 # Activities of all shards that are kept complete however old they are. Beyond them and PROTECTED_SECONDS, a sample
 # remains, for the counters only. That bounds what a server must apply when it loads a version.
@@ -154,6 +155,8 @@ class ActivityLog:
 
     def read_frame(self, after_offset: int) -> ActivityFrame:
         end_offset, parts, length = self.complete_offset, list[ActivityBlock](), 0
+        mean_id_size = self._live.items.new_keys.arena.usage.size // max(self._live.items.totals.new_count, 1)
+        max_length = min(MAX_FRAME_LENGTH, MAX_FRAME_ID_BYTES // max(KEYS_PER_ACTIVITY * mean_id_size, 1))
         with self._lock:
             first_index = bisect.bisect(self._blocks, after_offset, key=lambda block: block.offsets[-1])
             for index in range(first_index, len(self._blocks)):
@@ -163,8 +166,8 @@ class ActivityLog:
                     break
                 if len(parts) + 1 == MAX_FRAME_BLOCK_COUNT:
                     end_offset = min(end_offset, int(offsets[-1]))
-                if length + len(offsets) - start > MAX_FRAME_LENGTH:
-                    end_offset = min(end_offset, int(offsets[start + max(MAX_FRAME_LENGTH - length, 0)]))
+                if length + len(offsets) - start > max_length:
+                    end_offset = min(end_offset, int(offsets[start + max(max_length - length, 0)]))
                 parts.append(self._blocks[index].select_rows(slice(start, offsets.searchsorted(end_offset, "right"))))
                 length += len(parts[-1].keys)
             start_checksum, end_checksum = (

@@ -100,12 +100,16 @@ class ActivityStream:
         self._session, self._query = session, {"shard": str(shard)}
         self._get_replicas, self._apply_frame = get_replicas, apply_frame
         self._received_offset = self._failure_count = 0
+        self._backlog_failure_count = 0  # Since the stream was last current. Each frame of a backlog may be slow.
         self._progress_time = 0.0  # Of the last connection attempt, or frame of a backlog.
         self._interruption: asyncio.Timeout | None = None  # Set while the stream waits for its replica.
 
     def leave_replica(self, timeout: float) -> None:
         """Continue with the next replica, unless this one was chosen or sent a backlog within `timeout` seconds."""
-        timeout *= 2 ** min(self._failure_count // max(len(self._get_replicas()), 1), _MAX_TIMEOUT_DOUBLINGS)
+        doubling_count = self._backlog_failure_count // max(len(self._get_replicas()), 1)
+        if self.is_incomplete:  # The other replicas have dropped different events, so a change only forces a rebuild.
+            doubling_count = _MAX_TIMEOUT_DOUBLINGS
+        timeout *= 2 ** min(doubling_count, _MAX_TIMEOUT_DOUBLINGS)
         if self._interruption and not self._interruption.expired() and read_clock() - self._progress_time > timeout:
             self._interruption.reschedule(0)
 
@@ -118,6 +122,7 @@ class ActivityStream:
                 replicas[attempt_count % len(replicas)], on_progress
             )
             self._failure_count, attempt_count = self._failure_count + 1, attempt_count + 1
+            self._backlog_failure_count += 1
             if self._failure_count >= len(replicas):
                 self.is_unreachable = not is_connected
                 await asyncio.sleep(_RETRY_DELAY)
@@ -160,7 +165,10 @@ class ActivityStream:
                     self._interruption, self._received_offset, self._failure_count = None, frame.end_offset, 0
                     await self._apply_frame(frame)
                     self._interruption, self.applied_offset = interruption, frame.end_offset
-                    self._progress_time = self._progress_time if frame.is_last else read_clock()
+                    if frame.is_last:
+                        self._backlog_failure_count = 0
+                    else:
+                        self._progress_time = read_clock()
                     on_progress()
         except (aiohttp.ClientError, OSError):
             pass
