@@ -9,6 +9,6 @@ key](known-4-server-request-skips-gate.md).
 
 **Fix.** The controller ignores servers' requests while the current graph is older than the previous one.
 
-**Cost.** A rolled-back version can stay degraded until the next scheduled or requested build.
+**Cost.** A rolled-back version could stay degraded until the next scheduled or requested build. So [servers now decide](limits1-4-full-state-after-rollback.md).
 
 **Test.** tests/controller/test_build_triggers.py: `test_servers_request_is_no_operators_and_keeps_a_rollback`.

@@ -132,7 +132,7 @@ class JobScheduler:
 
     def _has_server_request(self) -> bool:
         stored, current = self._keys.get(SERVER_BUILD_REQUEST_KEY), self._switch_driver.publication.current
-        if stored is None or current is None or self._switch_driver.is_rolled_back or self._switch_driver.hold:
+        if stored is None or current is None or self._switch_driver.hold:
             return False
         return decode_record(stored.value, int) == current.version
 
