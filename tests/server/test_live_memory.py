@@ -31,9 +31,15 @@ def set_memory(monkeypatch):
     return set_available_bytes
 
 
+def create_host(server):
+    host = Mock(get_feed=lambda _: server.feed, get_shared_bytes=server.feed.account.get_shared_bytes, refusal_time=0)
+    host.has_refused_next_graph.return_value = False
+    return host
+
+
 async def list_requests(server):
     """Return what a check of the server's memory requests."""
-    host = Mock(get_feed=lambda _: server.feed, get_shared_bytes=server.feed.account.get_shared_bytes, refusal_time=0)
+    host = create_host(server)
     request_replay, request_build = Mock(), live_memory.request_successor
     request_build.reset_mock()
     await live_memory.LiveMemoryMonitor(host, None, available_memory.AvailableMemory(), request_replay).check_version(1)
@@ -88,7 +94,7 @@ async def test_refused_replay_is_followed_by_a_build_request_and_another_replay(
     set_memory(10 * MIB)
     await server.apply_log([create_chunk(["dropped"], 1, SECOND_SHARD_USERS[:1])], 1)
     set_memory(9 * GIB)
-    host = Mock(get_feed=lambda _: server.feed, get_shared_bytes=server.feed.account.get_shared_bytes, refusal_time=0)
+    host = create_host(server)
     monitor = live_memory.LiveMemoryMonitor(host, None, available_memory.AvailableMemory(), request_replay := Mock())
     for replay_version, build_count in (1, 0), (0, 1), (1, 1):
         await monitor.check_version(1)

@@ -20,6 +20,10 @@ _PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
 _MEMORY_FILES = [("memory.max", "memory.current", ""), ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_")]
 
 
+class MemoryShortageError(UnavailableError):
+    """A server refuses a version that doesn't fit."""
+
+
 class Memory(NamedTuple):
     total_bytes: int
     available_bytes: int  # Includes the page cache, which the kernel can reclaim.
@@ -50,9 +54,9 @@ def read_memory(root: Path = _ROOT) -> Memory:
 
 
 def check_available_memory(size: int, purpose: str) -> None:
-    """Raise UnavailableError unless a server can take `size` bytes for `purpose`."""
+    """Raise MemoryShortageError unless a server can take `size` bytes for `purpose`."""
     if size > (available_size := max(read_memory().available_bytes - LOADING_MARGIN, 0)):
-        raise UnavailableError(
+        raise MemoryShortageError(
             f"{purpose} needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
             ": lower serving.replicated_memory or raise serving.shards"
         )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
+from coengage.core.resources import MemoryShortageError
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.publication.records import GraphSummary, ShardLoadState, Snapshot
@@ -42,6 +43,9 @@ class VersionHost(Protocol):
 
     async def release_live_state(self, image_path: Path) -> None:
         """Release the live state of an image that no version uses, if it has one."""
+
+    def record_refusal(self, version: int, build_id: str) -> None:
+        """Record that `version` did not fit in memory."""
 
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         """Replace the routes of all versions."""
@@ -146,6 +150,8 @@ class HeldVersions:
                 logger.warning(
                     "cannot load version", version=held.version, cause=cause, exc_info=not held.load_state.error
                 )
+                if isinstance(error, MemoryShortageError):
+                    self._host.record_refusal(held.version, held.graph.build_id)
                 is_malformed = isinstance(error, MalformedGraphError)
                 self._set_load_state(
                     held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)

@@ -68,7 +68,9 @@ class LiveMemoryMonitor:
                 await self.check_version(get_served_version())
 
     async def check_version(self, version: int) -> None:
-        if was_refused := self._host.refusal_time > self._repaired_at:
+        was_refused = self._host.refusal_time > self._repaired_at
+        blocks_next_graph = self._host.has_refused_next_graph(version)
+        if was_refused and not (blocks_next_graph and self._host.emptied_version == version):
             self._request_replay(0)
         if (feed := self._host.get_feed(version)) is None:
             return
@@ -84,6 +86,10 @@ class LiveMemoryMonitor:
         if account.get_drop_cause() and not can_replay:
             # The events that a rollback took out of the graph must not end it. Later ones would need a build anyway.
             await request_successor(self._etcd, version, account.has_many_events_after)
+            if blocks_next_graph and 0 < _MAX_REPLAYED_SHARE * account.get_event_limit() <= account.get_event_bytes():
+                # Otherwise, the events would keep out forever the only graph that frees their memory.
+                self._host.emptied_version = version
+                self._request_replay(version)
         elif 2 * account.get_event_bytes() >= limit or feed.has_inexact_removal():
             await request_successor(self._etcd, version)
         has_excess = account.has_excess_replaced_bytes(limit)

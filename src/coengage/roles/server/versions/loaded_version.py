@@ -21,6 +21,7 @@ Key = TypeVar("Key")
 
 FRESHNESS_BYTES = 16
 _COLLECTION_DELAY = 10.0  # Longer than any request.
+_EARLY_COLLECTION_DELAYS = 0, 0.1, 0.3, 1.0  # A thread or a cancelled task may use a closed feed for a moment.
 
 
 class VersionLocation(NamedTuple):
@@ -101,8 +102,10 @@ async def release_version(versions: dict[Key, Any], key: Key, has_cycles: bool =
             _COLLECTION_DELAY, _collect_if_alive, reference := weakref.ref(references[0])
         )
         await asyncio.to_thread(references.clear)
-        if has_cycles:
-            await asyncio.to_thread(_collect_if_alive, reference)
+        for delay in _EARLY_COLLECTION_DELAYS if has_cycles else ():
+            if reference() is not None:
+                await asyncio.sleep(delay)
+                await asyncio.to_thread(_collect_if_alive, reference)
 
 
 def _collect_if_alive(reference: weakref.ref[Any]) -> None:

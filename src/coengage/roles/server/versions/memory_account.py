@@ -38,6 +38,7 @@ class MemoryAccount:
     def __init__(self, loaded: LoadedVersion, activity_log: ActivityLog, memory: AvailableMemory) -> None:
         self.can_refuse: Callable[[], bool] = lambda: False  # True while the version loads beside an older one.
         self.refusal: str | None = None  # Why the load must fail.
+        self.keeps_events = True  # False if the version only replaces a full one, to make room for the next graph.
         self.dropped_bytes = 0  # An estimate of what the dropped rows need.
         self.has_dropped_unread_events = False
         self.shortage_time = 0.0  # The last `read_clock` time at which too little memory was available.
@@ -62,6 +63,8 @@ class MemoryAccount:
         return self._unread_bytes + self._log.get_expired_size()
 
     def get_event_limit(self) -> int:
+        if not self.keeps_events:
+            return 0
         other_bytes = self.get_total_bytes() - self.get_event_bytes()
         return min(self._loaded.live_memory, compute_event_limit(self._memory.total_bytes, other_bytes))
 
@@ -84,7 +87,7 @@ class MemoryAccount:
     def has_many_events_after(self, offset: int) -> bool:
         """Return whether the events after `offset`, kept or dropped, are at least half as many as all kept ones."""
         later_count = np.array(self._chunk_lengths)[np.array(self._chunk_offsets) > offset].sum()
-        return 2 * int(later_count) >= max(self._kept_event_count, 1)
+        return 2 * int(later_count) >= self._kept_event_count > 0
 
     def get_drop_cause(self) -> str | None:
         """Return why this server has left rows out of the live state, if it has."""
@@ -137,4 +140,4 @@ class MemoryAccount:
 
 
 def _describe_limit(limit: int) -> str:
-    return f"live events reached their limit of {limit >> 20} MiB"
+    return f"live events reached their limit of {limit >> 20} MiB" if limit else "the next graph needs their memory"

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import SteadyClock, read_clock
-from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
+from coengage.core.resources import MemoryShortageError
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
@@ -60,6 +60,8 @@ class VersionLoader:
     ) -> None:
         self.versions: dict[int, LoadedVersion] = {}
         self.refusal_time = -math.inf  # The last `read_clock` time at which a version did not fit.
+        self.emptied_version = 0  # While it is loaded, another version of its graph keeps no live events.
+        self._refused_version, self._refused_build_id = 0, ""
         self._config, self._request_processes, self._tailer = config, request_processes, tailer
         self._resources, self._allocator = resources, allocator
         self._shards, self._tasks = resources.shards, resources.tasks
@@ -84,14 +86,23 @@ class VersionLoader:
             writable = await open_version(files, self._config)
             resources = self._resources._replace(clock=live.clock)
             self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources)
+            if (full := self.versions.get(self.emptied_version)) and full.manifest.build_id == manifest.build_id:
+                self._feeds[image_path].account.keeps_events = False
         self._image_paths[version] = image_path
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._request_processes.load_version(files)
 
     async def replay(self, version: int) -> None:
         if refusal := await self._replay_log(version):  # Raised here, so that no traceback retains the live state.
-            self.refusal_time = read_clock()
-            raise UnavailableError(f"the live state does not fit beside the served version: {refusal}")
+            raise MemoryShortageError(f"the live state does not fit beside the served version: {refusal}")
+
+    def record_refusal(self, version: int, build_id: str) -> None:
+        self.refusal_time, self._refused_version, self._refused_build_id = read_clock(), version, build_id
+
+    def has_refused_next_graph(self, version: int) -> bool:
+        """Return whether the last version that did not fit follows `version`, and has another graph."""
+        loaded = self.versions.get(version)
+        return bool(loaded and self._refused_version > version and self._refused_build_id != loaded.manifest.build_id)
 
     async def _replay_log(self, version: int) -> str | None:
         loaded, image_path = self.versions[version], self._image_paths[version]
