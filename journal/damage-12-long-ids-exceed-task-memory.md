@@ -37,5 +37,9 @@ or with long IDs, tuning has a smaller sample. The effect on recall was not meas
 
 **Wrong guess.** That a trial's 69 MiB came from its four threads. It took as much with one: the cause was PageRank on the whole sample.
 
-**Still open.** Some sizes are fixed. The log reader decodes groups of 16 MiB and fetches the next one meanwhile, and a task holds all
+**Failed attempt.** Reading the log in groups of 2 MiB instead of 16 gave 118 MiB in the merge, so it was reverted. Two earlier runs of it
+timed out on an overloaded machine.
+
+**Still open.** The cause of the merge's 117 MiB is unknown. Without a log, that task's NumPy and Arrow arrays peak at 40 MiB together.
+Some sizes are also fixed. The log reader decodes groups of 16 MiB and fetches the next one meanwhile, and a task holds all
 codebooks, up to 64 MB. tests/build/test_task_memory.py has the passing cases, and an expected failure for the reader.
