@@ -23,6 +23,7 @@ from coengage.log.segment import Block, Segment, decode_blocks
 from coengage.transport.files.client import FileClient
 
 _GROUP_BYTES = 16 << 20
+_PART_BYTES = 4 << 20  # Of a large merged segment. A server decodes a part before it can check its memory.
 _MAX_INLINE_BYTES = 1 << 20  # More, or any compressed block, is decoded in a thread.
 
 
@@ -165,8 +166,15 @@ def _get_format(segment: Segment) -> tuple[RecordType, bool, bool]:
 
 
 def _find_stripe_bounds(blocks: Sequence[Block]) -> Iterator[tuple[int, int]]:
-    stripes = [block.first_slot // SLOTS_PER_STRIPE for block in blocks]
-    starts = [index for index in range(1, len(blocks)) if stripes[index] != stripes[index - 1]]
+    """Split the blocks of a segment by stripe, and after about _PART_BYTES of decoded rows."""
+    parts = [
+        (
+            block.first_slot // SLOTS_PER_STRIPE,
+            block.start * block.segment.decoded_size // block.segment.size // _PART_BYTES,
+        )
+        for block in blocks
+    ]
+    starts = [index for index in range(1, len(blocks)) if parts[index] != parts[index - 1]]
     return itertools.pairwise([0, *starts, len(blocks)])
 
 
