@@ -10,6 +10,7 @@ from pathlib import Path
 
 from coengage.core.files import create_directory
 
+_LOCK_NAME = ".coengage-save-lock"
 _locks_by_owner: "weakref.WeakKeyDictionary[object, Sequence[threading.RLock]]" = weakref.WeakKeyDictionary()
 _registry_lock = threading.RLock()
 _held_locks = contextlib.ExitStack()
@@ -39,9 +40,22 @@ os.register_at_fork(before=_acquire_locks, after_in_parent=_release_locks, after
 def acquire_directory_lock(directory: Path) -> Iterator[None]:
     """Create `directory`, and wait until no other thread or process of this machine holds its lock."""
     create_directory(directory)
-    with contextlib.ExitStack() as stack:
-        stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
-        with contextlib.suppress(OSError):  # Some network file systems have no locks.
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-            stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may keep the descriptor open.
-        yield
+    path = directory / _LOCK_NAME  # The caller may hold a lock on `directory` itself, as `flock DIRECTORY` does.
+    while True:
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY | os.O_CREAT, 0o644))
+            with contextlib.suppress(OSError):  # Some network file systems have no locks.
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+                stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may keep the descriptor open.
+                if _is_replaced(path, descriptor):
+                    continue
+            stack.callback(path.unlink, missing_ok=True)
+            yield
+            return
+
+
+def _is_replaced(path: Path, descriptor: int) -> bool:
+    try:
+        return not os.path.samestat(path.stat(), os.fstat(descriptor))
+    except FileNotFoundError:
+        return True
