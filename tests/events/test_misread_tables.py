@@ -91,7 +91,7 @@ def test_unicode_spaces_around_a_value_are_removed(tmp_path):
     item_ids = ["tent", "voilà", "テント\u3000大", "£5\xa0card", "a…"]
     for left, right in ("", ""), ("\xa0 ", " \xa0"), ("\u3000", "\u2009\u202f"):
         text = "item_id\n" + "".join(f"{left}{item_id}{right}\n" for item_id in item_ids)
-        assert read_file_ids(tmp_path / "a.csv", text) == item_ids
+        assert [item["item_id"] for item in read_file_items(tmp_path / "a.csv", text)] == item_ids
 
 
 def test_null_partition_and_empty_column_are_trimmed(tmp_path):

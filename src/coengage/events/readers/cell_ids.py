@@ -23,6 +23,7 @@ _ROUNDED = r"^-?(\d(([.,]\d*)?[eE]\+|\.\d+[eE])\d\d?|\d{16,}\.0)$"  # Hexadecima
 _TEXT_FORMULA = r'^="([^"]*)"$'  # Exports write ="007", so that a spreadsheet keeps the zeros.
 _ELEMENT = rf"(?:{QUOTED_TEXT}|-?(?:0|[1-9]\d*))"
 _LIST = rf"^(\[({_ELEMENT}(, ?{_ELEMENT})*)?\]|\({_ELEMENT}(,|(, {_ELEMENT})+)\)|\(\))$"
+_UNQUOTED_LIST = rf'^\[[^\]]*,.*\]$|^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\}|\(\))$"
 _GUID = r"^\{[0-9A-Fa-f]{8}-[-0-9A-Fa-f]{27}\}$"
@@ -112,7 +113,7 @@ class CellIdConverter:
     def reject_lists(self, ids: pa.Array) -> None:
         """Raise if a cell that must be one ID is a list of JSON, Python or PostgreSQL."""
         if self._is_inferred and has_any_byte(ids, b"[{("):
-            reject_matches(ids, _LIST + r"|^[\[{].*,.*[\]}]$", self._field, f"may be a list; {_LIST_ADVICE}")
+            reject_matches(ids, f"{_LIST}|{_UNQUOTED_LIST}", self._field, f"may be a list; {_LIST_ADVICE}")
 
     def _detect_lists(self, ids: pa.Array) -> None:
         is_list = pc.match_substring_regex(ids, _LIST)

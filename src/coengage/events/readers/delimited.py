@@ -14,6 +14,7 @@ import pyarrow.csv as arrow_csv
 
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.events.columns import normalize_name
+from coengage.events.read_options import ItemReadOptions
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.cell_ids import has_any_byte
 from coengage.events.readers.header import (
@@ -149,7 +150,7 @@ class DelimitedReader:
                 records[row.number - 1] = "\r\n"
             table = parse_rows(encode_text("".join(records)), None)
         columns = {
-            field: self._trim_cells(self._selector.get_column(table, name))
+            field: self._trim_cells(self._selector.get_column(table, name), field)
             for field, name in self._header.columns.items()
         }
         advice = f"check its separators and quotes, or set {_QUOTING_OPTION}"
@@ -161,15 +162,24 @@ class DelimitedReader:
         rows = np.arange(first_row, first_row + len(table))
         return Chunk(columns, rows, malformed_rows=malformed_rows, has_untyped_cells=True), len(table)
 
-    def _trim_cells(self, cells: pa.Array) -> pa.Array:
+    def _trim_cells(self, cells: pa.Array, field: str) -> pa.Array:
         """Return binary values, whose encoding is yet to be validated."""
         if self._delimiter != self._header.separator:
             cells = pc.replace_substring(cells, self._delimiter, self._header.separator)
         cells = pc.ascii_trim_whitespace(cells).cast(pa.binary())
-        if has_any_byte(cells, b"\xc2\xe2\xe3"):  # The first bytes of _UNICODE_SPACE.
-            cells = pc.replace_substring_regex(cells, rf"(?s)^{_UNICODE_SPACE}(?:\s|{_UNICODE_SPACE})*(.*)", r"\1")
-            cells = pc.replace_substring_regex(cells, rf"(?:\s|{_UNICODE_SPACE})+$", "")
-        return cells
+        options, is_id = self._selector.options, field in self._selector.id_fields
+        if (is_id and options.id_format == "text") or not has_any_byte(cells, b"\xc2\xe2\xe3"):  # See _UNICODE_SPACE.
+            return cells
+        trimmed = pc.replace_substring_regex(cells, rf"(?s)^{_UNICODE_SPACE}(?:\s|{_UNICODE_SPACE})*(.*)", r"\1")
+        trimmed = pc.replace_substring_regex(trimmed, rf"(?:\s|{_UNICODE_SPACE})+$", "")
+        # A hide reads only IDs. It would miss an item that was stored with these spaces.
+        reads_only_ids = isinstance(options, ItemReadOptions) and options.attributes == []
+        if reads_only_ids and (padded_ids := cells.filter(pc.not_equal(cells, trimmed))):
+            raise InvalidInputError(
+                f"the ID {padded_ids[0].as_py().decode(errors='replace')!r:.100} has Unicode spaces around it; "
+                f"remove them, or set {describe_option('id_format')} to text if the stored ID has them"
+            )
+        return trimmed
 
     def _drop_non_events(self, block: str, chunk: Chunk) -> Chunk:
         """Drop empty rows, and the repeated headers of concatenated files. Other empty cells become null."""
@@ -270,8 +280,9 @@ class DelimitedReader:
             cause = (
                 f"the line may be a comment; remove it, or set {describe_option('id_format')} to text if it is a row"
             )
-            comment_rows = {row: cause for row, record in records if record[0].startswith("# ")}
-            chunk.malformed_rows = {**chunk.malformed_rows, **comment_rows}
+            header_rows = set(chunk.rows[self._find_repeated_headers(block, chunk)].tolist())
+            rows = [row for row, record in records if record[0].startswith("# ") and row not in header_rows]
+            chunk.malformed_rows = {**chunk.malformed_rows, **dict.fromkeys(rows, cause)}
 
     def _locate_row(self, block: str, first_line: int, first_row: int, row: int) -> str:
         record = self._dialect.split_records(block)[row - first_row]

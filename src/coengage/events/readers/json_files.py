@@ -19,6 +19,7 @@ from coengage.events.readers.records import RecordConverter, read_records
 
 _VALUE_START = re.compile(r"[^\s,]")
 _VALUE_END = re.compile(r"\n|\}(?=[ \t]*(,?)[ \t]*\{)|[\[\]]")
+_BRACE = re.compile(r"\{|\}(?=[\s,]*(\{|\Z)?)")  # The group is the next object's start, or the empty end of the text.
 _DECODER = json.JSONDecoder()
 
 
@@ -33,10 +34,23 @@ def _find_value_end(block: str, start: int) -> int:
     return len(block)
 
 
+def _may_contain_row(text: str) -> bool:
+    """Return whether the malformed object `text` is unclosed, and has an inner object that ends as a row does."""
+    depth, lacks_braces = 0, text.count("{") > text.count("}")
+    for match in _BRACE.finditer(text, 1):
+        if match[0] == "{":
+            depth += 1
+        elif depth:
+            if match[1] == "" or (match[1] and lacks_braces):
+                return True
+            depth -= 1
+    return False
+
+
 def _check_single_row(block: str, start: int, end: int) -> None:
     """Raise InvalidInputError if the malformed `block[start:end]` is neither a whole line nor certainly one object."""
     text = block[start:end]
-    if not text.startswith("{") or text.count("{") <= max(text.count("}"), 1):
+    if not text.startswith("{") or not _may_contain_row(text):
         return
     has_predecessor = block[block.rfind("\n", 0, start) + 1 : start].strip(" \t,")
     if has_predecessor or (end < len(block) and not text.endswith("\n")):
