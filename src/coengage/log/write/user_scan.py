@@ -31,6 +31,7 @@ from coengage.transport.files.client import FileClient
 
 # A deletion must not wait for a large log, a damaged segment or the archive. The controller reads the rest.
 MAX_SCAN_BYTES, _SCAN_TIMEOUT = 128 << 20, 4.0
+_RESCAN_TIMEOUT = 1.0  # Of a second attempt, because a pause or an outage may have ended the first.
 _MAX_RANGE_COUNT = 16  # For more slots, one read of whole segments is cheaper.
 _MERGED_TIME_ERROR_MS = int(1000 * CONCURRENCY_SECONDS)  # A merge doesn't keep the measured errors.
 _INCOMPLETE_PREFIX = "/log/incomplete-deletions-v1/"  # + random name. Its mod_revision is the offset of the deletions.
@@ -85,14 +86,17 @@ class UserScan:
         tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
         scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables)
         byte_count, is_complete = 0, False
-        try:
-            async with asyncio.timeout(_SCAN_TIMEOUT):
-                try:
-                    byte_count, is_complete = await scan_log()
-                except CoengageError:  # A merge may have replaced a segment.
-                    byte_count, is_complete = await scan_log()
-        except (CoengageError, TimeoutError) as error:
-            logger.warning("a deletion could not read all events with future timestamps", error=repr(error))
+        for timeout in _SCAN_TIMEOUT, _RESCAN_TIMEOUT:
+            try:
+                async with asyncio.timeout(timeout):
+                    try:
+                        byte_count, is_complete = await scan_log()
+                    except CoengageError:  # A merge may have replaced a segment.
+                        byte_count, is_complete = await scan_log()
+                break
+            except (CoengageError, TimeoutError) as error:
+                logger.warning("a deletion could not read all events with future timestamps", error=repr(error))
+            await self._etcd.get(_INCOMPLETE_PREFIX)  # During an outage, this waits for its end or fails the deletion.
         return ScanResult(concatenate_events(tables), byte_count, is_complete)
 
     async def _scan_log(
