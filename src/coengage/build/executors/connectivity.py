@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping, Sequence
 from itertools import chain
 
 from coengage.build.executor import Store
-from coengage.build.executors.remote_store import RemoteStore
+from coengage.build.executors.remote_store import COPY_COUNT, RemoteStore
 from coengage.core.errors import UnavailableError
 
 PROBE_DIRECTORY = "probe"  # It has no files.
@@ -30,16 +30,18 @@ def list_unreachable_peers(store: Store, peers: Sequence[str], index: int) -> li
 def select_isolated_workers(
     unreachable_peers: Mapping[str, Collection[str]], role_addresses: Collection[set[str]] = ()
 ) -> set[str]:
-    """Remove workers until no link between workers is broken.
+    """Remove workers until no link between workers is broken, and the other roles reach a copy of each file.
 
     `role_addresses` has the addresses of each other role that a build needs. Workers that reach none of a role's
     are removed first, then those with the most broken links, then those that reach the fewest `role_addresses`.
     """
 
+    def lacks_role(worker: str) -> bool:
+        return any(nodes.issubset(unreachable_peers.get(worker, ())) for nodes in role_addresses if nodes)
+
     def get_priority(worker: str) -> tuple[bool, int, int]:
         unreachable = other_nodes.intersection(unreachable_peers.get(worker, other_nodes))
-        lacks_role = worker in unreachable_peers and any(nodes <= unreachable for nodes in role_addresses if nodes)
-        return lacks_role, link_counts[worker], len(unreachable)
+        return lacks_role(worker), link_counts[worker], len(unreachable)
 
     other_nodes = set(chain.from_iterable(role_addresses))
     links = {
@@ -47,7 +49,10 @@ def select_isolated_workers(
         for worker, peers in unreachable_peers.items()
         for peer in set(peers) - other_nodes - {worker}
     }
-    isolated_workers = set()
+    isolated_workers = set(filter(lacks_role, unreachable_peers))
+    if not COPY_COUNT <= len(isolated_workers) < len(unreachable_peers):  # Fewer can't hold all copies of a file.
+        isolated_workers.clear()
+    links = set(filter(isolated_workers.isdisjoint, links))
     while links:
         link_counts = Counter(chain.from_iterable(links))
         isolated_workers.add(worker := max(sorted(link_counts), key=get_priority))

@@ -19,6 +19,7 @@ class WorkerDisks:
     async def prepare_build(self, *running_ids: str, has_failed: bool = False) -> None:
         """Delete the files of interrupted builds before a build writes the directories `running_ids`."""
         self._running_ids, self._clean_workers = running_ids, set()
+        self._scheduler.has_failed_read |= has_failed  # The servers may have failed to read the workers' files.
         await self._scheduler.wait_for_workers()
         self._scheduler.discard_other_builds(*running_ids)
         free_bytes = self._scheduler.get_metric("free_disk_bytes")

@@ -177,7 +177,7 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
         yield Problem(text, ("builds",) if state.controller.build.state == "idle" else ())
     for node in state.nodes:
         if node.state == "up" and node.address in state.controller.build.isolated_workers:
-            yield Problem(f"the last build left out {node.name}, which was cut off from other workers")
+            yield Problem(f"the last build left out {node.name}, which was cut off from other nodes")
     if hold := state.controller.build.hold:
         yield Problem(
             f"a new graph is held back until {time.strftime('%F %T', time.gmtime(hold.expires_at))} UTC: "
