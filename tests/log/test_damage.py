@@ -44,6 +44,8 @@ def storage(tmp_path_factory):
 @pytest.fixture
 async def log(storage):
     """Merged and unmerged segments of events and of directives."""
+    for index in (0, 1):  # Listings omit an earlier test's unreadable entries, so garbage collection leaves them.
+        damage_node(storage, index, lambda path: path.is_symlink() and path.unlink(missing_ok=True))
     async with open_log(storage.config) as log:
         await log.etcd.delete(SEGMENTS_PREFIX, prefix=True)
         for _ in range(2):
