@@ -11,3 +11,4 @@ Found by an independent model-run test of the clients and connectors (clients-16
 **Cost.** None.
 
 **Test.** tests/api/test_client_liveness.py: `test_failed_import_claims_only_the_acknowledged_rows`.
+tests/api/test_failed_import.py compares the count of the real command with the events that a server received.
