@@ -98,7 +98,15 @@ MUTATIONS = {
         fault=stop_builds_after_switch,
         node_groups=(("controller-0",),),
     ),
-    "no_stale_refusal": Mutation("staleness", "roles/server/retriever.py", '== "refuse"', "is None", "refuse"),
+    "no_stale_refusal": Mutation(
+        "staleness",
+        "roles/server/retriever.py",
+        '== "refuse"',
+        "is None",
+        "refuse",
+        fault=stop_builds_after_switch,
+        node_groups=(("controller-0",),),
+    ),
     "ignored_hide": Mutation("hidden_items", "retrieval/live/writer.py", "key, is_hidden[row]", "key, False"),
     "ignored_attribute_removal": Mutation(
         "filters",

@@ -143,7 +143,7 @@ def test_rolling_restart_of_both_replicas_fails_no_request(replica_cluster, conf
     with run_proxy(configure, replica_cluster, first_port, tmp_path), ThreadPoolExecutor(4) as executor:
         clients = [executor.submit(count_statuses, first_port, stop_requested) for _ in range(4)]
         try:
-            for index, port in enumerate(list_ports(replica_cluster)):
+            for index, port in list(enumerate(list_ports(replica_cluster))) * 2:
                 restart_server(f"server-{index}", port)
         finally:
             stop_requested.set()
