@@ -20,7 +20,6 @@ from coengage.retrieval.live.item_queues import (
     NEXT,
     PREVIOUS,
     ROLE_COUNT,
-    add_removed_owner,
     get_queue_id,
     remove_from_queue,
     restore_evicted_entries,
@@ -41,7 +40,7 @@ from coengage.retrieval.live.pool import (
     prefetch_queue,
     remove_from_pool,
 )
-from coengage.retrieval.live.pool_history import record_pool_entry, replay_pool_history
+from coengage.retrieval.live.pool_history import record_pool_entry, record_pool_removal, replay_pool_history
 from coengage.retrieval.live.state import LiveState
 
 # The flags of an activity.
@@ -92,7 +91,7 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
     is_live, is_truncated = activity.flags & IN_VERSION == 0, activity.flags & TRUNCATED != 0
     if activity.pool_level != 0:
         remove_from_pool(live.pool, activity.cluster, activity.stripe, activity.owner)
-        add_removed_owner(live.item_queues, activity.owner, live.pool_history.entry_count)
+        record_pool_removal(live.pool_history, live.item_queues, activity.cluster, activity.stripe, activity.owner)
         live.status.has_inexact_removal |= is_truncated
     if key == NO_INDEX:
         return

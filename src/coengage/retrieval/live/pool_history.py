@@ -4,7 +4,7 @@ from coengage.jit.arrays import fill_array
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Struct, UInt32
-from coengage.retrieval.live.item_queues import ItemQueues, find_removed_owner
+from coengage.retrieval.live.item_queues import ItemQueues, add_removed_owner, find_removed_owner
 from coengage.retrieval.live.pool import (
     BLOCK_LENGTH,
     STRIPE_COUNT,
@@ -58,6 +58,18 @@ def record_pool_entry(history: PoolHistory, cluster: int, stripe: int, owner: in
 
 
 @compile_inline
+def _get_queue_owner(queue: int, owner: int) -> int:
+    """Return a key that is above all owners. Users of different queues can have the same `owner`."""
+    return (queue + 1) << 32 | owner
+
+
+@compile_inline
+def record_pool_removal(history: PoolHistory, queues: ItemQueues, cluster: int, stripe: int, owner: int) -> None:
+    add_removed_owner(queues, owner, history.entry_count)
+    add_removed_owner(queues, _get_queue_owner(STRIPE_COUNT * cluster + stripe, owner), history.entry_count)
+
+
+@compile_inline
 def _get_first_level_queue(pool: Pool, queue: int) -> int:
     return get_word_index(pool, queue // STRIPE_COUNT // pool.branch_count, queue % STRIPE_COUNT, 0) // BLOCK_LENGTH
 
@@ -82,7 +94,8 @@ def replay_pool_history(pool: Pool, history: PoolHistory, queues: ItemQueues, no
     start, flags, has_removed_entry = max(history.entry_count - len(history.entries), 0), history.replay_flags, False
     for number in range(start, history.entry_count):
         entry = _get_entry(history, number)
-        if number < find_removed_owner(queues, entry.owner).pool_entry_count and entry.word != 0:
+        removed = find_removed_owner(queues, _get_queue_owner(entry.queue, entry.owner))
+        if number < removed.pool_entry_count and entry.word != 0:
             entry.word, has_removed_entry = 0, True
             flags[entry.queue] |= _REPLAYS_QUEUE
             flags[_get_first_level_queue(pool, entry.queue)] |= _REPLAYS_FIRST_LEVEL

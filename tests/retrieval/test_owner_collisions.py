@@ -1,0 +1,21 @@
+"""Users whose hashes agree in the bits of OWNER_MASK."""
+
+import json
+
+import pyarrow as pa
+
+from coengage.config.ranking import RankingConfig
+from coengage.core.ids import hash_ids
+from coengage.retrieval.live.pool import OWNER_MASK
+from tests.retrieval.test_replica_equality import POOL_REQUESTS, apply_events, create_engine  # noqa: F401
+from tests.support.live_events import NOW_MS, create_deletions
+
+
+def test_deletion_keeps_the_entries_of_an_equal_owner_in_another_queue(create_engine):  # noqa: F811
+    user_ids = active_id, deleted_id = "visitor-13167", "visitor-109110"
+    assert len(set(hash_ids(pa.array(user_ids)) & OWNER_MASK)) == 1
+    engine = create_engine()
+    engine.set_ranking(RankingConfig(probe_weight=0))
+    apply_events(engine, [(user_id, item_id) for user_id in user_ids for item_id in ("item-0", user_id)], NOW_MS)
+    engine.apply_deletions(create_deletions([deleted_id]), NOW_MS)
+    assert json.loads(engine.recommend(POOL_REQUESTS[:1], NOW_MS)[0])["items"] == [active_id]
