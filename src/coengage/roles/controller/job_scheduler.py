@@ -9,6 +9,7 @@ from typing import NoReturn
 import structlog
 
 from coengage.config import Config
+from coengage.config.events import list_engagement_types
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
@@ -49,6 +50,7 @@ class JobScheduler:
         self._leadership = leadership
         self._switch_driver = switch_driver
         self._runner = runner
+        self._used_types = set(list_engagement_types(config.events.weights))
         self._shard_count = switch_driver.switch.next_shard_count = config.serving.shards
         self._get_cut_interval = partial(
             get_cut_interval, config.build.refresh_interval, config.build.freshness_deadline
@@ -124,7 +126,7 @@ class JobScheduler:
             is_shard_lost,
             self._switch_driver.history_complete,
             self._switch_driver.has_new_retraction,
-            self._has_server_request(),
+            self._has_server_request() or self._lacks_used_type(),
         ):
             self._job = self._tasks.create_task(self._run_build(reason, request_id))
         elif read_clock() >= self._cleanup_time:
@@ -135,6 +137,15 @@ class JobScheduler:
         if stored is None or current is None or self._switch_driver.hold:
             return False
         return decode_record(stored.value, int) == current.version
+
+    def _lacks_used_type(self) -> bool:
+        """Return whether the current graph has ignored a type that a build would use, and is no rollback."""
+        publication = self._switch_driver.publication
+        if publication.current is None or self._switch_driver.hold:
+            return False
+        graph, previous = publication.current.graph, (publication.previous or publication.current).graph
+        is_rollback = (graph.log_offset, graph.cut_time_ms) < (previous.log_offset, previous.cut_time_ms)
+        return not is_rollback and not self._used_types.isdisjoint(graph.ignored_event_counts)
 
     async def _observe_log(self) -> None:
         """The first build's delay counts from the first event, so that it doesn't restart with each leader."""

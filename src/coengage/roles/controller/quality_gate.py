@@ -1,7 +1,7 @@
 """Whether a graph is held back instead of published, and for how long. See journal/quality-gate.md."""
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from coengage.config import Config
@@ -23,6 +23,12 @@ MIN_EXPECTED_HITS = 10  # Chance then gives under MIN_BASELINE_SHARE of them onc
 MIN_IMPORT_SHARE = 0.25  # Of the new events.
 # A hold leaves this share of the deadline, and at least the time of this many builds.
 RESERVED_DEADLINE_SHARE, RESERVED_BUILD_COUNT = 0.3, 3
+
+
+def _exclude_unused_events(graph: GraphSummary, weights: Mapping[str, float]) -> GraphSummary:
+    """They change no response, and the event budget can evict all of them in one build."""
+    counts = (events.event_count for name, events in graph.retained_events.items() if weights.get(name, 1) <= 0)
+    return replace(graph, event_count=graph.event_count - sum(counts))
 
 
 def _check_sizes(served: GraphSummary, graph: GraphSummary) -> Iterator[str]:
@@ -95,7 +101,9 @@ class QualityGate:
             return None
         max_age = get_max_published_age(self._config, now - (status.started_at or now))
         remaining_seconds = max_age - (loop.get_newest_age() or 0)
-        deviations = list_deviations(loop.publication.current.graph, graph, status.recent_graphs)
+        weights = self._config.events.weights
+        served = _exclude_unused_events(loop.publication.current.graph, weights)
+        deviations = list_deviations(served, _exclude_unused_events(graph, weights), status.recent_graphs)
         applies_retraction = loop.has_new_retraction and loop.switch.retraction_offset <= graph.log_offset
         if not deviations or remaining_seconds <= 0 or applies_retraction or await self._has_large_import(graph):
             return None
