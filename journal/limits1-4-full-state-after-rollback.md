@@ -15,3 +15,4 @@ schedule starts a build. Any build would publish those events, and any state wit
 **Cost.** A bad feed that keeps running can end a rollback before the schedule, if its graph passes the gate. 16 bytes per chunk of the log.
 
 **Test.** tests/server/test_full_state_after_rollback.py, of which two cases failed before the controller's change.
+The tester's script passes, and so do those of answers-10 and limits1-1.

@@ -42,12 +42,30 @@ The machine was shared, with a load of 35 to 75 on 32 cores. **No run of 30 minu
 | The same, at 369fe5f | 400,000 | 30 | **Failed.** No kill, with at most 1,787 MiB. The flag ended 79 s after the peak, but returned: 874 of 1,694 later probes were degraded, and 0 of 1,243 earlier ones. Two servers' means still rose by 6% in the last tenth |
 
 The flag probably returned because that run's history window (300 s) is shorter than the pool window (900 s). The peak's users then leave the graph,
-but are still replayed, and each needs a block again. A unit test shows this mechanism; no fix was tried yet. An independent model-run review
+but are still replayed, and each needs a block again. [That is fixed](answers-1-new-version-starts-full.md). An independent model-run review
 (limits1) judged the smaller peak weaker than the first run's, because it no longer reaches the refusals during which servers were killed.
-So the command has the first run's sizes again. They have not been rerun since the margins were added.
+So the command has the first run's sizes again.
 
 The third run was shorter than the pool window, within which the activity logs still grow, and its periods were about one version long.
-Whether that explains the rise was not established, so no run shows yet that memory levels off.
+Whether that explains the rise was not established.
+
+Later runs had the first run's sizes, under a load of 20 to 150. Each adds the named change. Shorter ones were for diagnosis.
+
+| Change | Minutes | Result |
+| --- | --- | --- |
+| Bounded blocks for read events | 22 of 30 | **Stopped.** No kill, but [no version loaded after the peak](full-state-blocks-next-graph.md) |
+| A version without events | 10 of 12 | **Failed.** The flag ended 157 s after the peak. Both replicas were then [killed](refused-version-stays-mapped.md). A parallel run of 30 minutes was stopped before its peak |
+| Repeated collection of a feed | 11 | **Failed** the check of growth. No kill, 102 s, and 0 of 441 later probes degraded |
+| Parts of 4 MiB | 30 | **Failed:** 16 of 1,510 later probes were degraded, and 15 are allowed. No kill, no growth, 206 s. No later version loaded |
+| An experiment: a collection after each refusal | 13 of 23 | **Failed.** The flag ended after 65 s. One server was killed in its second attempt at the next graph, and its replica dropped events |
+
+Three causes are open:
+
+- **memory2-1.** After a refusal in `map_live_state`, the image stayed mapped for over a minute, apparently through the traceback's cycle. Nothing starts a collection then.
+- **memory2-2.** Nearly all of the 30-minute run's later flags were in 29 s with 20 rebuilds. A rebuild's new streams have a backlog and the shortest timeout, so they change
+  replicas, find that these differ, and rebuild again. Replicas probably differ in the inferred clusters of read events, which depend on the time of the load.
+- **The kill.** A load's margin of 128 MiB must cover whatever happens between two checks: the request processes' buffers, the peers' frames, and the next decoded part.
+  We did not measure which of them took it.
 
 ## The floor
 

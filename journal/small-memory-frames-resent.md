@@ -17,6 +17,8 @@ replica that has dropped events has the longest timeout, 5.6 s.
 **Cost.** If that replica is paused, its shard's activities and removals stop for up to 5.6 s. Responses have the flag then anyway.
 
 **Test.** tests/server/test_large_activity_frames.py, of which three cases fail with the fix reverted.
+With the first run's two faults, the flag lasted 45 s before the fix (load 150) and 32 s after it (load 20), and both runs passed. So the gain is not separated from the machine's share.
+The senders were still 60% busy: see [memory2-2](server-memory.md#a-run-under-a-memory-limit). One more run before the fix failed, while a profiler was pausing its servers.
 
 ## The campaign's other failures
 

@@ -21,3 +21,6 @@ We did not find out which step took that time.
 With retractions and forced rollbacks in the workload, one run had two episodes without a fault, of 0.1 and 0.5 s. Both coincided with
 `rebuilding the live state, because replicas differ` in the rollback's version. The likely cause is that replicas put a version on standby
 at different offsets, so only one has applied events that are then retracted. The flag is right then, and the replay that follows ends it. Nothing was changed.
+
+A later campaign with retractions, forced rollbacks and six faults of workers and controllers did not reproduce the 7 s either. It failed with 22 flags among 31,977 reads,
+in two episodes of at most 0.2 s, without a rebuild and on a busy machine.

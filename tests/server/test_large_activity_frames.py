@@ -42,7 +42,20 @@ async def receive_frame(failure_count, is_last, has_dropped_events):
 
 @pytest.mark.parametrize(
     ("failure_count", "is_last", "has_dropped_events", "expected_timeout"),
-    [(2, True, False, 1), (2, False, False, 4), (0, True, True, 16)],
+    [
+        (2, True, False, 1),
+        (2, False, False, 4),
+        (0, True, True, 16),
+        pytest.param(
+            0,
+            False,
+            False,
+            16,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="memory2-2: a new stream leaves its replica during a backlog"
+            ),
+        ),
+    ],
 )
 async def test_timeout_is_short_only_while_a_complete_stream_is_current(
     monkeypatch, failure_count, is_last, has_dropped_events, expected_timeout
