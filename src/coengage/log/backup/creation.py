@@ -31,11 +31,13 @@ from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.hash_key import get_hash_key
 from coengage.log.location import Location
 from coengage.log.losses import read_loss_offsets
+from coengage.log.maintenance.deletion_completion import DeletionCompleter
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import KEY_COLUMNS, RecordType
 from coengage.log.restore_state import check_no_restore
 from coengage.log.segment import MERGED_DIRECTORY, Segment, encode_merged_segment
 from coengage.log.tombstones import Tombstones
+from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient, MissingFileError
 
 _CONCURRENT_COPIES = 4
@@ -180,6 +182,7 @@ class _LogCopier:
     ) -> None:
         self._storage_nodes, self._archive = config.cluster.storage_nodes, Archive(config)
         self._etcd, self._files, self._store, self._report_progress = etcd, files, store, report_progress
+        self._completer = DeletionCompleter(config, etcd, files, ClusterClock(config, files))
         self._previous_segments = {file.source_name: file.segment for file in store.previous.files}
         self._copies: dict[str, BackupFile] = {}  # Of event and attribute segments, by source name.
 
@@ -189,6 +192,8 @@ class _LogCopier:
             try:
                 hash_key = await get_hash_key(self._etcd) if catalog.deletion_segments else b""
                 records = {kind: await self._read_records(catalog, kind, hash_key) for kind in KEY_COLUMNS}
+                if deletions := records[RecordType.DELETION]:
+                    records[RecordType.DELETION] = await self._completer.amend_deletions(deletions, hash_key)
                 event_filter = _EventFilter(hash_key, records[RecordType.DELETION], self._store.previous)
                 event_segments = await expand_bundles(self._archive, catalog.history_segments)
                 copies = await self._copy_segments(event_segments + catalog.attribute_segments, event_filter)

@@ -13,7 +13,6 @@ import pyarrow.compute as pc
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Delete, EtcdClient
 from coengage.log.archive.store import Archive
@@ -22,13 +21,14 @@ from coengage.log.hash_key import get_hash_key
 from coengage.log.intact_reader import IntactBlockReader
 from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT
 from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import RecordType
+from coengage.log.records import AMENDMENT_CUTOFF, RecordType, unite_future_events
+from coengage.log.segment import Segment
 from coengage.log.tombstones import Tombstones, add_future_events, create_amendments, limit_to_listed_events
 from coengage.log.write.committer import Committer, encode_segment
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.user_scan import list_slot_ranges, may_have_later_events, read_incomplete_offsets
 from coengage.transport.cluster_clock import ClusterClock
-from coengage.transport.files.client import FileClient
+from coengage.transport.files.client import CopyError, FileClient, MissingFileError
 
 _SEGMENTS_PER_STEP = 64  # A failed read repeats only its step.
 _IDLE_RATIO = 9  # So frequent deletions keep the log and its archive busy for a tenth of the time.
@@ -54,6 +54,11 @@ class _Scan:
         if is_deleted.any():
             self.amendments = add_future_events(self.amendments, events.filter(is_deleted), self.tombstones.hash_key)
 
+    async def read_segments(self, reader: SegmentReader, segments: list[Segment]) -> None:
+        async with contextlib.aclosing(reader.read_groups(segments, is_bulk=True)) as groups:
+            async for _, events in groups:
+                await asyncio.to_thread(self.add_events, events)
+
 
 class DeletionCompleter:
     """It needs no leader condition, because a repeated amendment changes nothing."""
@@ -77,6 +82,34 @@ class DeletionCompleter:
         for start in range(0, len(scan.keys), MAX_INPUT_COUNT):
             await self._etcd.txn([], list(map(Delete, scan.keys[start : start + MAX_INPUT_COUNT])), idempotent=True)
         self._scan, self._next_start_time = None, read_clock() + _IDLE_RATIO * (read_clock() - start_time)
+
+    async def amend_deletions(self, deletions: pa.Table, hash_key: bytes) -> pa.Table:
+        """Return the saved `deletions` with the events that their amendments list or will list. It writes nothing."""
+        reader = SegmentReader(self._files, self._storage_nodes, range(SLOT_COUNT))
+        later, scan = Window(pc.max(deletions["offset"]).as_py()), None
+        while True:
+            names = await self._read_segment_names()
+            try:
+                if scan := scan or await self._start_scan():
+                    await self._read_events(scan)
+                segments = later.select_segments((await read_catalog(self._etcd)).deletion_segments)
+                rows = await reader.read_deletions(segments, hash_key)
+                break
+            except MissingFileError:
+                if names <= await self._read_segment_names():
+                    raise
+        sources = [deletions, rows.filter(pc.equal(rows["cutoff_ms"], AMENDMENT_CUTOFF))]
+        sources += [scan.amendments] if scan else []
+        return unite_future_events(deletions, pa.concat_tables(sources, promote_options="default"))
+
+    async def _read_segment_names(self) -> set[str]:
+        catalog = await read_catalog(self._etcd)
+        return {segment.name for segment in (*catalog.bundles, *catalog.segments)}
+
+    async def _check_archive(self, segments: list[Segment]) -> None:
+        """The files of an unmounted archive are missing, but not lost."""
+        if any(segment.is_bundle for segment in segments):
+            await Archive(self._config).check_owner(await self._etcd.read_cluster_id())
 
     async def _start_scan(self) -> _Scan | None:
         if not (offsets := await read_incomplete_offsets(self._etcd)):
@@ -106,15 +139,18 @@ class DeletionCompleter:
         for start in range(0, len(segments), _SEGMENTS_PER_STEP):
             step = segments[start : start + _SEGMENTS_PER_STEP]
             for slots in scan.slot_ranges:
-                reader = IntactBlockReader(self._files, self._storage_nodes, slots, archive=archive)
-                async with contextlib.aclosing(reader.read_groups(step, is_bulk=True)) as groups:
-                    async for _, events in groups:
-                        await asyncio.to_thread(scan.add_events, events)
+                reader_arguments = self._files, self._storage_nodes, slots
+                try:
+                    await scan.read_segments(SegmentReader(*reader_arguments, archive=archive), step)
+                except CopyError:
+                    await self._check_archive(step)
+                    await scan.read_segments(IntactBlockReader(*reader_arguments, archive=archive), step)
+                    await self._check_archive(step)
             # The reader also omits a segment that a merge has replaced.
-            names = {segment.name for segment in (await read_catalog(self._etcd)).history_segments}
+            names = await self._read_segment_names()
             for segment in step:
                 if segment.name not in names:
-                    raise UnavailableError(f"segment {segment.name} was replaced during the scan for a deletion")
+                    raise MissingFileError(f"segment {segment.name} was replaced during the scan for a deletion")
                 scan.cursor = segment.last_offset
 
     async def _save_amendments(self, amendments: pa.Table) -> None:

@@ -41,13 +41,13 @@ class DeletionQueue(RecordQueue):
         etcd, clock, lock = self._markers.etcd, self._markers.clock, self._lock
         user_ids = pa.concat_tables(batch.rows for batch in batches)["user_id"]
         times, after_revision = [self._get_deletion_time(batch.origin) for batch in batches], 0
-        time_marker = DeletionTimeMarker(self._markers, max(times))
+        time_marker, deadline = DeletionTimeMarker(self._markers, max(times)), self._get_deadline(batches)
         scans: list[ScanResult] = []
         for timeout in _LOCK_TIMEOUTS:
             now_ms = clock.convert_time(read_clock()).latest_ms
             await lock.lock_users(user_ids, min(times), now_ms, timeout)
             try:
-                scan = await self._scan.find_events(user_ids.combine_chunks(), min(times), after_revision)
+                scan = await self._scan.find_events(user_ids.combine_chunks(), min(times), after_revision, deadline)
                 # A long scan outlasts its lock at every retry, so an active user could never be deleted.
                 if not scans or (scans[-1].is_complete and scans[-1].byte_count < _LARGE_SCAN_BYTES):
                     self._refuse_overtaken_batches(batches, scan.events)

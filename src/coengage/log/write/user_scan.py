@@ -14,6 +14,7 @@ import structlog
 from numpy.typing import NDArray
 
 from coengage.config import Config
+from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError
 from coengage.core.ids import get_slots, hash_ids
 from coengage.core.slots import SLOT_COUNT
@@ -32,6 +33,7 @@ from coengage.transport.files.client import FileClient
 # A deletion must not wait for a large log, a damaged segment or the archive. The controller reads the rest.
 MAX_SCAN_BYTES, _SCAN_TIMEOUT = 128 << 20, 4.0
 _RESCAN_TIMEOUT = 1.0  # Of a second attempt, because a pause or an outage may have ended the first.
+_COMMIT_SECONDS = 2.0  # A scan leaves this long for the deletion's commit.
 _MAX_RANGE_COUNT = 16  # For more slots, one read of whole segments is cheaper.
 _MERGED_TIME_ERROR_MS = int(1000 * CONCURRENCY_SECONDS)  # A merge doesn't keep the measured errors.
 _INCOMPLETE_PREFIX = "/log/incomplete-deletions-v1/"  # + random name. Its mod_revision is the offset of the deletions.
@@ -81,12 +83,15 @@ class UserScan:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._config, self._etcd, self._files = config, etcd, files
 
-    async def find_events(self, user_ids: pa.Array, after_timestamp: int, after_revision: int) -> ScanResult:
+    async def find_events(
+        self, user_ids: pa.Array, after_timestamp: int, after_revision: int, commit_deadline: float
+    ) -> ScanResult:
         """Find the users' events that follow both bounds. Within the limits, the newest segments come first."""
         tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
         scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables)
         byte_count, is_complete = 0, False
-        for timeout in _SCAN_TIMEOUT, _RESCAN_TIMEOUT:
+        remaining_seconds = commit_deadline - read_clock() - _RESCAN_TIMEOUT - _COMMIT_SECONDS
+        for timeout in min(_SCAN_TIMEOUT, max(remaining_seconds, _RESCAN_TIMEOUT)), _RESCAN_TIMEOUT:
             try:
                 async with asyncio.timeout(timeout):
                     try:

@@ -1,0 +1,90 @@
+"""Deletions beside an unavailable archive, other deletions and backups."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+
+from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
+from coengage.log.maintenance.deletion_completion import DeletionCompleter
+from coengage.log.reader import SegmentReader
+from coengage.log.write import user_scan
+from coengage.log.write.origin import WriteOrigin
+from tests.log.test_deletion_scans import delete_without_scan
+from tests.support.archived_log import open_empty_log
+from tests.support.backups import back_up, empty_log, read_backup_events, restore
+from tests.support.cluster_storage import StorageCluster
+from tests.support.event_log import FUTURE_MS
+
+
+def complete_deletions(log):
+    return DeletionCompleter(log.config, log.etcd, log.files, log.clock).complete_deletions()
+
+
+async def test_completion_waits_for_an_unmounted_archive(tmp_path):
+    (archive := tmp_path / "archive").mkdir()
+    with StorageCluster(tmp_path, config={"log": {"archive": str(archive)}}) as storage:
+        async with open_empty_log(storage.config) as log:
+            events = log.generate_events(1, "user", timestamp=FUTURE_MS)
+            await log.writer.append_events(events, backfill=True)
+            await log.add_bundle(10)
+            mounted_directory = archive.rename(tmp_path / "mounted")
+            archive.mkdir()
+            await log.delete_user("user")
+            with pytest.raises(UnavailableError, match="every node must reach the same directory"):
+                await complete_deletions(log)
+            mounted_directory.replace(archive)
+            await complete_deletions(log)
+            await log.writer.append_events(events)
+            assert await log.read_all_rows() == log.get_expected_rows()
+
+
+@pytest.mark.parametrize("concurrent_step", [None, "merge", "completion"])
+async def test_backup_lists_the_events_of_an_incomplete_deletion(log, tmp_path, monkeypatch, concurrent_step):
+    async def fetch_after_step(reader, group, is_bulk):
+        if concurrent_step == "completion" or (concurrent_step == "merge" and is_bulk):
+            monkeypatch.setattr(SegmentReader, "_fetch_blocks", fetch_blocks)
+            await (log.compact_log() if is_bulk else complete_deletions(log))
+            await log.collect_garbage()
+        return await fetch_blocks(reader, group, is_bulk)
+
+    events, fetch_blocks = await delete_without_scan(log, monkeypatch), SegmentReader._fetch_blocks
+    await log.append_events(2, user_id="user", timestamp=FUTURE_MS, event_types=["purchase"])
+    monkeypatch.setattr(SegmentReader, "_fetch_blocks", fetch_after_step)
+    await back_up(log, tmp_path)
+    await empty_log(log)
+    await restore(log, tmp_path)
+    await log.writer.append_events(events)
+    assert len(await log.read_all_rows()) == len(read_backup_events(tmp_path)) == 2
+
+
+async def test_deletion_that_has_waited_ends_its_scan_before_its_deadline(log, monkeypatch):
+    async def stall_once(*_):
+        monkeypatch.setattr(user_scan, "expand_bundles", AsyncMock(side_effect=UnavailableError("stalled")))
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(user_scan, "expand_bundles", stall_once)
+    monkeypatch.setattr(user_scan, "_SCAN_TIMEOUT", 30)
+    monkeypatch.setattr(user_scan, "_COMMIT_SECONDS", 20)
+    monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 60)
+    offset = await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 35))
+    assert list((await user_scan.read_incomplete_offsets(log.etcd)).values()) == [offset]
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="writes2-3: a queued deletion has no lock")
+async def test_deletion_without_a_write_id_of_an_active_user_can_wait_for_another(log, monkeypatch):
+    async def append_during_scan(*arguments):
+        monkeypatch.setattr(user_scan.UserScan, "find_events", find_events)
+        tasks.append(asyncio.create_task(log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5))))
+        await asyncio.sleep(0.3)
+        tasks.append(asyncio.create_task(log.append_events(1, user_id="user", timestamp=FUTURE_MS)))
+        await asyncio.wait(tasks[1:], timeout=30)
+        return await find_events(*arguments)
+
+    tasks, find_events = [], user_scan.UserScan.find_events
+    monkeypatch.setattr("coengage.log.write.deletion_queue._LOCK_TIMEOUTS", [60.0])
+    monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 60)
+    monkeypatch.setattr(user_scan.UserScan, "find_events", append_during_scan)
+    await log.delete_user("other")
+    assert await tasks[0] > 0
