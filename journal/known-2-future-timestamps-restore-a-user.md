@@ -17,7 +17,7 @@ Until then, merges keep the deleted events that no tombstone lists, and no erasu
 
 **Still open.** A copy counts between such a deletion and its amendment, and a server that has applied it keeps it until the next version.
 Only a read of the original distinguishes a copy from a returning user's event, so closing that gap would make the deletion, or the
-user's events, wait for the whole log. An original is never listed if it has expired, has no intact copy, or was left out of a backup in that gap.
+user's events, wait for the whole log. An original is never listed if it has expired, or has no intact copy.
 
 **Cost.** Each deletion reads the catalog, and at most 128 MiB of segments for 4 s, newest first. Segments of earlier releases
 lack the field, so they are read too. The controller's scans take at most a tenth of the time, and delay erasure by their length.
