@@ -8,7 +8,6 @@
 
 **Fix.** The server applies the keys whether or not that write succeeds. `up` keeps them, and writes them before a restart.
 
-**Cost.** After such a reload, a server that exits stays down until the disk has space. `up` doesn't learn of a SIGHUP that goes
-directly to a server, so on a full disk those keys last only until that server restarts.
+**Cost.** After such a reload, a server that exits stays down until the disk has space. See also upgrades2-2.
 
 **Test.** tests/cli/test_up_restarts.py.

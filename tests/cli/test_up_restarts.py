@@ -72,10 +72,10 @@ def test_deleted_file_is_generated_again_with_the_reloaded_keys(supervisor, tmp_
 
 
 def test_server_restarts_only_with_the_keys_of_a_reload_on_a_full_disk(supervisor, tmp_path):
-    write_source(tmp_path, "new")
     with pytest.MonkeyPatch.context() as patch:
         fail_writes(patch)
         assert list_restarted_roles(supervisor) == ["server", "worker"]
+        write_source(tmp_path, "new")
         supervisor.reload_servers()
         assert list_restarted_roles(supervisor) == ["worker"]
     assert list_restarted_roles(supervisor) == ["server", "worker"]
@@ -109,4 +109,44 @@ def test_damaged_record_of_the_source_counts_as_missing(supervisor, tmp_path, co
 def test_restarts_are_reported_to_the_caller_without_stderr(supervisor, monkeypatch):
     monkeypatch.setattr(click, "echo", Mock(side_effect=BrokenPipeError))
     monkeypatch.setattr(supervisor._monitor, "is_alive", lambda: True)
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+
+
+@pytest.mark.parametrize("write_count", range(3))
+def test_key_of_an_interrupted_update_does_not_count_as_an_edit(supervisor, tmp_path, write_count):
+    write_file, remaining_writes = source_module.write_atomically, iter(range(write_count))
+
+    def write_until_failure(*arguments):
+        if next(remaining_writes, None) is None:
+            raise OSError(errno.EIO, "Input/output error")
+        write_file(*arguments)
+
+    write_source(tmp_path, "revoked")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(source_module, "write_atomically", write_until_failure)
+        supervisor.reload_servers()
+    write_source(tmp_path, "old")
+    supervisor.reload_servers()
+    assert read_generated_keys(tmp_path) == ("old",)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_restart_applies_keys_that_only_the_server_had_reloaded(supervisor, tmp_path, is_deleted):
+    write_source(tmp_path, "new")
+    if is_deleted:
+        (tmp_path / "config/server-0.toml").unlink()
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+def test_restart_with_an_invalid_source_keeps_the_keys_that_the_server_wrote(supervisor, tmp_path):
+    reloading.update_generated_file(tmp_path / "config/server-0.toml", load_config(write_source(tmp_path, "new")))
+    (tmp_path / "source.toml").write_text("[")
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+def test_reload_without_changes_does_not_prevent_a_restart_on_a_full_disk(supervisor, monkeypatch):
+    fail_writes(monkeypatch)
+    supervisor.reload_servers()
     assert list_restarted_roles(supervisor) == ["server", "worker"]

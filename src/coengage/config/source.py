@@ -34,22 +34,40 @@ def write_config(path: Path, config: Config) -> None:
     write_atomically(path, [tomli_w.dumps(values).encode()])
 
 
-def apply_file_edits(path: Path, config: Config) -> Config:
-    """Return `config` with the edits of reloaded fields in `path`. Each holds until `config` changes the field."""
+def _dump_reloaded_fields(config: Config) -> dict[str, object]:
+    return config.security.model_dump(mode="json", include=RELOADED_FIELDS)
+
+
+def _read_unchanged_values(path: Path, config: Config) -> dict[str, object]:
+    """Return the reloaded fields that `config` shares with the source from which `path` was generated."""
     try:
         previous_values = msgspec.json.decode(path.with_suffix(".source").read_bytes(), type=dict)
     except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+        return {}
+    return dict(item for item in _dump_reloaded_fields(config).items() if item in previous_values.items())
+
+
+def _write_source_values(path: Path, values: dict[str, object]) -> None:
+    write_atomically(path.with_suffix(".source"), [msgspec.json.encode(values | {"format_version": 1})])
+
+
+def has_source_changed(path: Path, config: Config) -> bool:
+    return _read_unchanged_values(path, config).keys() != RELOADED_FIELDS
+
+
+def apply_file_edits(path: Path, config: Config) -> Config:
+    """Return `config` with the edits of reloaded fields in `path`. Each holds until `config` changes the field."""
+    if not (names := _read_unchanged_values(path, config)) or not path.exists():
         return config
-    if not path.exists():
-        return config
-    values, edited = config.security.model_dump(mode="json", include=RELOADED_FIELDS), load_config(path).security
-    kept = {name: getattr(edited, name) for name in values if values[name] == previous_values.get(name)}
+    edited = load_config(path).security
+    kept = {name: getattr(edited, name) for name in names}
     return config.model_copy(update={"security": config.security.model_copy(update=kept)})
 
 
 def regenerate_config(path: Path, config: Config) -> Config:
     """Write a node's file for `up`, and return its content."""
-    values = config.security.model_dump(mode="json", include=RELOADED_FIELDS)
-    write_config(path, config := apply_file_edits(path, config))
-    write_atomically(path.with_suffix(".source"), [msgspec.json.encode(values | {"format_version": 1})])
-    return config
+    if has_source_changed(path, config):  # If the last write fails, the new values in `path` must not count as edits.
+        _write_source_values(path, _read_unchanged_values(path, config))
+    write_config(path, edited_config := apply_file_edits(path, config))
+    _write_source_values(path, _dump_reloaded_fields(config))
+    return edited_config

@@ -13,7 +13,7 @@ from pathlib import Path
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
 from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
-from coengage.config.source import read_config_source, regenerate_config
+from coengage.config.source import has_source_changed, read_config_source, regenerate_config
 from coengage.core.errors import InvalidInputError
 from coengage.roles.server.reloading import read_source_changes, update_generated_file
 
@@ -64,14 +64,17 @@ class NodeProcess:
 
     def reload_security(self) -> None:
         """Update a server's file before the signal, which is lost if the server has exited or has just started."""
-        if source := read_config_source():
-            with self._file_lock, contextlib.suppress(InvalidInputError, OSError):  # The server logs an invalid file.
-                self._source_config, self._is_file_outdated = read_source_changes(self.config, source), True
-                self._update_file()
+        with contextlib.suppress(InvalidInputError, OSError):  # The server logs an invalid file.
+            self._update_file()
         self.process.send_signal(signal.SIGHUP)
 
     def _update_file(self) -> None:
+        """A restart reads the source too, because a SIGHUP may have gone only to the server."""
         with self._file_lock:
+            with contextlib.suppress(InvalidInputError, OSError):
+                if (source := read_config_source()) and Path(source.path).is_file():  # Reading a pipe could block.
+                    self._source_config = read_source_changes(self.config, source)
+                    self._is_file_outdated = has_source_changed(self._config_path, self._source_config)
             if self._is_file_outdated or not self._config_path.exists():
                 update_generated_file(self._config_path, self._source_config)
                 self._is_file_outdated = False
