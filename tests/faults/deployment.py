@@ -9,6 +9,7 @@ import sys
 
 import tomli_w
 
+from coengage.cli.node_files import override_config
 from coengage.config import load_config
 from tests.faults.dataset import CONFIGS
 from tests.faults.recorder import read_time
@@ -69,6 +70,7 @@ class Deployment:
         subprocess.run([*_COMMAND, "init", "--no-public-tls", *arguments], check=True, capture_output=True)
         paths = sorted(config_directory.glob("hosts/*/*.toml"), key=lambda path: path.name)
         self.nodes = [Node(self, path, directory) for path in paths]
+        self.config = override_config(self.nodes[0].config, **settings)  # A node's file has only its role's settings.
         self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]
         self.api_key = self.get_nodes("server")[0].config.security.api_keys["admin"][0]
 

@@ -130,7 +130,7 @@ async def run_scenario(
     inject_steps=inject_sequentially,
     max_stall_seconds=0,
 ):
-    config = deployment.nodes[0].config
+    config = deployment.config
     workload = record_workload(
         deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload, max_stall_seconds
     )
