@@ -370,11 +370,23 @@ class BuildRunner:
         try:
             await self._publish_graph(graph, cut_clock_time - (inputs.graph_age if inputs.is_backdated else 0))
         except BuildError as error:
-            workers = self._scheduler.get_responsive_workers().keys()
-            if any(workers.isdisjoint(file.addresses) for file in manifest.serving_files):
+            if await self._has_lost_file(manifest):
                 raise FilesLostError(error.stage, error.cause) from error
             raise
         return graph
+
+    async def _has_lost_file(self, manifest: Manifest) -> bool:
+        """Return whether each holder of some serving file is unresponsive, or reports that it lacks the file."""
+
+        async def list_held_names(worker: str) -> set[str]:
+            names = {file.name for file in files if worker in file.addresses}
+            with contextlib.suppress(UnavailableError):
+                names.intersection_update(await self._scheduler.exchange.client.list_files(worker))
+            return names
+
+        files = manifest.serving_files
+        held_names = await asyncio.gather(*map(list_held_names, self._scheduler.get_responsive_workers()))
+        return bool({file.name for file in files}.difference(*held_names))
 
     async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
         if (stored := await read_aggregates(self._etcd, build_id)) is None:
