@@ -68,12 +68,23 @@ def _compute_sorted_levels(events: EventSet, is_counted: NDArray[np.bool_], rule
     return _compute_levels(events.entries, is_counted, epochs, epoch_count, rule.cut_time_ms, lifetimes)
 
 
+def _compute_advanced_levels(
+    events: EventSet, is_counted: NDArray[np.bool_], rule: RetentionRule
+) -> tuple[EventSet, NDArray[np.int64] | slice, NDArray[np.uint16]]:
+    """Return the result of `advance_future_times`, and the levels in that order."""
+    advanced, order = advance_future_times(events, _MAX_SKEW_MS)
+    levels = _compute_sorted_levels(advanced, is_counted[order], rule)
+    if advanced is not events:  # Future timestamps must not take the protection of the events that followed them.
+        levels[_compute_sorted_levels(events, is_counted, rule)[order] == 0] = 0
+    return advanced, order, levels
+
+
 def compute_levels(events: EventSet, rule: RetentionRule) -> tuple[NDArray[np.uint16], NDArray[np.bool_]]:
     """Return each entry's level, and whether it counts. Another copy's level is at least that of the counted one."""
     is_counted = mark_distinct_events(events, latest=True)
-    advanced, order = advance_future_times(events, _MAX_SKEW_MS)
+    _, order, advanced_levels = _compute_advanced_levels(events, is_counted, rule)
     levels = np.empty(len(is_counted), np.uint16)
-    levels[order] = _compute_sorted_levels(advanced, is_counted[order], rule)
+    levels[order] = advanced_levels
     return levels, is_counted
 
 
@@ -93,10 +104,9 @@ def select_retained(events: EventSet, rule: RetentionRule, limit: EventLimit, ev
     """Apply `limit`. Its share counts only `event_types`, and goes to pseudorandom users."""
     if limit == EventLimit():
         return events
-    advanced, order = advance_future_times(events, _MAX_SKEW_MS)
-    is_counted = mark_distinct_events(events, latest=True)[order]
-    levels = _compute_sorted_levels(advanced, is_counted, rule)
-    is_retained = levels <= limit.level
+    is_counted = mark_distinct_events(events, latest=True)
+    advanced, order, levels = _compute_advanced_levels(events, is_counted, rule)
+    is_counted, is_retained = is_counted[order], levels <= limit.level
     if limit.share < 1:
         rows = np.flatnonzero((levels == limit.level) & is_counted & mark_listed_types(advanced, event_types))
         rows = rows[sort_lexically(advanced.users.hashes[advanced.entries.users[rows]].astype(np.uint32))]
