@@ -19,7 +19,7 @@ EVENTS = [{"user_id": f"user-{user}", "item_id": f"item-{item}"} for user in ran
 
 async def test_overdue_graph_lacks_only_the_events_of_the_damaged_block(tmp_path):
     def get_incomplete_status():
-        return not (status := client.get_status())["history_complete"] and status
+        return not (status := client.get_status())["history_complete"] and status["log_offset"] >= offset and status
 
     archive_directory = tmp_path / "archive"
     config = {"log": {"archive": str(archive_directory)}, "build": {"freshness_deadline": "20s"}}
@@ -43,6 +43,8 @@ async def test_overdue_graph_lacks_only_the_events_of_the_damaged_block(tmp_path
         assert 0 < lost_count < len(EVENTS) / 4
         path.write_bytes(flip_bit(content, block.start))
         client.retract_events(first_offset=offset, last_offset=offset)
-        client.send_events([{"user_id": "new", "item_id": f"item-{item}"} for item in range(2)])
-        status = wait_until(get_incomplete_status, "a version without the block", 180)
+        status = wait_until(get_incomplete_status, "a version without the retracted event", 180)
+        assert status["event_count"] == len(EVENTS) - lost_count
+        offset = client.send_events([{"user_id": "new", "item_id": f"item-{item}"} for item in range(2)]).offset
+        status = wait_until(get_incomplete_status, "a version with the new events", 180)
         assert status["event_count"] == len(EVENTS) - lost_count + 2

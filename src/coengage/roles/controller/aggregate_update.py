@@ -131,7 +131,7 @@ def update_aggregates(
                 return
 
     def accept_failure(error: BuildError, unread_offset: int) -> int:
-        if not (is_overdue and new_segments):
+        if not (is_overdue and (new_segments or cut.is_changed_by_retraction(published_offset))):
             raise error
         logger.error("cannot reread the log", unread_offset=unread_offset, cause=error.cause)
         return unread_offset
