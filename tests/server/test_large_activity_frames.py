@@ -44,17 +44,9 @@ async def receive_frame(failure_count, is_last, has_dropped_events):
     ("failure_count", "is_last", "has_dropped_events", "expected_timeout"),
     [
         (2, True, False, 1),
-        (2, False, False, 4),
+        (2, False, False, 16),
         (0, True, True, 16),
-        pytest.param(
-            0,
-            False,
-            False,
-            16,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="memory2-2: a new stream leaves its replica during a backlog"
-            ),
-        ),
+        (0, False, False, 16),
     ],
 )
 async def test_timeout_is_short_only_while_a_complete_stream_is_current(

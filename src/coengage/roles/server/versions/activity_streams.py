@@ -100,7 +100,7 @@ class ActivityStream:
         self._session, self._query = session, {"shard": str(shard)}
         self._get_replicas, self._apply_frame = get_replicas, apply_frame
         self._received_offset = self._failure_count = 0
-        self._backlog_failure_count = 0  # Since the stream was last current. Each frame of a backlog may be slow.
+        self._backlog_failure_count = 0  # Since the stream was last current. A backlog counts as the maximum.
         self._progress_time = 0.0  # Of the last connection attempt, or frame of a backlog.
         self._interruption: asyncio.Timeout | None = None  # Set while the stream waits for its replica.
 
@@ -169,6 +169,7 @@ class ActivityStream:
                         self._backlog_failure_count = 0
                     else:
                         self._progress_time = read_clock()
+                        self._backlog_failure_count = _MAX_TIMEOUT_DOUBLINGS * len(self._get_replicas())
                     on_progress()
         except (aiohttp.ClientError, OSError):
             pass
