@@ -21,7 +21,6 @@ class Image:
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory2-1: a refused load stays mapped")
 async def test_refused_attempt_is_freed_without_an_automatic_collection(monkeypatch):
     images, has_retried = [], asyncio.Event()
 

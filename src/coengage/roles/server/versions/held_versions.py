@@ -1,6 +1,7 @@
 """Loads the versions that are assigned to a server, retries failed loads, and unloads replaced versions."""
 
 import asyncio
+import gc
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,6 +22,7 @@ from coengage.roles.server.versions.routes import ShardRoute, update_routes
 from coengage.roles.server.versions.shard_loader import LoadedShard, MalformedGraphError, ShardLoader
 
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
+_COLLECTION_DELAYS = 0.1, 1.0  # The second is for a thread that outlasts a cancelled attempt.
 MIN_RETRY_DELAY = 0.25
 MAX_RETRY_DELAY = 4.0
 SLOW_CURRENT_LOAD_SECONDS, SLOW_PENDING_LOAD_SECONDS = 300.0, 900.0
@@ -141,7 +143,7 @@ class HeldVersions:
 
     async def _hold_version(self, held: _HeldVersion) -> None:
         """Keep `held` loaded until cancelled."""
-        retry_delay = MIN_RETRY_DELAY
+        retry_delay, was_refused = MIN_RETRY_DELAY, False
         while not held.load_state.malformed:
             try:
                 await run_isolated(self._load_version(held))
@@ -150,13 +152,16 @@ class HeldVersions:
                 logger.warning(
                     "cannot load version", version=held.version, cause=cause, exc_info=not held.load_state.error
                 )
-                if isinstance(error, MemoryShortageError):
+                if was_refused := isinstance(error, MemoryShortageError):
                     self._host.record_refusal(held.version, held.graph.build_id)
                 is_malformed = isinstance(error, MalformedGraphError)
                 self._set_load_state(
                     held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)
                 )
             finally:
+                # The attempt's traceback is in a reference cycle, and keeps its image and live state mapped.
+                for delay in _COLLECTION_DELAYS if was_refused else ():
+                    asyncio.get_running_loop().call_later(delay, gc.collect)
                 # The next load began before this version was unloaded, or the next attempt needs the memory.
                 if len(self._held) > 2 or held.load_state.error:
                     await self._allocator.finish_releases()
