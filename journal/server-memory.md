@@ -59,13 +59,9 @@ Later runs had the first run's sizes, under a load of 20 to 150. Each adds the n
 | Parts of 4 MiB | 30 | **Failed:** 16 of 1,510 later probes were degraded, and 15 are allowed. No kill, no growth, 206 s. No later version loaded |
 | An experiment: a collection after each refusal | 13 of 23 | **Failed.** The flag ended after 65 s. One server was killed in its second attempt at the next graph, and its replica dropped events |
 
-Three causes are open:
-
-- **memory2-1.** After a refusal in `map_live_state`, the image stayed mapped for over a minute, apparently through the traceback's cycle. Nothing starts a collection then.
-- **memory2-2.** Nearly all of the 30-minute run's later flags were in 29 s with 20 rebuilds. A rebuild's new streams have a backlog and the shortest timeout, so they change
-  replicas, find that these differ, and rebuild again. Replicas probably differ in the inferred clusters of read events, which depend on the time of the load.
-- **The kill.** A load's margin of 128 MiB must cover whatever happens between two checks: the request processes' buffers, the peers' frames, and the next decoded part.
-  We did not measure which of them took it.
+[memory2-1](memory2-1-refused-image-stays-mapped.md) and [memory2-2](memory2-2-repeated-rebuilds.md) were fixed after these runs.
+**The kill is open.** A load's margin of 128 MiB must cover whatever happens between two checks: the request processes' buffers, the peers'
+frames, and the next decoded part. We did not measure which of them took it.
 
 ## The floor
 

@@ -93,7 +93,8 @@ def test_every_server_and_interface_applies_the_same_options(cluster):
                 client.recommend("ana", scenario="unknown")
 
 
-def test_metrics_count_the_responses_and_sources_of_a_scenario(cluster):
+def test_metrics_count_the_responses_and_sources_of_a_scenario(cluster, monkeypatch):
+    monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)  # A hedge would add a response.
     with Client(cluster.url) as client:
         results = [client.recommend(user_id, scenario="feed-b") for user_id in range(6)]
         results.append(client.recommend("ana", 15, scenario="feed-b"))
