@@ -2,7 +2,14 @@
 
 **Found by** an independent model-run audit of the tests at 304adf9.
 
-**Partly done.** `ignored_broadcast` no longer matched the source, and is rewritten but was not run. `test_mutation_applies_to_the_source` in
-tests/faults/test_checks.py now notices that at once. docs/benchmarks.md says what the recorded runs covered.
+**Mutations.** `test_mutation_applies_to_the_source` in tests/faults/test_checks.py notices a mutation that no longer matches the source.
+At a5eaacb, the checker detected 23 of 24, and missed `no_stale_refusal`. Forcing a stale graph did not help. The history had the settings
+of a controller's file, which lacks `serving.stale_policy`, so refusals were never checked. With all roles' settings, it is detected too.
 
-**Open.** A full campaign and a run of all mutations on 0.5.1, which take hours.
+**The campaign** of 120 faults at 08cbcf0 (113 overlapping, 248,798 operations) **failed** in two ways. No other check had a violation.
+
+- `availability`: after `recover`, the restarted servers were ready up to 85 s after the fault, and 60 s are allowed. The machine's load was about 100 on
+  32 cores, and a worker took as long to start. We did not separate the product's share from the machine's.
+- `shard_isolation` had no case.
+
+**Open.** A campaign on an idle machine.
