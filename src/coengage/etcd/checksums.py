@@ -25,7 +25,7 @@ def add_checksum(key: bytes, value: bytes) -> bytes:
 
 def verify_checksum(key: bytes, stored_value: bytes, *, is_required: bool) -> bytes:
     """Return the value without its checksum. Unless `is_required`, it may be from a release that stored none."""
-    if not is_required and not stored_value.startswith(_MARKER):
+    if not (is_required or stored_value.startswith(_MARKER) or has_damaged_header(key, stored_value)):
         return stored_value
     header, value = stored_value[:_HEADER_SIZE], stored_value[_HEADER_SIZE:]
     if header != _compute_header(key, value):

@@ -16,7 +16,7 @@ from coengage.roles.storage.admission import can_remove_member, can_stop_during_
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_process import get_peer_url
 from coengage.roles.storage.etcd_wal import LogPosition
-from coengage.roles.storage.peers import StoragePeers
+from coengage.roles.storage.peers import StoragePeers, find_diverged_nodes
 from coengage.roles.storage.recovery import prepare_recovery
 from coengage.roles.storage.voters import AddMember, Member, VoterRecord, plan_exclusion_step, plan_readmission
 from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET
@@ -76,7 +76,7 @@ class EtcdAdmin:
             if (recovery_count := self._disk.record.recovery_count - record.recovery_count) > 0:
                 recovery = self._disk.record.create_successor(removal=None)
                 writes = await prepare_recovery(self._config, etcd, recovery.abandoned, recovery_count)
-                await self._replace_record(mod_revision, recovery, writes)
+                await self._replace_record(etcd, mod_revision, recovery, writes)
                 continue
             members, status = await self.list_members(etcd), await etcd.call("maintenance/status", {}, timeout=_TIMEOUT)
             position = LogPosition(int(status["raftTerm"]), int(status["raftIndex"]))
@@ -86,7 +86,7 @@ class EtcdAdmin:
             if step is None:
                 return
             if isinstance(step, VoterRecord):
-                await self._replace_record(mod_revision, step)
+                await self._replace_record(etcd, mod_revision, step)
                 for index in step.excluded - record.excluded:
                     logger.warning("excluded a storage node from the quorum", excluded=self._disk.get_node_name(index))
             elif isinstance(step, AddMember):
@@ -97,9 +97,23 @@ class EtcdAdmin:
                     raise UnavailableError("the replacement of an etcd member needs a majority of the other members")
                 await etcd.call("cluster/member/remove", {"ID": str(step.member_id)}, "write")
 
-    async def readmit_self(self) -> VoterRecord:
-        record, mod_revision = await self.read_record(self._etcd)
-        return await self._replace_record(mod_revision, plan_readmission(record, self._peers.own_index))
+    async def readmit_self(self, etcd: EtcdClient) -> VoterRecord:
+        record, mod_revision = await self.read_record(etcd)
+        return await self._replace_record(etcd, mod_revision, plan_readmission(record, self._peers.own_index))
+
+    async def transfer_leadership(self) -> None:
+        """If the own, diverged member leads, let an intact one lead: a new member copies the leader's database."""
+        own_member, reports = self.member_clients[self._peers.own_index], self._peers.last_reports
+        with contextlib.suppress(UnavailableError):
+            status = await own_member.call("maintenance/status", {}, timeout=_TIMEOUT)
+            if status.get("leader") != status["header"]["member_id"]:
+                return
+            members = await self.list_members(own_member)
+            for index in (reports.keys() & members.keys()) - find_diverged_nodes(reports) - {self._peers.own_index}:
+                if reports[index].state.is_running and members[index].has_started:
+                    request = {"targetID": str(members[index].member_id)}
+                    await own_member.call("maintenance/transfer-leadership", request, "write", _TIMEOUT)
+                    return
 
     async def acquire_restart_lock(self) -> bool:
         """Return whether the own member can stop: the others keep or regain a quorum, and none is about to stop."""
@@ -128,12 +142,12 @@ class EtcdAdmin:
         return record, result.items[0].mod_revision
 
     async def _replace_record(
-        self, mod_revision: int, record: VoterRecord, writes: Sequence[Operation] = ()
+        self, etcd: EtcdClient, mod_revision: int, record: VoterRecord, writes: Sequence[Operation] = ()
     ) -> VoterRecord:
         record = msgspec.structs.replace(record, cluster_id=process_membership.identity.cluster_id or record.cluster_id)
         is_unchanged = Compare(VOTERS_KEY, "mod_revision", "==", mod_revision)
         put = Put(VOTERS_KEY, msgspec.json.encode(record))
-        if not (await self._etcd.txn([is_unchanged], [put, *writes])).succeeded:
+        if not (await etcd.txn([is_unchanged], [put, *writes])).succeeded:
             raise UnavailableError("another storage node has changed the voter record")
         self._disk.adopt_record(record)
         return record

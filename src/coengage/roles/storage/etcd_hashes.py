@@ -10,6 +10,7 @@ import contextlib
 import enum
 import os
 from collections.abc import Collection
+from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
@@ -19,13 +20,14 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient
+from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.roles.storage.etcd_process import get_peer_url
-from coengage.roles.storage.etcd_revisions import find_superseded_members
+from coengage.roles.storage.etcd_revisions import find_superseded_members, has_damaged_mod_revision
 from coengage.roles.storage.etcd_status_repair import delete_damaged_status_values
 from coengage.roles.storage.peers import PeerReport, StoragePeers
 from coengage.transport.security import create_tls_context, get_tls_files
 
-REVISION_DAMAGE = "etcd's database is damaged: a key's mod_revision differs from the revision of its record"
+REVISION_DAMAGE = "etcd's database is damaged: a key's mod_revision, a lease ID or the cluster ID is wrong"
 
 _CURRENT_REVISION = 0
 _TIMEOUT = 2.0
@@ -77,6 +79,17 @@ async def verify_database(config: Config, members: list[EtcdClient], peers: Stor
     return Comparison(Verdict.DISPUTED, damage) if damage else comparison
 
 
+async def has_diverging_damage(member: EtcdClient, database_path: Path) -> bool:
+    """Return whether `member` has damage that can change the effect of a write, and so all later revisions."""
+    try:
+        await member.get(CLUSTER_ID_KEY, timeout=_TIMEOUT)
+        if await has_damaged_mod_revision(member, database_path):
+            return True
+    except UnavailableError as error:  # A key that was written once fails its checksum if its mod_revision is damaged.
+        return CHECKSUM_FAILURE in str(error)
+    return bool(await _find_damaged_lease_id(member))
+
+
 async def _compare_once(config: Config, members: list[EtcdClient], peers: StoragePeers) -> Comparison:
     own_index = peers.own_index
     try:
@@ -108,8 +121,9 @@ async def _compare_once(config: Config, members: list[EtcdClient], peers: Storag
         with contextlib.suppress(UnavailableError, OSError):
             reports = await peers.collect_reports()
             copied_indexes -= {index for index, report in reports.items() if not report.is_unconfirmed_copy}
-    hashes, revision_damages = apply_revision_reports(hashes, peers.last_reports, own_index)
-    damages |= dict.fromkeys(revision_damages, REVISION_DAMAGE)
+    if list(hashes.values()).count(own_hash.value) < len(addresses):  # Otherwise no member has a better database.
+        hashes, revision_damages = apply_revision_reports(hashes, peers.last_reports, own_index)
+        damages |= dict.fromkeys(revision_damages, REVISION_DAMAGE)
     verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
     if verdict is Verdict.DISPUTED and not damages:
         with contextlib.suppress(UnavailableError):  # Unless all members answer, the dispute remains.
@@ -129,7 +143,7 @@ async def _compare_once(config: Config, members: list[EtcdClient], peers: Storag
 def apply_revision_reports(
     hashes: dict[int, int], reports: dict[int, PeerReport], own_index: int
 ) -> tuple[dict[int, int], set[int]]:
-    """Return the hashes to judge, and the indexes of the members with a damaged mod_revision or a copy of one.
+    """Return the hashes to judge, and the indexes of the members that report diverging damage or are a copy of one.
 
     That damage changes the results of transactions, after which the members may have no comparable hashes. A negative
     value then represents a missing hash. A report is obsolete if an independent member has the same hash.

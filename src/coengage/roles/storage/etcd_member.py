@@ -17,6 +17,7 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import create_directory
 from coengage.core.tasks import run_isolated, wait_for_event
+from coengage.etcd.client import EtcdClient
 from coengage.roles.storage import migration
 from coengage.roles.storage.admission import Action, Decision, Observation, decide_action, plan_recovery
 from coengage.roles.storage.etcd_admin import EtcdAdmin
@@ -26,7 +27,7 @@ from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, c
 from coengage.roles.storage.etcd_supervisor import EtcdSupervisor
 from coengage.roles.storage.etcd_verification import SNAPSHOT_DAMAGE
 from coengage.roles.storage.etcd_wal import postpone_removal, read_member_id, read_own_removal
-from coengage.roles.storage.peers import PeerReport, StoragePeers
+from coengage.roles.storage.peers import PeerReport, StoragePeers, find_diverged_nodes
 from coengage.roles.storage.recovery import check_recovery
 from coengage.roles.storage.segment_repair import SegmentRepairer
 from coengage.roles.storage.voters import VoterRecord
@@ -158,9 +159,7 @@ class EtcdMember:
             case Action.START if was_running:
                 return await self._prepare_start(observation)
             case Action.EXCLUDE_SELF:
-                await self._admin.advance_exclusions(
-                    self._admin.member_clients[_choose_running_peer(observation)], [self._own_index]
-                )
+                await self._admin.advance_exclusions(self._choose_running_peer(observation), [self._own_index])
             case Action.DISCARD_LOG:
                 self._discard_member(is_intact=True)
             case Action.RESTORE_LOG:
@@ -173,7 +172,7 @@ class EtcdMember:
                 await wait_for_event(self._repairer.has_caught_up, _LOG_DELAY)
             case Action.READMIT_SELF:
                 self._disk.set_joining(True)
-                self._readmission = await self._admin.readmit_self()
+                self._readmission = await self._admin.readmit_self(self._choose_running_peer(observation))
                 logger.info("this storage node has copied the log, and is readmitted")
         return None
 
@@ -233,7 +232,7 @@ class EtcdMember:
             ):
                 del addresses[removal.node_index]
         elif observation.has_quorum:
-            peer = self._admin.member_clients[_choose_running_peer(observation)]
+            peer = self._choose_running_peer(observation)
             await self._admin.read_record(peer)
             own_member = (await self._admin.list_members(peer)).get(self._own_index)
             if own_member is None or own_member.member_id != read_member_id(self._disk.directory):
@@ -246,10 +245,10 @@ class EtcdMember:
         self._disk.discard_member(is_intact=is_intact)
         migration.remove_obsolete_files(self._disk.directory)
 
-
-def _choose_running_peer(observation: Observation) -> int:
-    running_indexes = {index for index, state in observation.states.items() if state.is_running}
-    return random.choice(list(running_indexes - {observation.own_index}))
+    def _choose_running_peer(self, observation: Observation) -> EtcdClient:
+        indexes = {index for index, state in observation.states.items() if state.is_running} - {self._own_index}
+        intact_indexes = indexes - find_diverged_nodes(self._peers.last_reports)
+        return self._admin.member_clients[random.choice(list(intact_indexes or indexes))]
 
 
 def _check_forks(reports: dict[int, PeerReport]) -> None:

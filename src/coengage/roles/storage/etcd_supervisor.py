@@ -16,10 +16,15 @@ from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_hashes import REVISION_DAMAGE, Verdict, compare_databases, verify_database
+from coengage.roles.storage.etcd_hashes import (
+    REVISION_DAMAGE,
+    Verdict,
+    compare_databases,
+    has_diverging_damage,
+    verify_database,
+)
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
 from coengage.roles.storage.etcd_quota import has_quota_alarm, reclaim_space
-from coengage.roles.storage.etcd_revisions import has_damaged_mod_revision
 from coengage.roles.storage.etcd_verification import LogVerifier
 from coengage.roles.storage.peers import StoragePeers
 
@@ -105,6 +110,7 @@ class EtcdSupervisor:
             self._disk.set_damaged_inode(None)
         elif damage == REVISION_DAMAGE or await self._find_damaged_revision():
             self._disk.set_damaged_inode(inode)
+            await self._admin.transfer_leadership()
         if is_confirmed:
             self._disk.confirm_database(inode)
             await asyncio.to_thread(self._disk.remove_discarded_members)
@@ -118,7 +124,7 @@ class EtcdSupervisor:
         if read_clock() >= self._next_scan_time:
             self._next_scan_time = read_clock() + self._database_size / _COMPARED_BYTES_PER_SECOND
             with contextlib.suppress(UnavailableError, OSError):
-                return await has_damaged_mod_revision(self._own_member, self._disk.database_path)
+                return await has_diverging_damage(self._own_member, self._disk.database_path)
         return False
 
     async def _stop_if_dispensable(self, error: CorruptFileError) -> None:
@@ -140,7 +146,10 @@ class EtcdSupervisor:
                 )
                 absent_indexes = {index for index, count in counts.items() if count >= self._config.cluster.majority}
                 is_unfinished = record.removal or record.abandoned or record.is_uncommitted_recovery
-                if is_unfinished or absent_indexes - record.excluded:
+                has_diverged = self._disk.has_damaged_revision() and not (
+                    record.abandoned or record.is_uncommitted_recovery
+                )
+                if (is_unfinished or absent_indexes - record.excluded) and not has_diverged:
                     await self._admin.advance_exclusions(self._own_member, absent_indexes)
                     await self._peers.collect_reports()  # Spreads the new record.
             await asyncio.sleep(get_aligned_delay(_PEER_POLL_INTERVAL))

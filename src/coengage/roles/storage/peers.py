@@ -44,6 +44,11 @@ class PeerReport(msgspec.Struct, frozen=True):
     has_damaged_revision: bool
 
 
+def find_diverged_nodes(reports: dict[int, PeerReport]) -> set[int]:
+    """Return the nodes whose members may have other revisions, and so another voter record, than the intact ones."""
+    return {index for index, report in reports.items() if report.has_damaged_revision or report.is_unconfirmed_copy}
+
+
 class StoragePeers:
     def __init__(self, config: Config, disk: EtcdDisk) -> None:
         self._config, self._disk = config, disk
