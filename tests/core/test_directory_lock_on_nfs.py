@@ -4,12 +4,9 @@ import fcntl
 import os
 import stat
 
-import pytest
-
 from coengage.core.process_locks import acquire_directory_lock
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs3-6: the lock file is opened with O_RDONLY")
 def test_exclusive_lock_uses_a_descriptor_that_nfs_accepts(tmp_path, monkeypatch):
     lock_results = []
 

@@ -23,7 +23,7 @@ _ROUNDED = r"^-?(\d(([.,]\d*)?[eE]\+|\.\d+[eE])\d\d?|\d{16,}\.0)$"  # Hexadecima
 _TEXT_FORMULA = r'^="([^"]*)"$'  # Exports write ="007", so that a spreadsheet keeps the zeros.
 _ELEMENT = rf"(?:{QUOTED_TEXT}|-?(?:0|[1-9]\d*))"
 _LIST = rf"^(\[({_ELEMENT}(, ?{_ELEMENT})*)?\]|\({_ELEMENT}(,|(, {_ELEMENT})+)\)|\(\))$"
-_UNQUOTED_LIST = rf'^\[[^\]]*,.*\]$|^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
+_UNQUOTED_LIST = rf'^\[([^\]]|\[[^\]]*\])*,.*\]$|^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\}|\(\))$"
 _GUID = r"^\{[0-9A-Fa-f]{8}-[-0-9A-Fa-f]{27}\}$"

@@ -44,9 +44,11 @@ def count_lines(text: str) -> int:
 
 
 def list_spellings(name: str) -> list[str]:
-    """Return `name` with the usual separators between its words, and with a byte order mark."""
+    """Return `name` with the usual separators between its words, and after a byte order mark or `# `."""
     words = re.split(r"[\W_]+|(?<=[a-z])(?=[A-Z])|(?i:(?<=[a-z])(?=id$))", name)
-    return [mark + text for mark in ("", "\ufeff") for text in (name, *(gap.join(words) for gap in ("", *"_ -.")))]
+    return [
+        mark + text for mark in ("", "\ufeff", "# ") for text in (name, *(gap.join(words) for gap in ("", *"_ -.")))
+    ]
 
 
 def read_delimited_file(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
@@ -174,7 +176,8 @@ class DelimitedReader:
         trimmed = pc.replace_substring_regex(trimmed, rf"(?:\s|{_UNICODE_SPACE})+$", "")
         # A hide reads only IDs. It would miss an item that was stored with these spaces.
         reads_only_ids = isinstance(options, ItemReadOptions) and options.attributes == []
-        if reads_only_ids and (padded_ids := cells.filter(pc.not_equal(cells, trimmed))):
+        is_padded = pc.and_(pc.not_equal(cells, trimmed), pc.not_equal(trimmed, b""))
+        if reads_only_ids and (padded_ids := cells.filter(is_padded)):
             raise InvalidInputError(
                 f"the ID {padded_ids[0].as_py().decode(errors='replace')!r:.100} has Unicode spaces around it; "
                 f"remove them, or set {describe_option('id_format')} to text if the stored ID has them"

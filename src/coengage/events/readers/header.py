@@ -151,17 +151,11 @@ def is_data_row(names: list[str], id_names: list[str], rows: list[dict[str, str]
     return has_number or has_timestamp or repeats_id
 
 
-def _reject_unnamed_columns(
-    lines: list[str], separator: str, candidates: Sequence[str], name_count: int, id_indexes: list[int]
-) -> None:
+def _reject_unnamed_columns(lines: list[str], separator: str, candidates: Sequence[str], name_count: int) -> None:
     """With too few names, `separator` may be one that no line has, or that separates a list within a cell."""
     lines = list(filter(_has_values, lines))
-    ids = [cell for line in lines for index, cell in enumerate(split_line(line, separator)) if index in id_indexes]
     for other in candidates if name_count == 1 or separator == "|" else ():
-        counts = [len(split_line(line, other)) for line in lines]
-        # A single ID without `other` may be part of a longer one, such as shop|1.
-        is_plausible = name_count == 1 or other in " ".join(ids) or (len(id_indexes) < 2 and len(set(counts)) == 1)
-        if other != separator and is_plausible and _is_majority([count > name_count for count in counts]):
+        if other != separator and _is_majority([len(split_line(line, other)) > name_count for line in lines]):
             raise InvalidInputError(
                 f"most lines have over {name_count} columns if {other!r} separates them; "
                 f"name every column in {describe_option('columns')}, or set {describe_option('separator')}"
@@ -179,9 +173,8 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
         cells = split_line(line, separator)
         # A space separates only lines without another separator: it also occurs inside timestamps and titles.
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
-            id_indexes = [names.index(columns[field]) for field in selector.id_fields if columns[field] in names]
-            _reject_unnamed_columns(lines[index:], separator, separators[:-1], len(names), id_indexes)
-            id_cells = [cells[id_index] for id_index in id_indexes]
+            _reject_unnamed_columns(lines[index:], separator, separators[:-1], len(names))
+            id_cells = [cells[names.index(columns[field])] for field in selector.id_fields if columns[field] in names]
             has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
             is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))
             if is_header:

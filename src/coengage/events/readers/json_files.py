@@ -1,5 +1,6 @@
 """The reader of JSON objects: one per line, concatenated, indented or in an array."""
 
+import contextlib
 import dataclasses
 import functools
 import json
@@ -40,6 +41,9 @@ def _may_contain_row(text: str) -> bool:
     for match in _BRACE.finditer(text, 1):
         if match[0] == "{":
             depth += 1
+            with contextlib.suppress(ValueError, RecursionError):  # Braces in its strings would mislead the count.
+                if not _VALUE_START.search(text, _DECODER.raw_decode(text, match.start())[1]):
+                    return True
         elif depth:
             if match[1] == "" or (match[1] and lacks_braces):
                 return True
