@@ -19,3 +19,15 @@ were not timed one by one, and those after 9a21310 are not included.
 The total cost of a response is unchanged within the runs' spread. The main processes, which apply live events, take a third more by
 the medians; the cause was not isolated. The median p99 of an acknowledgement rose by 23 ms. In every run, 100 of 100 sampled responses
 equaled the reference, no batch was refused, and the log held every acknowledged event.
+
+The same method with 58fcda5, which has later fixes:
+
+| Figure of each run | 0.5.0 | 58fcda5 |
+| --- | --- | --- |
+| Responses per CPU-second | 11,184; 11,477; 11,582 | 10,812; 11,383; 10,754 |
+| Read p99, ms | 9.8; 10.1; 10.1 | 10.4; 9.5; 9.8 |
+| Main processes, µs per response | 12.3; 11.9; 11.8 | 15.5; 14.8; 15.6 |
+| Acknowledgement p50 at 1.4M events/s, ms | 74; 75; 75 | 74; 75; 78 |
+| Acknowledgement p99, ms | 170; 201; 164 | 164; 186; 296 |
+
+The median of responses per CPU-second is 6% lower, mostly through the main processes.

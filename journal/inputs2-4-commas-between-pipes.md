@@ -11,3 +11,5 @@
 **Cost.** Files that still meet this condition need `--separator`.
 
 **Test.** `test_pipe_separates_ids_beside_a_cell_with_commas` in tests/events/test_unambiguous_files.py.
+
+**Undone,** because it [misread other files](inputs3-1-ids-split-at-pipes.md). Such a file is ambiguous, and the error names `--separator`.

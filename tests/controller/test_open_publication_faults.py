@@ -28,7 +28,6 @@ async def decide_hold(served, graph, weights):
     return await gate.decide_hold(graph, BuildStatus())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="core3-1: a retraction publishes an empty graph")
 def test_retraction_without_new_events_keeps_the_events_of_an_unavailable_archive(tmp_path, monkeypatch):
     builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
     append_day(log, 0)

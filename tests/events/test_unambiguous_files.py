@@ -41,18 +41,18 @@ def test_truncated_object_with_a_brace_in_a_string_drops_no_successor(tmp_path):
 @pytest.mark.parametrize("cell", ["red, large, cotton, new", '{"a":1,"b":2,"c":3,"d":4}'])
 def test_pipe_separates_ids_beside_a_cell_with_commas(tmp_path, cell):
     path = write_file(tmp_path / "a.csv", f"1|2|{cell}\n")
-    assert read_pairs(path, columns=["user_id", "item_id", "-"]) == [("1", "2")]
+    assert read_pairs(path, columns=["user_id", "item_id", "-"], separator="|") == [("1", "2")]
     with pytest.raises(InvalidInputError, match="name every column"):
         read_pairs(path, columns=["user_id", "-", "item_id"])
 
 
-def test_pipe_separates_an_item_table_whose_comma_count_varies(tmp_path):
-    options = ItemReadOptions(attributes=[], columns=["item_id", "-"])
+def test_item_table_with_pipes_and_commas_needs_a_separator(tmp_path):
+    options = {"attributes": [], "columns": ["item_id", "-"]}
     path = write_file(tmp_path / "a.csv", "1|red, large, cotton\n2|blue, small, wool, soft\n")
-    assert read_item_ids(str(path), options, ReadReport()) == ["1", "2"]
+    assert read_item_ids(str(path), ItemReadOptions(**options, separator="|"), ReadReport()) == ["1", "2"]
     write_file(path, "shop|1,camping,red\nshop|2,camping,blue\n")
     with pytest.raises(InvalidInputError, match="name every column"):
-        read_item_ids(str(path), options, ReadReport())
+        read_item_ids(str(path), ItemReadOptions(**options), ReadReport())
 
 
 def test_repeated_header_of_numpy_is_no_comment(tmp_path):

@@ -117,6 +117,8 @@ def update_aggregates(
             try:
                 cut.check_archive()
             except UnavailableError as error:
+                if not new_segments:  # A retraction alone doesn't justify a graph without the whole archive.
+                    raise BuildError("merge", str(error)) from error
                 failed_offset = accept_failure(BuildError("merge", str(error)), bundles[-1].last_offset)
                 unread_segments = unread_segments[len(bundles) :]
         for segments in _split_rounds(unread_segments, event_budget) if end_offset else ():
