@@ -19,6 +19,7 @@ from coengage.build.local_build import build_locally
 from coengage.config import parse_config
 from coengage.events.tables import read_event_table
 from coengage.retrieval.requests import SOURCE_BITS
+from tests.support.allocations import trace_allocations
 from tests.support.cluster import COMMAND, LocalCluster
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
@@ -151,13 +152,10 @@ def test_memory_is_linear_in_the_users_of_a_viral_item(tmp_path):
         items = np.random.default_rng(0).integers(1, 10_000, (user_count, 3)) * [0, 1, 1]
         users = np.repeat(np.arange(user_count + 1), [*[3] * user_count, 10_000])
         events = read_event_table(pa.table({"user_id": users, "item_id": np.append(items, np.arange(10_000))}))
-        tracemalloc.start()
-        try:
+        with trace_allocations():
             manifest = build_locally(events, parse_config(UNTUNED), tmp_path / str(user_count), thread_count=1)
             assert manifest.user_count == user_count + 1
             return tracemalloc.get_traced_memory()[1]
-        finally:
-            tracemalloc.stop()
 
     Recommender.fit(generate_group_events())  # Compiles the kernels, which is slow under tracemalloc.
     small_peak, medium_peak, large_peak = map(measure_peak_memory, [15_000, 30_000, 60_000])

@@ -8,6 +8,7 @@ import pytest
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from tests.build.test_pipeline import run_build
+from tests.support.allocations import trace_allocations
 from tests.support.graph_reference import ACKNOWLEDGED_AT, create_events
 
 
@@ -52,11 +53,8 @@ def test_all_stages_stay_within_task_memory(
     events = create_events(users, items, timestamps=ACKNOWLEDGED_AT - 1000 * np.arange(event_count))
     config = {"build": {"task_memory": task_mib << 20}, "ranking": {"tune": bool(expected_stages)}}
     run_build(tmp_path / "warmup", events, config)  # Loading and compiling kernels must not count.
-    tracemalloc.start()
-    try:
+    with trace_allocations():
         executor = TracingExecutor(LocalStore(tmp_path / "traced", "build"))
         run_build(tmp_path / "traced", events, config, executor)
-    finally:
-        tracemalloc.stop()
     assert expected_stages <= executor.peak_bytes.keys()
     assert {stage: size for stage, size in executor.peak_bytes.items() if size > task_mib << 20} == {}

@@ -6,6 +6,7 @@ from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import U2U2I, Request
+from tests.support.allocations import trace_allocations
 from tests.support.live_events import NOW_MS, create_deletions
 from tests.support.serving_files import create_catalog_graph, write_graph
 
@@ -24,15 +25,12 @@ def test_single_deletions_retain_only_their_activities(tmp_path):
     user_ids = [f"deleted-{number}" for number in range(100)]
     engine = LocalEngine(write_graph(create_graph_with_users(user_ids), tmp_path), tmp_path)
     writer, sizes = LiveWriter(engine.engines[0].shard, {}), []
-    tracemalloc.start()
-    try:
+    with trace_allocations():
         for offset, user_id in enumerate(user_ids, 1):
             writer.apply_deletions(create_deletions([user_id], offset))
             engine.run(writer.resolve_removals())
             writer.complete_offset(offset)
             sizes.append(tracemalloc.get_traced_memory()[0])
-    finally:
-        tracemalloc.stop()
     assert sizes[-1] - sizes[0] < 1 << 20
 
 
