@@ -7,11 +7,13 @@ import pytest
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.write_ids import generate_write_id
+from coengage.events.timestamps import get_time_ms
 from coengage.log.maintenance.deletion_completion import DeletionCompleter
 from coengage.log.reader import SegmentReader
 from coengage.log.write import user_scan
 from coengage.log.write.origin import WriteOrigin
-from tests.log.test_deletion_scans import delete_without_scan
+from tests.log.test_deletion_scans import delete_without_scan, wait_for_lock_count
 from tests.support.archived_log import open_empty_log
 from tests.support.backups import back_up, empty_log, read_backup_events, restore
 from tests.support.cluster_storage import StorageCluster
@@ -68,23 +70,24 @@ async def test_deletion_that_has_waited_ends_its_scan_before_its_deadline(log, m
     monkeypatch.setattr(user_scan, "_SCAN_TIMEOUT", 30)
     monkeypatch.setattr(user_scan, "_COMMIT_SECONDS", 20)
     monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 60)
-    offset = await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 35))
+    origin = WriteOrigin(read_clock() - 35, generate_write_id(get_time_ms() + 90_000))
+    offset = await log.writer.append_deletions(["user"], origin=origin)
     assert list((await user_scan.read_incomplete_offsets(log.etcd)).values()) == [offset]
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="writes2-3: a queued deletion has no lock")
 async def test_deletion_without_a_write_id_of_an_active_user_can_wait_for_another(log, monkeypatch):
     async def append_during_scan(*arguments):
         monkeypatch.setattr(user_scan.UserScan, "find_events", find_events)
         tasks.append(asyncio.create_task(log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5))))
-        await asyncio.sleep(0.3)
+        await wait_for_lock_count(log, {2})
         tasks.append(asyncio.create_task(log.append_events(1, user_id="user", timestamp=FUTURE_MS)))
-        await asyncio.wait(tasks[1:], timeout=30)
+        await asyncio.wait(tasks[1:], timeout=0.5)
         return await find_events(*arguments)
 
     tasks, find_events = [], user_scan.UserScan.find_events
     monkeypatch.setattr("coengage.log.write.deletion_queue._LOCK_TIMEOUTS", [60.0])
+    monkeypatch.setattr("coengage.log.write.pending_deletions._MIN_TIMEOUT", 60.0)
     monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 60)
     monkeypatch.setattr(user_scan.UserScan, "find_events", append_during_scan)
-    await log.delete_user("other")
-    assert await tasks[0] > 0
+    await log.writer.append_deletions(["other"], origin=WriteOrigin(write_id=generate_write_id(get_time_ms() + 90_000)))
+    assert await tasks[0] < await tasks[1]

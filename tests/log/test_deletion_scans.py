@@ -18,10 +18,18 @@ from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.user_scan import UserScan, read_incomplete_offsets
 from tests.log.test_tailer import run_consumer
 from tests.support.event_log import FUTURE_MS, start_maintenance
+from tests.support.waiting import wait_until_async
 
 
 async def count_locks(log):
     return len((await log.etcd.range(LOCKS_PREFIX, prefix=True)).items)
+
+
+async def wait_for_lock_count(log, expected_counts):
+    async def has_expected_count():
+        return await count_locks(log) in expected_counts
+
+    await wait_until_async(has_expected_count, f"a lock count in {expected_counts}")
 
 
 async def delete_without_scan(log, monkeypatch):
@@ -85,7 +93,8 @@ async def test_event_that_arrives_during_a_deletion_follows_it(log, monkeypatch,
     monkeypatch.setattr("coengage.log.write.deletion_queue._LOCK_TIMEOUTS", [60.0])
     monkeypatch.setattr(UserScan, "find_events", append_after_scan)
     assert await log.writer.append_deletions(["user"]) < await tasks[0]
-    assert await log.read_all_rows() == log.get_expected_rows() and await count_locks(log) == 0
+    assert await log.read_all_rows() == log.get_expected_rows()
+    await wait_for_lock_count(log, {0})
 
 
 async def test_stalled_deletion_without_a_write_id_does_not_erase_a_later_event(log, monkeypatch):
@@ -100,7 +109,8 @@ async def test_stalled_deletion_without_a_write_id_does_not_erase_a_later_event(
     monkeypatch.setattr(UserScan, "find_events", append_after_scan)
     with pytest.raises(UnavailableError, match="a later event of the user"):
         await log.delete_user("user")
-    assert await log.read_all_rows() == log.get_expected_rows() and await count_locks(log) == 0
+    assert await log.read_all_rows() == log.get_expected_rows()
+    await wait_for_lock_count(log, {0})
 
 
 @pytest.mark.parametrize(("user_id", "age_ms"), [("user", 0), ("other", 60_000)])
@@ -145,4 +155,4 @@ async def test_failed_deletions_leave_at_most_one_lock(log, monkeypatch):
     for _ in range(3):
         with pytest.raises(UnavailableError, match="disks are full"):
             await log.delete_user("user")
-    assert await count_locks(log) <= 1
+    await wait_for_lock_count(log, {0, 1})

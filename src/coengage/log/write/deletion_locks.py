@@ -26,6 +26,9 @@ from coengage.transport.cluster_clock import ClusterClock
 
 LOCKS_PREFIX = "/log/deletion-locks/"  # + random name.
 _NEWEST_LOCK_KEY = "/log/newest-deletion-lock"  # It has the mod_revision of the last lock.
+_PRIORITY_KEY = "/log/event-commit-priority"  # While it exists, new locks wait for at most _PRIORITY_TIMEOUT.
+_PRIORITY_TIMEOUT = 0.2
+_PRIORITY_REJECTION_COUNT = 2  # Each new lock rejects a transaction of events, so many servers could starve a commit.
 _POLL_INTERVAL = 0.01
 _MAX_INLINE_ROWS = 20_000  # While a thread waits for the GIL, further locks would reject the transaction.
 _MAX_AGE_MS = 15_000  # No deletion runs this long, so its server has failed.
@@ -61,10 +64,18 @@ class DeletionLock(CommitCheck):
         operations = [
             Put(key, msgspec.msgpack.encode(users)),
             Put(_NEWEST_LOCK_KEY, b""),
+            Delete(_PRIORITY_KEY),
             *self.create_operations(None),
         ]
+        priority_deadline = read_clock() + _PRIORITY_TIMEOUT
         self._key = key
-        result = await self._etcd.txn([Compare(key, "version", "==", 0)], operations, [Range(key)], idempotent=True)
+        while True:
+            absent_keys = [key, _PRIORITY_KEY] if read_clock() < priority_deadline else [key]
+            conditions = [Compare(absent_key, "version", "==", 0) for absent_key in absent_keys]
+            result = await self._etcd.txn(conditions, operations, [Range(key)], idempotent=True)
+            if result.succeeded or result.ranges[0].items:
+                break
+            await asyncio.sleep(_POLL_INTERVAL)
         self.revision = result.revision if result.succeeded else result.ranges[0].items[0].mod_revision
 
     async def release_users(self) -> None:
@@ -93,6 +104,7 @@ class UnlockedUsersCheck(CommitCheck):
     def start_commit(self, row_count: int, get_events: Callable[[], pa.Table]) -> Iterator[None]:
         self._row_count, self._get_events = row_count, functools.cache(get_events)
         self._checked_revision, self._wait_start = self._unlocked_revision, math.inf
+        self._rejection_count = 0
         self._timeouts: dict[str, float | None] = {}  # By the key of a lock.
         try:
             yield
@@ -102,32 +114,47 @@ class UnlockedUsersCheck(CommitCheck):
     def get_conditions(self) -> list[Compare]:
         return [Compare(_NEWEST_LOCK_KEY, "mod_revision", "<", self._checked_revision + 1)]
 
+    def create_operations(self, segment: Segment | None) -> list[Operation]:
+        return [Delete(_PRIORITY_KEY)] if self._needs_priority else []
+
+    @property
+    def _needs_priority(self) -> bool:
+        return self._rejection_count >= _PRIORITY_REJECTION_COUNT
+
     async def refresh_conditions(self) -> bool:
+        self._rejection_count += 1
         min_revision = self._checked_revision + 1
         reads = [Range(_NEWEST_LOCK_KEY, min_mod_revision=min_revision), Range(LOCKS_PREFIX, prefix=True)]
+        writes: list[Operation] = [Put(_PRIORITY_KEY, b"")] if self._needs_priority else []
+        releases = self.create_operations(None)  # A deletion for which this commit waits may need another lock.
         while True:
-            result = await self._etcd.txn([], reads)
+            result = await self._etcd.txn([], [*writes, *reads], idempotent=True)
             newest_lock, locks = result.ranges
-            if not any([await self._must_wait(item) for item in locks.items]):
+            if not await self._must_wait(locks.items):
                 break
+            writes, releases = releases, []
             await asyncio.sleep(_POLL_INTERVAL)
         self._checked_revision = result.revision
         if not locks.items:
             self._unlocked_revision = result.revision
         return bool(newest_lock.items)
 
-    async def _must_wait(self, item: KeyValue) -> bool:
-        """Remove the lock `item` if its timeout has passed. All locks share one wait."""
-        if item.key not in self._timeouts:
-            is_small = self._row_count + len(item.value) // 4 <= _MAX_INLINE_ROWS
-            timeout = self._find_timeout(item) if is_small else await asyncio.to_thread(self._find_timeout, item)
-            self._timeouts[item.key] = timeout
-        if (timeout := self._timeouts[item.key]) is None:
-            return False
-        self._wait_start = min(self._wait_start, read_clock())
-        if read_clock() < self._wait_start + timeout:
-            return True
-        await self._etcd.delete(item.key)
+    async def _must_wait(self, locks: list[KeyValue]) -> bool:
+        """Remove the `locks` of this commit's users once all their timeouts have passed. They share one wait."""
+        timeouts = {}
+        for item in locks:
+            if item.key not in self._timeouts:
+                is_small = self._row_count + len(item.value) // 4 <= _MAX_INLINE_ROWS
+                timeout = self._find_timeout(item) if is_small else await asyncio.to_thread(self._find_timeout, item)
+                self._timeouts[item.key] = timeout
+            if (timeout := self._timeouts[item.key]) is not None:
+                timeouts[item.key] = timeout
+        if timeouts:
+            self._wait_start = min(self._wait_start, read_clock())
+            if read_clock() < self._wait_start + max(timeouts.values()):
+                return True
+        for key in timeouts:
+            await self._etcd.delete(key)
         return False
 
     def _find_timeout(self, item: KeyValue) -> float | None:

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from typing import NoReturn
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.tasks import cancel_tasks
 from coengage.events.schema import concatenate_events
 from coengage.log.hash_key import get_hash_key
 from coengage.log.records import RecordType
@@ -22,10 +24,10 @@ from coengage.log.write.deletion_locks import DeletionLock, LockLostError
 from coengage.log.write.deletion_times import DeletionTimeMarker
 from coengage.log.write.direct_queues import RecordQueue
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
+from coengage.log.write.pending_deletions import PendingDeletionLock
 from coengage.log.write.user_scan import IncompleteScanMark, ScanResult, UserScan
 
 _LOCK_TIMEOUTS = (0.5, 1.0, 2.0, 4.0)  # By attempt. A commit of events waits this long for the deletion.
-_LARGE_SCAN_BYTES = 4 << 20
 _MAX_CALL_AGE_MS = 3_600_000
 
 
@@ -36,6 +38,19 @@ class DeletionQueue(RecordQueue):
     def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float, scan: UserScan) -> None:
         super().__init__(committer, markers, max_batch_age)
         self._scan, self._lock = scan, DeletionLock(markers.etcd)
+        self._pending_lock = PendingDeletionLock(markers, scan)
+
+    def append(self, rows: pa.Table, origin: WriteOrigin) -> asyncio.Future[int]:
+        offset = super().append(rows, origin)
+        self._pending_lock.add_batch(Batch(rows, origin, offset))
+        return offset
+
+    async def run(self) -> NoReturn:
+        lock_task = asyncio.create_task(self._pending_lock.run())
+        try:
+            await super().run()
+        finally:
+            await cancel_tasks(lock_task)
 
     async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
         etcd, clock, lock = self._markers.etcd, self._markers.clock, self._lock
@@ -48,9 +63,9 @@ class DeletionQueue(RecordQueue):
             await lock.lock_users(user_ids, min(times), now_ms, timeout)
             try:
                 scan = await self._scan.find_events(user_ids.combine_chunks(), min(times), after_revision, deadline)
-                # A long scan outlasts its lock at every retry, so an active user could never be deleted.
-                if not scans or (scans[-1].is_complete and scans[-1].byte_count < _LARGE_SCAN_BYTES):
-                    self._refuse_overtaken_batches(batches, scan.events)
+                self._refuse_overtaken_batches(batches, scan.events)
+                if not scan.is_complete:
+                    await self._check_recent_events(batches, user_ids.combine_chunks())
                 scans.append(scan)
                 events = concatenate_events([scan.events for scan in scans])
                 records = await asyncio.to_thread(_create_records, batches, times, events, await get_hash_key(etcd))
@@ -68,6 +83,20 @@ class DeletionQueue(RecordQueue):
         """It precedes every timestamp that the client can read after its call, even if that has failed."""
         arrival_ms = self._markers.clock.convert_time(origin.received_at).latest_ms
         return max(min(origin.call_time_ms or arrival_ms, arrival_ms), arrival_ms - _MAX_CALL_AGE_MS)
+
+    async def _check_recent_events(self, batches: Sequence[Batch], user_ids: pa.Array) -> None:
+        """An incomplete scan may have missed an event that has overtaken a batch without a write ID."""
+        arrivals = {index: batch.origin.received_at for index, batch in enumerate(batches) if not batch.origin.write_id}
+        if not arrivals:
+            return
+        convert_time = self._markers.clock.convert_time
+        start_ms, now_ms = convert_time(min(arrivals.values())).latest_ms, convert_time(read_clock()).latest_ms
+        try:
+            events = await self._scan.find_recent_events(user_ids, start_ms, now_ms)
+        except (CoengageError, TimeoutError) as error:
+            refusal = UnavailableError(f"cannot read the events that were saved while the request waited: {error!r}")
+            raise SettledWritesError(dict.fromkeys(arrivals, refusal)) from error
+        self._refuse_overtaken_batches(batches, events)
 
     def _refuse_overtaken_batches(self, batches: Sequence[Batch], events: pa.Table) -> None:
         """A client without write IDs can't cancel a deletion before it sends the user's next events."""

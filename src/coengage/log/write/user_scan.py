@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import functools
+import math
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +37,7 @@ _RESCAN_TIMEOUT = 1.0  # Of a second attempt, because a pause or an outage may h
 _COMMIT_SECONDS = 2.0  # A scan leaves this long for the deletion's commit.
 _MAX_RANGE_COUNT = 16  # For more slots, one read of whole segments is cheaper.
 _MERGED_TIME_ERROR_MS = int(1000 * CONCURRENCY_SECONDS)  # A merge doesn't keep the measured errors.
+_MAX_CLOCK_ERROR_MS = 3000  # A segment with a later time predates a step of the clocks.
 _INCOMPLETE_PREFIX = "/log/incomplete-deletions-v1/"  # + random name. Its mod_revision is the offset of the deletions.
 
 logger = structlog.get_logger(__name__)
@@ -75,39 +77,56 @@ async def read_incomplete_offsets(etcd: EtcdClient) -> dict[str, int]:
 
 class ScanResult(NamedTuple):
     events: pa.Table  # Their `acknowledged_at` is a lower bound.
-    byte_count: int  # An estimate.
     is_complete: bool
 
 
 class UserScan:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._config, self._etcd, self._files = config, etcd, files
+        self.progress_time = 0.0  # The `read_clock` value at which a scan last started or received rows.
 
     async def find_events(
         self, user_ids: pa.Array, after_timestamp: int, after_revision: int, commit_deadline: float
     ) -> ScanResult:
         """Find the users' events that follow both bounds. Within the limits, the newest segments come first."""
         tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
-        scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables)
-        byte_count, is_complete = 0, False
+        scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables, MAX_SCAN_BYTES)
+        is_complete, self.progress_time = False, read_clock()
         remaining_seconds = commit_deadline - read_clock() - _RESCAN_TIMEOUT - _COMMIT_SECONDS
         for timeout in min(_SCAN_TIMEOUT, max(remaining_seconds, _RESCAN_TIMEOUT)), _RESCAN_TIMEOUT:
             try:
                 async with asyncio.timeout(timeout):
                     try:
-                        byte_count, is_complete = await scan_log()
+                        is_complete = await scan_log()
                     except CoengageError:  # A merge may have replaced a segment.
-                        byte_count, is_complete = await scan_log()
+                        is_complete = await scan_log()
                 break
             except (CoengageError, TimeoutError) as error:
                 logger.warning("a deletion could not read all events with future timestamps", error=repr(error))
             await self._etcd.get(_INCOMPLETE_PREFIX)  # During an outage, this waits for its end or fails the deletion.
-        return ScanResult(concatenate_events(tables), byte_count, is_complete)
+        return ScanResult(concatenate_events(tables), is_complete)
+
+    async def find_recent_events(self, user_ids: pa.Array, start_ms: int, now_ms: int) -> pa.Table:
+        """Find at least the users' events that were dated and saved after `start_ms`, or raise an error."""
+
+        def is_recent(segment: Segment) -> bool:
+            return start_ms < segment.acknowledged_at <= now_ms + _MAX_CLOCK_ERROR_MS
+
+        tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
+        async with asyncio.timeout(_SCAN_TIMEOUT):
+            await self._scan_log(user_ids, start_ms, 0, tables, math.inf, is_recent)
+        return concatenate_events(tables)
 
     async def _scan_log(
-        self, user_ids: pa.Array, after_timestamp: int, after_revision: int, tables: list[pa.Table]
-    ) -> tuple[int, bool]:
-        """Append the events to `tables`, and return the other fields of ScanResult."""
+        self,
+        user_ids: pa.Array,
+        after_timestamp: int,
+        after_revision: int,
+        tables: list[pa.Table],
+        max_bytes: float,
+        is_selected: Callable[[Segment], bool] = lambda _: True,
+    ) -> bool:
+        """Append the events to `tables`, and return whether `max_bytes` sufficed."""
 
         def select_events(rows: pa.Table) -> pa.Table:
             rows = rows.filter(pc.greater(rows["timestamp"], after_timestamp))
@@ -123,10 +142,11 @@ class UserScan:
         size, archive, ranges = 0, Archive(self._config), list_slot_ranges(get_slots(hash_ids(user_ids)))
         is_relevant = functools.partial(may_have_later_events, after_timestamp=after_timestamp)
         catalog = await read_catalog(self._etcd, after_revision)
-        candidates = list(filter(is_relevant, Window(after_revision).select_segments(catalog.history_segments)))
+        candidates = Window(after_revision).select_segments(catalog.history_segments)
+        candidates = [segment for segment in candidates if is_relevant(segment) and is_selected(segment)]
         time_errors = {segment.last_offset: segment.time_error_ms for segment in candidates if not segment.is_merged}
         for segment in reversed(candidates):
-            if size < MAX_SCAN_BYTES:
+            if size < max_bytes:
                 (bundles if segment.is_bundle else local_segments).append(segment)
                 size += _estimate_size(segment, ranges)
         for part in local_segments, bundles:
@@ -135,6 +155,7 @@ class UserScan:
                 reader = SegmentReader(self._files, self._config.cluster.storage_nodes, slots, archive=archive)
                 async with contextlib.aclosing(reader.read_groups(segments)) as groups:
                     async for _, rows in groups:
+                        self.progress_time = read_clock()
                         if events := await asyncio.to_thread(select_events, rows):
                             tables.append(events)
-        return size, len(local_segments) + len(bundles) == len(candidates)
+        return len(local_segments) + len(bundles) == len(candidates)
