@@ -1,6 +1,7 @@
 """Holding back a graph that is far from the served one."""
 
 import asyncio
+import json
 import random
 import signal
 from dataclasses import replace
@@ -12,13 +13,16 @@ from playwright.sync_api import expect
 from coengage import Client, CoengageError
 from coengage.config import Config, parse_config
 from coengage.core.manifest import GraphQuality
+from coengage.core.write_ids import generate_write_id
 from coengage.etcd.client import EtcdClient
+from coengage.events.timestamps import get_time_ms
 from coengage.publication.commands import read_status
 from coengage.publication.records import BuildStatus, GraphFigures
 from coengage.publication.store import BUILD_STATUS_KEY, encode_record
 from coengage.roles.controller.quality_gate import QualityGate, get_max_published_age, list_deviations
 from tests.support.browser import open_page, requires_chromium
 from tests.support.cluster import LocalCluster
+from tests.support.delaying_proxy import DelayingProxy
 from tests.support.publication_simulation import create_graph
 from tests.support.waiting import wait_until
 
@@ -143,6 +147,15 @@ def test_operator_publishes_a_held_graph_or_requests_a_build(cluster, client):
         wait_for_hold(client, offset := send_wrong_events(client))
         assert cluster.run_command(command)["log_offset"] >= offset
         assert client.get_status()["build"]["hold"] is None
+
+
+def test_copies_of_a_publish_request_succeed(cluster, client):
+    wait_for_hold(client, offset := send_wrong_events(client))
+    headers = {"Coengage-Write-ID": generate_write_id(get_time_ms() + 600_000)}
+    with DelayingProxy(cluster.url) as proxy:
+        for _ in range(2):
+            status, body = proxy.send_request(("POST", "/v1/held-graph/publish", b"", headers))
+            assert status == 200 and json.loads(body)["log_offset"] >= offset
 
 
 def test_large_import_passes(client):

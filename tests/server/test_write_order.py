@@ -12,10 +12,12 @@ from urllib.parse import urlsplit
 import pytest
 
 from coengage import Client, CoengageError
+from coengage.core.write_ids import generate_write_id
 from tests.support.clocks import shift_clock
 from tests.support.cluster import LocalCluster
 from tests.support.delaying_proxy import DelayingProxy
 from tests.support.http_socket import HttpSocket, encode_request
+from tests.support.sample_events import generate_group_events
 
 TIMEOUT = 60
 
@@ -109,6 +111,23 @@ def test_copies_of_a_build_request_have_one_id(proxy):
     headers = {"Coengage-Write-ID": f"{int(1000 * (time.time() + 600)):015d}-0123456789abcdef"}
     replies = [proxy.send_request(("POST", "/v1/builds", b"", headers)) for _ in range(2)]
     assert replies[0][0] == 202 and replies[1] == replies[0]
+
+
+def test_copies_of_a_rollback_return_one_version(proxy, client):
+    client.send_events(generate_group_events(), backfill=True)
+    client.build()
+    client.send_events({"user_id": "second", "item_id": "second"})
+    version = client.build()["version"]
+    headers = {"Coengage-Write-ID": generate_write_id(int(1000 * (time.time() + 600)))}
+    replies = [proxy.send_request(("POST", "/v1/rollback", b"", headers)) for _ in range(2)]
+    assert replies[0][0] == 200 and replies[1] == replies[0]
+    assert json.loads(replies[0][1])["version"] > version
+
+
+def test_call_time_in_seconds_is_refused(proxy):
+    headers = {"Coengage-Call-Time": str(int(time.time()))}
+    status, body = proxy.send_request(("POST", "/v1/users/delete", b'{"user_ids": ["nobody"]}', headers))
+    assert status == 400 and b"Unix milliseconds" in body
 
 
 @pytest.mark.parametrize(("write_id", "status"), [("1", 400), (f"{10**12:015d}-{0:016d}", 503)])

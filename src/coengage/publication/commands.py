@@ -58,10 +58,9 @@ async def request_build(save_request: SaveRequest) -> int:
 
 
 async def settle_hold(
-    etcd: EtcdClient, save_request: SaveRequest, action: Literal["publish", "discard"]
+    etcd: EtcdClient, save_request: SaveRequest, action: Literal["publish", "discard"], status: ControllerStatus
 ) -> VersionRecord:
     """Publish or discard the held graph, and return the version that is then current."""
-    status = await read_status(etcd)
     if (hold := status.build.hold) is None:
         raise InvalidInputError(f"cannot {action}: no graph is held back")
     if status.leader is None:
@@ -77,9 +76,14 @@ async def settle_hold(
     return status.current
 
 
-async def roll_back(etcd: EtcdClient, save_request: SaveRequest, retraction_offset: int | None = 0) -> VersionRecord:
+async def roll_back(
+    etcd: EtcdClient,
+    save_request: SaveRequest,
+    retraction_offset: int | None = 0,
+    status: ControllerStatus | None = None,
+) -> VersionRecord:
     """Publish the previous graph under a new version, unless it predates `retraction_offset`. None forces it."""
-    status = await read_status(etcd)
+    status = status or await read_status(etcd)
     if status.current is None or status.previous is None:
         raise InvalidInputError("cannot roll back: there is no previous version")
     if status.previous.graph.log_offset < (retraction_offset or 0):

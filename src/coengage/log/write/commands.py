@@ -9,12 +9,14 @@ from coengage.etcd.client import Put
 from coengage.log.write.commit_checks import CommitCheck, collect_conditions, collect_operations, refresh_checks
 from coengage.log.write.conflict_check import ConflictCheck, KeyedWrite, MarkerStore
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
-from coengage.log.write.write_ids import WriteIdCheck
+from coengage.log.write.write_ids import WriteIdCheck, get_context_key
 
 _BUILD_KEY, _SWITCH_KEY = 1, 2
 
 
-async def save_command(markers: MarkerStore, request: Put, origin: WriteOrigin, max_age: float, is_build: bool) -> int:
+async def save_command(
+    markers: MarkerStore, request: Put, origin: WriteOrigin, max_age: float, is_build: bool, context: bytes
+) -> int:
     """Apply `request` at most once, and return its revision. All commands conflict, except two build requests."""
     now, deadline = await markers.clock.read_agreed_time(), origin.received_at + max_age
     # The etcd client hedges, so each command needs an ID.
@@ -27,6 +29,8 @@ async def save_command(markers: MarkerStore, request: Put, origin: WriteOrigin, 
             ConflictCheck(markers, [write], np.array([own_key], np.uint64)),
         ]
         operations = [request, *collect_operations(checks, None)]
+        if context and origin.write_id:
+            operations.append(Put(get_context_key(write_id), context))
         while read_clock() < deadline:
             result = await markers.etcd.txn(collect_conditions(checks), operations, idempotent=True)
             if result.succeeded:

@@ -14,6 +14,7 @@ from coengage.log.write.origin import SettledWritesError
 from coengage.transport.cluster_clock import ClusterTime
 
 _IDS_PREFIX = "/log/write-ids-v1/"  # + write ID. The mod_revision of a saved write's key is its offset.
+_CONTEXT_SUFFIX = "/context"  # Follows the key of a command's write ID, and so expires with it.
 _SAVED, _CANCELLED = b"saved", b"cancelled"
 ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
 _RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
@@ -32,6 +33,11 @@ def _get_deadline_ms(write_id: str) -> int:
 
 def create_id_expiry(now_ms: int) -> Delete:
     return Delete(_IDS_PREFIX, end=f"{_IDS_PREFIX}{max(now_ms - _RETENTION_MS, 0):015d}")
+
+
+def get_context_key(write_id: str) -> str:
+    """Return the key of the state that the saved copy of a command has read."""
+    return _IDS_PREFIX + write_id + _CONTEXT_SUFFIX
 
 
 async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:

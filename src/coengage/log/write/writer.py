@@ -125,9 +125,11 @@ class LogWriter:
     ) -> int:
         return await self._append_rows(self._retraction_queue, create_retraction(events, is_undo), origin)
 
-    async def save_command(self, request: Put, *, origin: WriteOrigin, is_build: bool = False) -> int:
-        """Store a request to the controller, and return its revision."""
-        return await save_command(self._command_markers, request, origin, MAX_BATCH_AGE, is_build)
+    async def save_command(
+        self, request: Put, *, origin: WriteOrigin, is_build: bool = False, context: bytes = b""
+    ) -> int:
+        """Store a request to the controller, and return its revision. `context` is stored with its write ID."""
+        return await save_command(self._command_markers, request, origin, MAX_BATCH_AGE, is_build, context)
 
     async def _append_rows(self, queue: CommitQueue, rows: pa.Table, origin: WriteOrigin | None) -> int:
         if rows.num_rows == 0:

@@ -12,6 +12,7 @@ from coengage.log.write.write_ids import ID_PATTERN, validate_write_id
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
+MIN_TIME_MS = 10**11  # In 1973. A lower value is in seconds.
 _HEADER_NAME = WRITE_ID_HEADER.lower().encode()
 _CALL_TIME_NAME = CALL_TIME_HEADER.lower().encode()
 _WriteId = Annotated[str, Meta(pattern=f"^{ID_PATTERN.pattern}$")]
@@ -25,7 +26,7 @@ def get_origin(request: HttpRequest) -> WriteOrigin:
     write_id = request.headers.get(_HEADER_NAME, b"").strip().decode("latin-1")
     concurrency_seconds = request.concurrent_until - request.received_at
     call_time = request.headers.get(_CALL_TIME_NAME, b"0").strip()
-    if not call_time.isdigit() or len(call_time) > 15:
+    if not call_time.isdigit() or len(call_time) > 15 or 0 < int(call_time) < MIN_TIME_MS:
         raise InvalidInputError(
             f"{CALL_TIME_HEADER} must be in Unix milliseconds, got {call_time.decode('latin-1')!r:.100}"
         )

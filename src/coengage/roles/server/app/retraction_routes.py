@@ -13,12 +13,11 @@ from coengage.log.range_summary import RangeSummary, summarize_range
 from coengage.log.reader import SegmentReader
 from coengage.log.retractions import EventRange, Retraction, read_retractions
 from coengage.log.write.origin import WriteOrigin
-from coengage.roles.server.app.order_routes import get_origin
+from coengage.roles.server.app.order_routes import MIN_TIME_MS, get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.log_scans import limit_log_scans
 
-_MIN_TIME_MS = 10**11  # In 1973. A lower value is in seconds, and as `start_time` would retract the whole log.
 _COUNT_TIMEOUT = 45.0  # Leaves time for the commit within MAX_RETRACTION_AGE.
 
 
@@ -41,7 +40,7 @@ def _validate_range(events: EventRange) -> None:
     if events == EventRange(backfill_only=events.backfill_only):
         raise InvalidInputError("a retraction needs a bound: first_offset, last_offset, start_time or end_time")
     for name, time_ms in ("start_time", events.start_time), ("end_time", events.end_time):
-        if 0 < time_ms < _MIN_TIME_MS:
+        if 0 < time_ms < MIN_TIME_MS:  # As `start_time`, it would retract the whole log.
             raise InvalidInputError(f"{name} must be in Unix milliseconds, not seconds, got {time_ms}")
     if events.first_offset > events.last_offset:
         raise InvalidInputError(f"first_offset={events.first_offset} is above last_offset={events.last_offset}")

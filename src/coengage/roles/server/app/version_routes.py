@@ -2,7 +2,8 @@
 
 import functools
 from collections.abc import Awaitable
-from typing import Annotated, Any
+from dataclasses import replace
+from typing import Annotated, Any, NamedTuple
 
 from msgspec import Meta, Struct
 
@@ -12,9 +13,10 @@ from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
 from coengage.log.retractions import read_retraction_offset
+from coengage.log.write.write_ids import get_context_key
 from coengage.publication.commands import SaveRequest, read_status, request_build, roll_back, settle_hold
-from coengage.publication.records import VersionRecord
-from coengage.publication.store import read_manifest
+from coengage.publication.records import BuildStatus, ControllerStatus, VersionRecord
+from coengage.publication.store import decode_record, encode_record, read_manifest
 from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
@@ -44,30 +46,46 @@ class PublishedVersion(Struct):
     event_count: int
 
 
-def _bind_origin(context: ServerContext, request: HttpRequest, is_build: bool = False) -> SaveRequest:
-    return functools.partial(context.log_writer.save_command, origin=get_origin(request), is_build=is_build)
+class _PreparedCommand(NamedTuple):
+    save_request: SaveRequest
+    status: ControllerStatus  # From before the command's effect, even if a copy with its write ID is already saved.
+    is_saved: bool
+
+
+async def _prepare_command(context: ServerContext, request: HttpRequest) -> _PreparedCommand:
+    origin, status = get_origin(request), await read_status(context.etcd)
+    status = replace(status, build=BuildStatus(hold=status.build.hold), servers=[])
+    saved_status = await context.etcd.get(get_context_key(origin.write_id)) if origin.write_id else None
+    if saved_status:
+        status = decode_record(saved_status.value, ControllerStatus)
+    save_request = functools.partial(context.log_writer.save_command, origin=origin, context=encode_record(status))
+    return _PreparedCommand(save_request, status, saved_status is not None)
 
 
 async def start_build(context: ServerContext, request: HttpRequest) -> BuildRequest:
     """Request a version that holds every event acknowledged so far."""
     await check_no_restore(context.etcd)
-    return BuildRequest(await request_build(_bind_origin(context, request, is_build=True)))
+    save_request = functools.partial(context.log_writer.save_command, origin=get_origin(request), is_build=True)
+    return BuildRequest(await request_build(save_request))
 
 
 async def roll_back_version(context: ServerContext, request: HttpRequest, query: RollbackQuery) -> PublishedVersion:
     """Republish the previous graph under a new version. This is not idempotent."""
-    retraction_offset = None if query.force else await read_retraction_offset(context.etcd)
-    return await _run_command(roll_back(context.etcd, _bind_origin(context, request), retraction_offset))
+    save_request, status, is_saved = await _prepare_command(context, request)
+    retraction_offset = None if query.force or is_saved else await read_retraction_offset(context.etcd)
+    return await _run_command(roll_back(context.etcd, save_request, retraction_offset, status))
 
 
 async def publish_held_graph(context: ServerContext, request: HttpRequest) -> PublishedVersion:
     """Publish the graph that is held back."""
-    return await _run_command(settle_hold(context.etcd, _bind_origin(context, request), "publish"))
+    save_request, status, _ = await _prepare_command(context, request)
+    return await _run_command(settle_hold(context.etcd, save_request, "publish", status))
 
 
 async def discard_held_graph(context: ServerContext, request: HttpRequest) -> PublishedVersion:
     """Discard the graph that is held back, but not its events. Return the current version."""
-    return await _run_command(settle_hold(context.etcd, _bind_origin(context, request), "discard"))
+    save_request, status, _ = await _prepare_command(context, request)
+    return await _run_command(settle_hold(context.etcd, save_request, "discard", status))
 
 
 async def _run_command(command: Awaitable[VersionRecord]) -> PublishedVersion:
