@@ -32,4 +32,15 @@ Tuning now sets `soft_head_limit`, a share of 200 as in 0.5.0. This is one more 
 | Groceries | 2.90 / 11.85 | 2.86 / 11.86 | 2.04 / 14.29 | 2.04 / 14.29 |
 
 Gowalla is back at 18.75 / 48.46, and Tmall at 15.45 / 40.08. KuaiRand's new users remain 1.0 and 1.6 points lower. The first guess, that tiers now shared the
-quota, was wrong: f82bcdf undid that and changed nothing. The cause was not found. Each run fits its own fusion network, which may explain it.
+quota, was wrong: f82bcdf undid that and changed nothing.
+
+The cause is [serving-6](serving-6-new-accounts-after-build.md), as intended: a build now weighs short histories less in its trending counts, which are what a new
+user gets. It is not noise from fitting, because both commits repeated their figures exactly. These are the hits of the 498 new users:
+
+| Code | At 20 | At 200 | Queries lost / gained against 304adf9, at 20 and at 200 |
+| --- | --- | --- | --- |
+| 304adf9 | 88 (17.67%) | 229 (45.98%) | |
+| 907a393 | 83 (16.67%) | 221 (44.38%) | 6 / 1 and 9 / 1 |
+| 907a393, with `compute_trend_weights` returning 1 | 87 (17.47%) | 227 (45.58%) | 4 / 3 and 2 / 0 |
+
+The last run also tunes the same trending weight and shares as 304adf9. The fix stays, because without it 20 new accounts can start a trend.

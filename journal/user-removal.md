@@ -36,7 +36,7 @@ wait in the backlog, because the removal would take them too. Beyond 256 steps, 
 
 ## Limits
 
-- A history dates all events of a pair at the newest, so the share of a deleted user in the version's counts is an estimate until the next build.
+- On a graph of 0.5.0, the share of a deleted user in the version's counts is [an estimate](core2-4-deleted-repeat-users-end-trends.md) until the next build.
 - Where counts are sampled, or items share counters, the counts after a removal are estimates too. Which items are served is exact.
 - A subtraction leaves up to 0.01% of a count, while the item has other live users.
 - A removal costs time in proportion to the user's events.

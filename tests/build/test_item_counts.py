@@ -18,6 +18,13 @@ from coengage.graph.trends import TREND_HALF_LIVES_MS
 from tests.support.graph_reference import ACKNOWLEDGED_AT, DEFAULT_WEIGHTS, create_events, create_topic_events
 
 
+def compute_pair_count(entries, half_life):
+    """The count is rounded to a twelfth of an octave at the pair's newest event."""
+    newest_time = entries[-1][1]
+    count = sum(gain * 2 ** ((time - newest_time) / half_life) for gain, time in entries)
+    return 2 ** (round(12 * math.log2(count)) / 12 + (newest_time - ACKNOWLEDGED_AT) / half_life)
+
+
 def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
     events = create_topic_events(50, 40, 600)
     source = MemoryEventSource(pa.concat_tables([events, create_events(["u"], ["untimed"])]), ACKNOWLEDGED_AT)
@@ -35,7 +42,8 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
     for user, item, event_type, time in zip(*events.sort_by("timestamp").to_pydict().values(), strict=True):
         earlier_weight = pairs[item].get(user, 0)
         pairs[item][user] = earlier_weight + DEFAULT_WEIGHTS[event_type]
-        gains[item].append((user_weights[user] * (math.log1p(pairs[item][user]) - math.log1p(earlier_weight)), time))
+        gain = user_weights[user] * (math.log1p(pairs[item][user]) - math.log1p(earlier_weight))
+        gains[item, user].append((gain, time))
 
     for partition in range(4):
         inputs = indexes.IndexInputs(aggregates, ranking, SMALL_SAMPLING, ACKNOWLEDGED_AT)
@@ -43,10 +51,10 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
         ids = read_columns(store, result.nodes, indexes.Nodes).ids.to_arrow().to_pylist()
         trends = read_columns(store, result.trends, indexes.TrendingItems)
         for item, degree, first_time, log_counts in zip(*trends, strict=True):
-            users, entries = pairs.pop(ids[item].decode()), gains[ids[item].decode()]
-            assert (degree, first_time) == (len(users), min(time for _, time in entries))
+            user_gains = [gains[ids[item].decode(), user] for user in pairs.pop(ids[item].decode())]
+            assert (degree, first_time) == (len(user_gains), min(entries[0][1] for entries in user_gains))
             expected = [
-                sum(gain * 2 ** ((time - ACKNOWLEDGED_AT) / half_life) for gain, time in entries)
+                sum(compute_pair_count(entries, half_life) for entries in user_gains)
                 for half_life in TREND_HALF_LIVES_MS
             ]
             assert np.exp2(log_counts) == pytest.approx(expected, rel=1e-4)

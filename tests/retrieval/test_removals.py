@@ -15,7 +15,7 @@ USER_IDS = [f"user-{number}" for number in range(20)]
 def omit_appendixes(monkeypatch):
     """Write the rows of format version 4."""
     monkeypatch.setattr(
-        "coengage.index.encoders.encode_histories", lambda entries, _: histories.encode_histories(entries)
+        "coengage.index.encoders.encode_histories", lambda entries, *_: histories.encode_histories(entries)
     )
 
 

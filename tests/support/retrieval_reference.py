@@ -118,9 +118,11 @@ class ReferenceGraph:
         return newest_time, words[:length], words[length : 2 * length], words[2 * length :]
 
     def has_event(self, event):
-        older_count, *words = self._read_history_row(event["user_id"])[3]
+        first_word, *words = self._read_history_row(event["user_id"])[3]
+        has_count_levels, older_count = divmod(first_word, 2**31)
+        words = words[2 * older_count :]
         fingerprint = hash_id(event["item_id"]) + zlib.crc32(event["event_type"].encode()) + event["timestamp"]
-        return fingerprint % 2**32 in words[2 * older_count :]
+        return fingerprint % 2**32 in words[1 + 2 * words[0] if has_count_levels else 0 :]
 
     def read_history(self, user_id):
         """Return the user's engagements, newest first."""

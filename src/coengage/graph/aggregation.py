@@ -55,7 +55,7 @@ class Histories(NamedTuple):
 class EventGains(NamedTuple):
     """By event: what it adds to its pair's `log1p(weight / weight unit)`, as in a server's live counts."""
 
-    items: NDArray[np.uint32]
+    pairs: NDArray[np.uint32]  # Indexes into the entries of the Histories.
     times: NDArray[np.int64]
     gains: NDArray[np.float32]  # 0 for a bot.
 
@@ -181,7 +181,9 @@ def fold_pairs(
         (strengths * repeat_weights(influence, offsets)).astype(np.float32),
         pair_hashes[rows].astype(np.uint32),
     )
-    gains = EventGains(items, times, np.log1p(ratios * (influence > 0)[users]))
+    entry_indexes = np.empty(pair_count, np.uint32)
+    entry_indexes[order] = np.arange(pair_count, dtype=np.uint32)
+    gains = EventGains(entry_indexes[event_pairs], times, np.log1p(ratios * (influence > 0)[users]))
     return Aggregate(
         events.users, events.items, histories, *counts, gains, EventFingerprints(event_offsets, fingerprints)
     )

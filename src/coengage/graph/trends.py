@@ -5,8 +5,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.graph.aggregation import EventGains
+from coengage.graph.aggregation import EventGains, Histories
 from coengage.graph.sorting import Integers
+from coengage.jit.compile import compile_kernel
 
 TREND_HALF_LIVES_MS = 900_000, 14_400_000, 259_200_000, 2_592_000_000  # 15 minutes, 4 hours, 3 days and 30 days.
 NO_TIME = np.iinfo(np.int64).max
@@ -17,7 +18,7 @@ class TrendCounts(NamedTuple):
     """Covers only engagements that have a known time and are not a bot's."""
 
     first_times: NDArray[np.int64]  # Unix milliseconds of the item's oldest event, or NO_TIME.
-    counts: NDArray[np.float32]  # By item and half-life: the decayed sum of EventGains.gains.
+    counts: NDArray[np.float32]  # By item and half-life: the decayed sum of its pairs' counts.
 
 
 def compute_trend_decay(ages_ms: NDArray[np.int64]) -> NDArray[np.float32]:
@@ -35,9 +36,24 @@ def sum_trend_counts(items: Integers, terms: TrendCounts) -> TrendCounts:
     return TrendCounts(first_times, counts)
 
 
-def count_trends(events: EventGains, last_time: int) -> TrendCounts:
-    """Return the counts at `last_time`, which no engagement may follow."""
-    is_counted = (events.times > 0) & (events.gains > 0)
-    terms = compute_trend_decay(np.maximum(last_time - events.times, 0))
-    terms *= (events.gains * is_counted)[:, None]
-    return sum_trend_counts(events.items, TrendCounts(np.where(is_counted, events.times, NO_TIME), terms))
+@compile_kernel()
+def sum_pair_counts(events: EventGains, pair_times: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Return the gains by pair and half-life, decayed to the pair's newest event."""
+    counts = np.zeros((len(pair_times), len(TREND_HALF_LIVES_MS)), np.float32)
+    for row, pair in enumerate(events.pairs):
+        age = pair_times[pair] - events.times[row]
+        for scale, half_life in enumerate(TREND_HALF_LIVES_MS):
+            counts[pair, scale] += events.gains[row] * (2.0 ** (-age / half_life) if age else 1.0)
+    return counts
+
+
+def count_trends(
+    events: EventGains, histories: Histories, pair_counts: NDArray[np.float32], last_time: int
+) -> TrendCounts:
+    """Return the items' sums of `pair_counts` at `last_time`, which no engagement may follow."""
+    first_times = np.full(len(pair_counts), NO_TIME)
+    np.minimum.at(first_times, events.pairs, np.where((events.times > 0) & (events.gains > 0), events.times, NO_TIME))
+    terms = compute_trend_decay(np.maximum(last_time - histories.timestamps, 0))
+    terms *= pair_counts
+    terms[first_times == NO_TIME] = 0
+    return sum_trend_counts(histories.items, TrendCounts(first_times, terms))

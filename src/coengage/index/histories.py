@@ -5,7 +5,12 @@ From its low bit, a detail has the strength's level (8 bits), a bit per event ty
 
 No request reads the appendix. Its uint32 words are the number of items beyond HISTORY_LIMIT, the item and the detail of
 each, and then the fingerprints of all the user's engagements. Rows from before format version 5 have none.
+
+From format version 6, the first word also has _COUNTS_FLAG, and a list precedes the fingerprints: its length, then the
+position and the CountLevels of each entry whose detail has another level, such as an item with several events.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -15,7 +20,7 @@ from coengage.core.rows import compute_offsets
 from coengage.graph.aggregation import EventFingerprints
 from coengage.graph.influence import MIN_EARNED_FACTOR
 from coengage.index.formats import ROW_PADDING
-from coengage.index.strengths import quantize_strength
+from coengage.index.strengths import quantize_strength, quantize_strengths
 from coengage.jit.arrays import as_uint32, define_view
 from coengage.jit.intrinsics import compile_entry, compile_inline
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_field_offset, get_size
@@ -29,6 +34,15 @@ TYPES_SHIFT = 8
 TIE_FLAG = 1 << 16  # The previous, newer entry has the same time in milliseconds.
 _AGE_SHIFT = 17
 _MANTISSA_BITS = 10
+_COUNTS_FLAG = 1 << 31
+EQUAL_LEVELS = 0x01010101  # Times a level: the CountLevels value that has it for each half-life.
+
+
+class CountLevels(NamedTuple):
+    """What each history entry adds to its item's trending counts, at the entry's time."""
+
+    offsets: NDArray[np.int64]
+    values: NDArray[np.uint32]  # From the low byte, a level per half-life. 0 for a bot.
 
 
 class HistoryHeader(Struct):
@@ -96,14 +110,44 @@ def get_appendix(history: Bytes, row_size: int) -> Array[UInt32]:
 
 
 @compile_inline
+def _get_older_end(appendix: Array[UInt32]) -> int:
+    return 1 + 2 * (appendix[0] & (_COUNTS_FLAG - 1)) if len(appendix) else 0
+
+
+@compile_inline
+def has_count_levels(appendix: Array[UInt32]) -> bool:
+    return len(appendix) != 0 and appendix[0] & _COUNTS_FLAG != 0
+
+
+@compile_inline
+def _get_fingerprint_start(appendix: Array[UInt32]) -> int:
+    start = _get_older_end(appendix)
+    return start + 1 + 2 * appendix[start] if has_count_levels(appendix) else start
+
+
+@compile_inline
+def has_valid_lengths(appendix: Array[UInt32]) -> bool:
+    length = len(appendix)
+    return (
+        _get_older_end(appendix) + has_count_levels(appendix) <= length and _get_fingerprint_start(appendix) <= length
+    )
+
+
+@compile_inline
 def get_older_entries(appendix: Array[UInt32]) -> Array[UInt32]:
     """Return the item and the detail of each entry beyond HISTORY_LIMIT."""
-    return appendix[1 : 1 + 2 * appendix[0]] if len(appendix) else appendix
+    return appendix[1 : _get_older_end(appendix)] if len(appendix) else appendix
+
+
+@compile_inline
+def get_count_entries(appendix: Array[UInt32]) -> Array[UInt32]:
+    """Return the ascending position and the CountLevels value of each listed entry."""
+    return appendix[_get_older_end(appendix) + has_count_levels(appendix) : _get_fingerprint_start(appendix)]
 
 
 @compile_inline
 def get_fingerprints(appendix: Array[UInt32]) -> Array[UInt32]:
-    return appendix[1 + 2 * appendix[0] :] if len(appendix) else appendix
+    return appendix[_get_fingerprint_start(appendix) :]
 
 
 @compile_inline
@@ -119,7 +163,10 @@ def _encode_detail(entries: HistoryEntries, entry: int, level: int, newest_time:
 
 
 @compile_entry
-def _pack_histories(data: Bytes, row_offsets: Array[int], entries: HistoryEntries, fingerprints: Array[UInt32]) -> None:
+def _pack_histories(
+    data: Bytes, row_offsets: Array[int], entries: HistoryEntries, words: Array[UInt32], flag: int
+) -> None:
+    """`words` has what follows the older entries in each appendix."""
     for row in range(len(entries.offsets) - 1):
         history, start, end = data[row_offsets[row] :], entries.offsets[row], entries.offsets[row + 1]
         header, items = view_history_header(history, 0), get_history_items(history)
@@ -127,8 +174,8 @@ def _pack_histories(data: Bytes, row_offsets: Array[int], entries: HistoryEntrie
         header.newest_time = _get_time(entries, start) if length else 0
         appendix = get_appendix(history, row_offsets[row + 1] - row_offsets[row])
         if len(appendix):
-            appendix[0] = end - start - length
-        older_entries, target = get_older_entries(appendix), get_fingerprints(appendix)
+            appendix[0] = (end - start - length) | flag
+        older_entries, target = get_older_entries(appendix), appendix[_get_older_end(appendix) :]
         for position in range(length + len(older_entries) // 2):
             entry, level = start + position, quantize_strength(entries.strengths[start + position])
             is_tied = position > 0 and entries.times_ms[entry] == entries.times_ms[entry - 1]
@@ -140,8 +187,8 @@ def _pack_histories(data: Bytes, row_offsets: Array[int], entries: HistoryEntrie
                 older_entries[0], older_entries[1] = entries.items[entry], detail
                 older_entries = older_entries[2:]
         for index in range(len(target)):
-            target[index] = fingerprints[index]
-        fingerprints = fingerprints[len(target) :]
+            target[index] = words[index]
+        words = words[len(target) :]
 
 
 def create_history_entries(*columns: ArrayLike) -> HistoryEntries:
@@ -149,17 +196,37 @@ def create_history_entries(*columns: ArrayLike) -> HistoryEntries:
     return HistoryEntries(**{name: Array.convert(field.__args__[0], column) for (name, field), column in fields})
 
 
-def encode_histories(entries: HistoryEntries, fingerprints: EventFingerprints | None = None) -> Arrays:
+def _prepend_count_entries(
+    entries: HistoryEntries, levels: CountLevels, fingerprints: EventFingerprints
+) -> tuple[NDArray[np.int64], NDArray[np.uint32]]:
+    """Return the offsets and the words of each row's list of `levels`, followed by its `fingerprints`."""
+    detail_levels = quantize_strengths(entries.strengths.values) * np.uint32(EQUAL_LEVELS)
+    listed = np.flatnonzero((levels.values != detail_levels) & (levels.values != 0))
+    list_offsets = listed.searchsorted(levels.offsets)
+    lengths = np.diff(list_offsets)
+    positions = (listed - levels.offsets[:-1].repeat(lengths)).astype(np.uint32)
+    lists = np.insert(np.stack([positions, levels.values[listed]], axis=1).ravel(), 2 * list_offsets[:-1], lengths)
+    word_counts = np.stack([1 + 2 * lengths, np.diff(fingerprints.offsets)], axis=1)
+    is_list = np.tile([True, False], len(lengths)).repeat(word_counts.ravel())
+    words = np.empty(len(is_list), np.uint32)
+    words[is_list], words[~is_list] = lists, fingerprints.values
+    return compute_offsets(word_counts.sum(axis=1)), words
+
+
+def encode_histories(
+    entries: HistoryEntries, fingerprints: EventFingerprints | None = None, count_levels: CountLevels | None = None
+) -> Arrays:
     """Without `fingerprints`, the rows have no appendix."""
-    lengths = np.diff(entries.offsets.values)
+    lengths, words = np.diff(entries.offsets.values), np.empty(0, np.uint32)
     if fingerprints:
-        sizes = HISTORY_ENTRY_SIZE * lengths + get_size(UInt32) * (1 + np.diff(fingerprints.offsets))
+        offsets, words = _prepend_count_entries(entries, count_levels, fingerprints) if count_levels else fingerprints
+        sizes = HISTORY_ENTRY_SIZE * lengths + get_size(UInt32) * (1 + np.diff(offsets))
     else:
         sizes = HISTORY_ENTRY_SIZE * lengths.clip(max=HISTORY_LIMIT)
     row_offsets = compute_offsets(HISTORY_HEADER_SIZE + sizes)
     data = np.zeros(row_offsets[-1] + ROW_PADDING, np.uint8)
-    values = Array.convert(UInt32, fingerprints.values if fingerprints else [])
-    _pack_histories(Array(UInt8, data), Array(int, row_offsets), entries, values)
+    flag = _COUNTS_FLAG if count_levels else 0
+    _pack_histories(Array(UInt8, data), Array(int, row_offsets), entries, Array.convert(UInt32, words), flag)
     return {"offsets": row_offsets, "data": data}
 
 

@@ -105,6 +105,6 @@ def _decode_file(file: FileReference, content: memoryview) -> Arrays:
     format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
     if format_version == [2]:
         convert_version_2(arrays)
-    elif format_version not in ([4], [FORMAT_VERSION]):
+    elif format_version not in ([4], [5], [FORMAT_VERSION]):
         raise CorruptFileError(f"serving file {file.name} has {format_version=}, expected {FORMAT_VERSION}")
     return arrays

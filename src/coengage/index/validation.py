@@ -31,6 +31,7 @@ from coengage.index.histories import (
     get_appendix,
     get_history_items,
     get_older_entries,
+    has_valid_lengths,
     view_history_header,
 )
 from coengage.index.lists import MAX_LIST_LENGTH, NARROW_INDEX_BITS, WIDE_INDEX_BITS, get_entry_offset, view_list_header
@@ -136,7 +137,7 @@ def _find_invalid_history(offsets: Array[int], data: Bytes, index_limit: int) ->
         if header.length > min(length, HISTORY_LIMIT) or HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * length > size:
             return row
         appendix = get_appendix(data[offsets[row] :], size)
-        if len(appendix) and 2 * appendix[0] >= len(appendix):
+        if not has_valid_lengths(appendix):
             return row
         for position in range(length):
             if items[position] >= index_limit:

@@ -26,7 +26,7 @@ from coengage.retrieval.live.items import write_new_ids
 from coengage.retrieval.live.pool import clear_pool
 from coengage.retrieval.live.user_deletions import delete_users
 from coengage.retrieval.live.user_updates import apply_user_events
-from coengage.retrieval.live.writer import set_items_hidden
+from coengage.retrieval.live.writer import set_items_hidden, set_single_level
 from coengage.retrieval.planning import open_batch, plan_list_reads
 from coengage.retrieval.response_json import plan_id_reads, write_responses
 from coengage.retrieval.result_messages import read_results, write_results
@@ -37,7 +37,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (rank_requests,),
     (open_batch, plan_list_reads, answer_read),
     (route_requests, plan_id_reads, write_responses, read_results, write_results),
-    (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
+    (apply_user_events, delete_users, set_items_hidden, set_single_level, write_new_ids, translate_keys),
     (apply_activities, summarize_activities, clear_pool, load_item_counts),
     (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),
 )

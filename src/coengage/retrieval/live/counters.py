@@ -240,19 +240,24 @@ def _get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[I
 
 @compile_helper
 def remove_engagement(
-    counters: Counters, key: int, time: int, level: int, user_count: int, is_live: bool, dither: int
-) -> None:
-    """Subtract the strength of `level` from the live part of a counter, or from the version's, but never from both."""
+    counters: Counters, key: int, time: int, levels: int, user_count: int, is_live: bool, dither: int
+) -> int:
+    """Subtract a byte of `levels` per half-life from the live part of a counter, or from the version's, never both.
+
+    Return the largest decrease of a stored count. A decrease below a count of 1 is ignored.
+    """
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
     version_part, version_counts = (
         counters.version_parts[counter.version_row],
         _get_version_log_counts(counters, counter),
     )
     if counter.key != key or not (is_live or version_part.user_count):
-        return
+        return 0
     version_part.user_count -= not is_live
     counter.user_count = max(counter.user_count - user_count, version_part.user_count, 1)
+    decrease = 0
     for scale in range(SCALE_COUNT):
+        level, previous_count = (levels >> 8 * scale) & 0xFF, log_counts[scale]
         subtrahend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
         if not is_live and version_part.user_count == 0:
             subtrahend, version_counts[scale] = version_counts[scale], 0
@@ -260,6 +265,9 @@ def remove_engagement(
             subtrahend = min(subtrahend, version_counts[scale])
             version_counts[scale] = _subtract_count(version_counts[scale], subtrahend, dither)
         log_counts[scale] = max(_subtract_count(log_counts[scale], subtrahend, dither), version_counts[scale])
+        unit_count = encode_count(counters, scale, counters.clock.now_ms // 1000, 0.0)
+        decrease = max(decrease, previous_count - max(log_counts[scale], unit_count))
+    return decrease
 
 
 @compile_helper

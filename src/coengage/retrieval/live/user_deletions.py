@@ -3,18 +3,23 @@
 from coengage.index.formats import NO_INDEX
 from coengage.index.histories import (
     BOT_MARKER,
+    EQUAL_LEVELS,
     LEVEL_MASK,
+    TYPES_SHIFT,
+    get_count_entries,
     get_detail,
     get_earned_factor,
     get_entry_time,
     get_history_items,
     get_older_entries,
+    has_count_levels,
     view_history_header,
 )
 from coengage.index.strengths import STRENGTHS, quantize_strength
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32
 from coengage.retrieval.live.activities import (
+    ESTIMATED,
     FIRST_OF_PAIR,
     IN_VERSION,
     INFERRED_CLUSTER,
@@ -52,27 +57,36 @@ def _add_pool_removal(writer: UserWriter, profile: Profile, cluster: int, flags:
         activity.cluster, activity.pool_level = cluster, MAX_POOL_LEVEL
 
 
-@compile_inline
-def _add_stored_removal(writer: UserWriter, profile: Profile, key: int, detail: int) -> None:
-    activity = add_activity(writer, profile, key, REMOVAL | IN_VERSION | FIRST_OF_PAIR)
-    strength = STRENGTHS[detail & LEVEL_MASK] * get_earned_factor(profile.history, writer.established_degree) ** 2
-    if view_history_header(profile.history, 0).bot_marker == BOT_MARKER:
-        strength = STRENGTHS[1]  # Negligible. With level 0, the checksum would omit the removal.
-    activity.event_time, activity.count_level = get_entry_time(profile.history, detail), quantize_strength(strength)
+@compile_helper
+def _add_stored_removals(writer: UserWriter, profile: Profile, appendix: Array[UInt32]) -> None:
+    history, older_entries, count_entries = profile.history, get_older_entries(appendix), get_count_entries(appendix)
+    header = view_history_header(history, 0)
+    for row in range(header.length + len(older_entries) // 2):
+        if row < header.length:
+            key, detail = get_history_items(history)[row], get_detail(history, row)
+        else:
+            key, detail = older_entries[2 * (row - header.length)], older_entries[2 * (row - header.length) + 1]
+        activity, level = add_activity(writer, profile, key, REMOVAL | IN_VERSION | FIRST_OF_PAIR), detail & LEVEL_MASK
+        if header.bot_marker == BOT_MARKER:
+            level = 1  # Negligible. With level 0, the checksum would omit the removal.
+        elif not has_count_levels(appendix):
+            activity.flags |= ESTIMATED if level > writer.single_levels[(detail >> TYPES_SHIFT) & 0xFF] else 0
+            level = quantize_strength(STRENGTHS[level] * get_earned_factor(history, writer.established_degree) ** 2)
+        activity.event_time, activity.count_level = get_entry_time(history, detail), level
+        activity.acknowledged_at = EQUAL_LEVELS * level
+        if len(count_entries) != 0 and count_entries[0] == row:
+            activity.acknowledged_at, count_entries = count_entries[1], count_entries[2:]
 
 
 @compile_helper
 def _add_removals(writer: UserWriter, profile: Profile, appendix: Array[UInt32]) -> None:
     live, position, history = writer.live, profile.block_position, profile.history
-    arena, length, older_entries = live.users.arena, view_history_header(history, 0).length, get_older_entries(appendix)
+    arena, length = live.users.arena, view_history_header(history, 0).length
     flags = INFERRED_CLUSTER if has_inferred_cluster(live, profile) else 0
     _add_pool_removal(writer, profile, get_home_cluster(live, profile), flags)
     flags = TRUNCATED if length >= writer.history_limit and len(appendix) == 0 else 0
     _add_pool_removal(writer, profile, get_uncoded_cluster(live.pool, profile.id_hash), flags)
-    for row in range(length):
-        _add_stored_removal(writer, profile, get_history_items(history)[row], get_detail(history, row))
-    for index in range(0, len(older_entries), 2):
-        _add_stored_removal(writer, profile, older_entries[index], older_entries[index + 1])
+    _add_stored_removals(writer, profile, appendix)
     while position != NO_POSITION:
         for row in range(get_block(arena, position).length):
             key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]

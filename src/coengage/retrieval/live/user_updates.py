@@ -95,6 +95,7 @@ class UserWriter(Struct):
     live: LiveState
     established_degree: int
     history_limit: int  # A history of this length may be truncated, unless it has an appendix.
+    single_levels: Array[UInt8]  # By type mask: the level of one event without a value, or 0 for several types.
     lookups: Array[Lookup]
     profiles: Array[Profile]
     event: Event  # The one that is being applied.

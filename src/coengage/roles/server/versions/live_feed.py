@@ -120,7 +120,7 @@ class LiveFeed:
         if live.status.has_unknown_types:
             yield "the log has events of a type that events.weights lacks on some server, or lacked in this build"
         if live.status.has_inexact_removal:
-            yield "a deletion needs a new graph, because an earlier release has truncated this one's histories"
+            yield "a deletion needs a new graph, because this one has the incomplete histories of an earlier release"
         if self.has_dropped_rows():
             cause = self.account.get_drop_cause() or "another shard's activities did not fit in a server's memory"
             yield f"events or upserts were dropped, because {cause}"
