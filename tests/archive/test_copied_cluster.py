@@ -3,14 +3,11 @@
 import shutil
 import tempfile
 
-import pytest
-
 from tests.support.archived_log import ALL_OFFSETS, ArchivedLog, open_empty_log
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrades2-4: a copy erases from the shared archive")
 async def test_deletion_in_a_copy_keeps_the_files_of_the_running_original(tmp_path, request):
     def create_config():
         """With sockets, as under `up`, a directory can start on other ports. Their paths must be short."""
@@ -32,5 +29,10 @@ async def test_deletion_in_a_copy_keeps_the_files_of_the_running_original(tmp_pa
                 await log.delete_user("user")
                 for _ in range(3):
                     await log.compact_log(ALL_OFFSETS)
-                    await log.maintain_archive()
+                    error = await log.maintain_archive()
                 assert await log.list_archived_names() == expected_names
+                assert "from which it was copied" in error
+                original.kill_node(0)
+                original.get_data_directory(0).rename(tmp_path / "removed")  # That makes the copy a move.
+                await log.finish_erasure()
+                assert "user" not in await log.check_archived_files()

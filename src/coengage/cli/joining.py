@@ -10,6 +10,7 @@ from typing import Any, NoReturn, TypeAlias
 import msgspec
 import structlog
 
+from coengage.cli.directory_history import track_original_directory
 from coengage.cli.node_directories import (
     check_merged_location,
     get_merged_directory,
@@ -126,12 +127,22 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
             )
             await _watch_peers(config, lambda _: True)
     check_merged_location(config, owner)
+    process_membership.original_directory = track_original_directory(directory, process_membership.identity, own_index)
     async with create_task_group() as tasks:
         tasks.create_task(run_node(config))
+        tasks.create_task(_watch_original_directory(directory, own_index))
         watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
         owners = await _check_storage_data(config, owner, own_index)
         watcher.cancel()
         await _hold_directories(owners)
+
+
+async def _watch_original_directory(directory: Path, own_index: int) -> NoReturn:
+    while True:
+        await asyncio.sleep(_OWNER_CHECK_INTERVAL)
+        process_membership.original_directory = await asyncio.to_thread(
+            track_original_directory, directory, process_membership.identity, own_index
+        )
 
 
 async def _check_storage_data(

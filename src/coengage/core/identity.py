@@ -35,6 +35,7 @@ class ProcessMembership:
     is_joining: bool = False  # No quorum has confirmed yet that the node's directories belong to its cluster.
     follows_orderly_stop: bool = False  # The node's previous process ended on request.
     stray_paths: tuple[str, ...] = ()  # Some of the node's files and directories that erasure doesn't reach.
+    original_directory: str = ""  # The one from which a storage node's data directory was copied, while it exists.
     # After `coengage recover`, the process's offsets and versions may belong to writes that the cluster has given up.
     is_restart_requested: asyncio.Event = field(default_factory=asyncio.Event)
 

@@ -13,7 +13,7 @@ from coengage.log.segment import Segment
 
 GIVE_UP_PREFIX = "/log/give-up/"  # + segment name, with an empty value. The leading controller executes it.
 _LOSSES_PREFIX = "/log/losses/"  # + segment name.
-_RECOVERIES_PREFIX = "/log/recoveries/"  # + a random ID.
+RECOVERIES_PREFIX = "/log/recoveries/"  # + a random ID.
 
 
 class Loss(msgspec.Struct, frozen=True):
@@ -46,14 +46,14 @@ async def encode_recovery(etcd: EtcdClient) -> Put:
     """Return the record that a recovery has lost any commits after the newest one in `etcd`."""
     counter = await etcd.get(COMMIT_COUNTER_KEY)
     loss = _PossibleLoss((counter.mod_revision if counter else 0) + 1)
-    return Put(_RECOVERIES_PREFIX + secrets.token_hex(8), msgspec.json.encode(loss))
+    return Put(RECOVERIES_PREFIX + secrets.token_hex(8), msgspec.json.encode(loss))
 
 
 async def read_loss_offsets(etcd: EtcdClient) -> dict[str, int]:
     """Return the first offset that each recovery or given-up segment may have lost, by its key."""
     return {
         item.key: msgspec.json.decode(item.value, type=_PossibleLoss).first_offset
-        for prefix in (_LOSSES_PREFIX, _RECOVERIES_PREFIX)
+        for prefix in (_LOSSES_PREFIX, RECOVERIES_PREFIX)
         for item in (await etcd.range(prefix, prefix=True)).items
     }
 

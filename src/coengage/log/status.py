@@ -8,7 +8,9 @@ from typing import Literal
 
 import msgspec
 
+from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import NEWEST_DELETION_KEY, Catalog, count_segments, read_catalog
 from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit
@@ -18,6 +20,7 @@ from coengage.transport.files.client import FileClient
 
 STATUS_KEY = "/log/status"
 MERGED_DISK_FAULT = "log.merged_directory: "  # The prefix of a fault with which a node still saves new events.
+_COPY_CHECK_TIMEOUT = 10.0
 _MAX_COUNTED_SEGMENTS = 10_000  # A status request reads the descriptors of at most this many unmerged segments.
 
 
@@ -76,6 +79,7 @@ class StorageHealth:
     missing_segment_count: int | None
     free_bytes: int | None = None  # For merged segments.
     unrestorable_names: tuple[str, ...] = ()  # Some of the segments that this node lacks, and could not copy.
+    original_directory: str = ""  # See ProcessMembership.
 
 
 def summarize_catalog(catalog: Catalog) -> LogStatus:
@@ -99,6 +103,24 @@ async def read_storage_health(files: FileClient, timeouts: Mapping[str, float]) 
         return None
 
     return dict(zip(timeouts, await asyncio.gather(*map(read_health, timeouts)), strict=True))
+
+
+async def read_original_directories(config: Config) -> tuple[str, ...]:
+    """Return the storage nodes' `original_directory`, or nothing unless most of those that answer have one."""
+    directories: list[str] = []
+    async with FileClient(config) as files:
+        timeouts = ({address: _COPY_CHECK_TIMEOUT} for address in config.cluster.storage_nodes)
+        reads = [asyncio.create_task(read_storage_health(files, timeout)) for timeout in timeouts]
+        try:
+            for read in asyncio.as_completed(reads):
+                directories += [health.original_directory for health in (await read).values() if health]
+                if directories.count("") >= config.cluster.majority:
+                    break
+        finally:
+            await cancel_tasks(*reads)
+    if not directories:
+        raise UnavailableError("no storage node answers")
+    return tuple(sorted(filter(None, directories))) if 2 * directories.count("") < len(directories) else ()
 
 
 def combine_log_status(health: Mapping[str, StorageHealth | None], stored: LogStatus | None) -> LogStatus | None:

@@ -10,6 +10,7 @@ import threading
 import time
 from pathlib import Path
 
+from coengage.cli.directory_history import import_history
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
 from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
@@ -30,6 +31,8 @@ class NodeProcess:
         self.log_path = directory / "logs" / f"{config.node.name}.log"
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
+        if role == "storage":
+            import_history(config.node.data_directory, self._config_path)
         self.config = regenerate_config(self._config_path, config)
         self._source_config, self._is_file_outdated = config, False  # As of the last valid reload.
         self._file_lock = threading.RLock()  # Reloads and restarts run in different threads.

@@ -13,6 +13,7 @@ from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, UnavailableError
+from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation
 from coengage.log.archive.bundle import (
     MAX_BUNDLE_INPUTS,
@@ -26,6 +27,7 @@ from coengage.log.archive.bundle import (
     write_index,
 )
 from coengage.log.archive.checkpoint import Checkpoint, generate_checkpoint_name, write_checkpoint
+from coengage.log.archive.claim import ArchiveClaim
 from coengage.log.archive.garbage import ArchiveCollector
 from coengage.log.archive.relocation import clean_old_locations, record_location
 from coengage.log.archive.state import ArchiveState, read_archive_state
@@ -75,6 +77,7 @@ class Archiver:
         self._relocation_error: str | None = None
         self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
+        self._claim = ArchiveClaim(config, self._archive, etcd, leader_condition)
         self._damage = damage or KnownDamage()
         self._retention = Retention(config, etcd, leader_condition, clock)
         self._collector = ArchiveCollector(config, self._archive, etcd, leader_condition, self._damage)
@@ -96,14 +99,20 @@ class Archiver:
         is_claimed = not any(errors)
         # The steps are independent, so that one damaged bundle doesn't fill the storage disks.
         if is_claimed and self._config.log.archive:
-            errors += [
-                await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
-                await _capture_error(self._continue_erasure(catalog, addresses)),
-                await _capture_error(self._give_up_segments(catalog, addresses)),
-                await _capture_error(self._expire_bundles(catalog, addresses, retained_offset)),
-                await _capture_error(self._maintain_checkpoint()) or self._checkpoint_error,
-                await _capture_error(self._collector.collect_garbage(catalog)),
-            ]
+            renewal_error = await _capture_error(self._claim.write_claim())  # The steps may free a full archive.
+            renewal = asyncio.create_task(self._claim.renew_claim())
+            try:
+                errors += [
+                    await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
+                    await _capture_error(self._continue_erasure(catalog, addresses)),
+                    await _capture_error(self._give_up_segments(catalog, addresses)),
+                    await _capture_error(self._expire_bundles(catalog, addresses, retained_offset)),
+                    await _capture_error(self._maintain_checkpoint()) or self._checkpoint_error,
+                    await _capture_error(self._collector.collect_garbage(catalog)),
+                    renewal_error,
+                ]
+            finally:
+                await cancel_tasks(renewal)
         self._relocation_error = await _capture_error(self._clean_old_locations()) if is_claimed else None
         self.last_error = next(filter(None, errors), None)
 
@@ -128,11 +137,13 @@ class Archiver:
         """Write a missing owner file, if the location is empty or has this log's newest bundle."""
         cluster_id = await self._etcd.read_cluster_id()
         if await self._archive.has_owner(cluster_id):
+            await self._claim.check_claim()
             return
         if catalog.bundles:
             await read_index(self._archive, catalog.bundles[-1].name)  # Fails if the directory is not mounted.
         elif not await self._archive.is_empty():
             raise UnavailableError("log.archive is not empty, and names no cluster: choose an empty location")
+        await self._claim.write_claim()
         await self._archive.write_owner(cluster_id)
 
     async def _add_bundle(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:

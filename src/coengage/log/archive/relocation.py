@@ -7,7 +7,9 @@ from urllib.parse import urlsplit
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX
+from coengage.etcd.client import EtcdClient
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
+from coengage.log.archive.claim import has_foreign_claim
 from coengage.log.archive.state import ArchiveState
 from coengage.log.archive.store import Archive
 from coengage.log.segment import BUNDLE_PREFIX
@@ -41,8 +43,11 @@ async def clean_old_locations(config: Config, state: ArchiveState) -> None:
     cause = None
     for location, change_time in list(state.old_locations.items()):
         try:
-            if await _has_old_bundles(config, location, await state.etcd.read_cluster_id()):
-                cause = f"deleted users are not erased from the previous log.archive: delete the copy at {location}"
+            if await _has_old_bundles(config, location, state.etcd):
+                cause = (
+                    f"deleted users are not erased from the previous log.archive: delete the copy at {location}, "
+                    "unless another cluster uses it"
+                )
                 continue
         except UnavailableError as error:
             if time.time() - change_time < UNREACHABLE_TIMEOUT:
@@ -54,7 +59,7 @@ async def clean_old_locations(config: Config, state: ArchiveState) -> None:
         raise UnavailableError(cause)
 
 
-async def _has_old_bundles(config: Config, location: str, cluster_id: str) -> bool:
+async def _has_old_bundles(config: Config, location: str, etcd: EtcdClient) -> bool:
     """Also delete the checkpoints, which are caches. A bundle may be the only intact copy of its events."""
     url = config.log.archive or ""
     if url.startswith("s3://") and location.startswith("s3://") and urlsplit(url).query == urlsplit(location).query:
@@ -65,7 +70,9 @@ async def _has_old_bundles(config: Config, location: str, cluster_id: str) -> bo
     ]
     if not names or (url and await _is_same_location(Archive(config), old_archive)):
         return False
-    await old_archive.check_owner(cluster_id)
+    await old_archive.check_owner(await etcd.read_cluster_id())
+    if await has_foreign_claim(old_archive, etcd):
+        return True
     for name in names:
         if name.startswith(CHECKPOINT_PREFIX):
             await old_archive.delete_directory(name)

@@ -22,6 +22,7 @@ from coengage.transport.files.client import CopyError, MissingFileError
 
 Result = TypeVar("Result")
 
+CLAIM_FILE_NAME = "claim"  # See claim.py.
 CONCURRENT_REQUESTS = 16
 _OWNER_TIMEOUT = 10.0  # PyArrow itself retries a request to a stalled S3 server for 100 s.
 CALL_TIMEOUT = 20.0  # Plus the time of a transfer at MIN_BYTES_PER_SECOND.
@@ -67,7 +68,7 @@ class Archive:
 
     async def is_empty(self) -> bool:
         names = [entry.base_name for entry in await self._call(Location.list_entries)]
-        return all(name == "lost+found" or name.endswith(TEMPORARY_SUFFIX) for name in names)
+        return all(name in ("lost+found", CLAIM_FILE_NAME) or name.endswith(TEMPORARY_SUFFIX) for name in names)
 
     async def write_file(self, name: str, content: Buffer, checksum: str | None = None) -> None:
         """Return once the file is durable, and a read of the whole file matches `checksum`, or else `content`."""
@@ -78,6 +79,10 @@ class Archive:
 
         size = memoryview(content).nbytes
         await self.read_file(name, await self._call(write_content, size, written_name=name), size)
+
+    async def replace_file(self, name: str, content: bytes) -> None:
+        """Write a small file that others may replace at any time, so it is not read back."""
+        await self._call(lambda location: location.write_file(name, content))
 
     async def read_file(self, name: str, checksum: str | None = None, size: int = 0) -> bytes:
         """The expected `size` extends the timeout."""

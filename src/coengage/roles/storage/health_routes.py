@@ -6,6 +6,7 @@ from aiohttp.typedefs import Handler
 
 from coengage.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import DAMAGE_REPORT_PATH
 from coengage.log.status import StorageHealth
@@ -68,6 +69,7 @@ class HealthRoutes:
             missing_count,
             repairer.free_bytes,
             unrestorable_names=repairer.get_unrestorable_names(),
+            original_directory=process_membership.original_directory,
         )
         return web.Response(body=msgspec.msgpack.encode(health))
 

@@ -1,0 +1,59 @@
+"""The earlier paths of a storage node's directories. A copy differs from a move in that the original remains."""
+
+import contextlib
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from coengage.config import read_config_values
+from coengage.core.directory_owner import read_owner
+from coengage.core.errors import CorruptFileError, InvalidInputError
+from coengage.core.files import write_atomically
+from coengage.core.identity import ClusterIdentity
+
+HISTORY_FILE_NAME = "paths.json"
+
+
+class DirectoryHistory(msgspec.Struct, frozen=True):
+    data_directories: tuple[str, ...] = ()  # Oldest first. The last is the path at which this directory last ran.
+    format_version: Literal[1] = 1
+
+
+def read_history(directory: Path) -> DirectoryHistory:
+    """A missing or damaged file gives an empty history."""
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.json.decode((directory / HISTORY_FILE_NAME).read_bytes(), type=DirectoryHistory)
+    return DirectoryHistory()
+
+
+def update_history(directory: Path, **changes: tuple[str, ...]) -> None:
+    stored = read_history(directory)
+    if (history := msgspec.structs.replace(stored, **changes)) != stored and directory.exists():
+        write_atomically(directory / HISTORY_FILE_NAME, [msgspec.json.encode(history)])
+
+
+def import_history(directory: Path, config_path: Path) -> None:
+    """Releases before 0.5.1 wrote no history, but `up` left the last path of `directory` in the node's file."""
+    with contextlib.suppress(InvalidInputError, KeyError, OSError):
+        if not read_history(directory).data_directories:
+            update_history(directory, data_directories=(read_config_values(config_path)["node"]["data_directory"],))
+
+
+def track_original_directory(directory: Path, identity: ClusterIdentity, storage_index: int) -> str:
+    """Record the path of `directory`. Return the last earlier one that still has this node's data, or ""."""
+    own_path = str(directory.resolve())
+
+    def is_original(path: str) -> bool:
+        if read_history(Path(path)).data_directories[-1:] == (own_path,):  # A second path to `directory`.
+            return False
+        try:
+            owner = read_owner(Path(path))
+        except (OSError, CorruptFileError):  # Another user or a later release may run it.
+            return True
+        return bool(owner and owner.storage_index == storage_index and not owner.identity.conflicts_with(identity))
+
+    paths = [path for path in read_history(directory).data_directories if path != own_path and is_original(path)]
+    with contextlib.suppress(OSError):  # A full or failing disk must not stop the node.
+        update_history(directory, data_directories=(*paths, own_path))
+    return next(filter(is_original, reversed(paths)), "")
