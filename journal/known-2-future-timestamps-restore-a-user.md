@@ -31,3 +31,14 @@ tests/controller/test_amended_deletions.py.
 then. Dropping every event that is ahead of its acknowledgement erases a user with a fast clock, and misses a later retry. An
 index of all future-dated events would have no limit, but is a new record type and a second commit for each batch from a fast
 clock.
+
+**Why the gap stays.** Take two logs that differ only in whether an unread segment has the original. The same event must be dropped in
+one and count within 1 s in the other. So a fix must wait for that segment, or have indexed it, and no index covers earlier releases'
+segments. None of these was built:
+
+| Option | Why not |
+| --- | --- |
+| Acknowledge the deletion after its amendment | In a large log, or without the archive, every deletion would time out. Copies would still count meanwhile. |
+| Refuse the user's events until then | A batch is saved whole, so one returning user would stop a Kafka consumer or an import for the whole scan. |
+| Withhold them until then | Every returning user would get wrong responses, instead of only one with a resent, future-dated event. |
+| Republish the graph after an amendment, as after a retraction | It only shortens the gap in responses, and makes all servers replay the log per amendment. |

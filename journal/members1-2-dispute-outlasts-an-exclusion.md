@@ -38,9 +38,10 @@ nothing is served until etcd compacts it.
 **Cost.** During a dispute, three reads of all keys per member and comparison. After a comparison without the verdict "intact", a
 read of the own database file into memory, at most at 2 MB/s on average. One field in the state file, whose version 2 is unreleased.
 
-**Open.** A lease ID that turns into that of another live lease still needs the operator. We didn't ignore differing lease IDs:
-only one member would delete the key when the lease ends, so their revisions, which are the log's offsets, would diverge. We didn't
-delete such a key either, because a server relies on its report's existence until its lease ends. No fix was built.
+**Another live lease.** etcd's lease IDs are consecutive, so one bit could turn one into another, and both members looked intact. Nodes
+now choose IDs with 62 random bits, so a damaged one doesn't exist. Leases of an earlier release end when their nodes restart.
+We didn't ignore differing lease IDs: only one member would delete the key when the lease ends, so their revisions, which are the log's
+offsets, would diverge. We didn't delete such a key either, because a server relies on its report's existence until its lease ends.
 
-**Tests.** tests/cluster/test_damaged_revisions.py, which has the expected failure, and the two tests of
+**Tests.** tests/cluster/test_damaged_revisions.py, and the two tests of
 tests/cluster/test_damage_recovery.py whose names end in `once_the_excluded_node_returns`.

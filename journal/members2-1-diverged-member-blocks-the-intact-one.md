@@ -14,7 +14,6 @@ same hash: a sole member with one never served again.
 
 **Cost.** Two more reads of all keys after a comparison without the verdict "intact".
 
-**Open (members2-3).** If the intact node's directory was copied during the exclusion, its new inode makes it an unconfirmed copy,
-which can't win against the report. No fix was tried.
+A moved data directory is [members2-3](members2-3-moved-database-counts-as-a-copy.md).
 
-**Tests.** tests/cluster/test_diverged_member.py, which has the expected failure.
+**Tests.** tests/cluster/test_diverged_member.py.

@@ -1,11 +1,11 @@
 """Damage to the revisions or version of a rewritten key, which no checksum covers."""
 
 import dataclasses
+import itertools
 from types import SimpleNamespace
 
 import pytest
 
-from coengage.core.errors import UnavailableError
 from coengage.etcd.client import CompactedRevisionError, Compare, EtcdClient, KeyValue, Put, RangeResult
 from coengage.roles.storage.etcd_hashes import Verdict, apply_revision_reports, judge_hashes
 from coengage.roles.storage.etcd_revisions import find_superseded_members, has_damaged_mod_revision
@@ -58,18 +58,34 @@ async def test_member_that_diverged_after_a_damaged_mod_revision_is_replaced_wit
             assert (await member.get("/new", timeout=60)).value == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="members1-2: both members have a valid lease ID")
-async def test_lease_id_that_becomes_another_live_one_needs_no_operator(storage_cluster):
+async def test_lease_grant_can_be_repeated(etcd, monkeypatch):
+    async def call_twice(*arguments):
+        await call(*arguments)
+        return await call(*arguments)
+
+    call = etcd.call
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd, "call", call_twice)
+        lease_id = await etcd.grant_lease(600)
+    assert await etcd.renew_lease(lease_id)
+
+
+async def test_lease_id_with_a_bit_of_the_most_similar_live_one_needs_no_operator(storage_cluster):
     cluster = storage_cluster
     cluster.kill_node(2)
     cluster.wait_for_exclusion([2])
     async with EtcdClient(cluster.config) as client:
-        for lease_id in ("1", "3"):
-            await client.call("lease/grant", {"ID": lease_id, "TTL": 600}, "write", 30)
-        await client.put("/key", b"leased value", lease=1, timeout=30)
-        await alter_database(cluster, client, 1, b"leased value\x30\x01", b"leased value\x30\x03")
+        await client.put("/other", b"", timeout=60)
+        pairs = itertools.combinations([await client.grant_lease(600) for _ in range(32)], 2)
+        lease_id, other_id = min(pairs, key=lambda pair: (pair[0] ^ pair[1]).bit_count())
+        difference = lease_id ^ other_id
+        damaged_id = lease_id ^ (difference & -difference)
+        await client.put("/key", b"leased value", lease=lease_id, timeout=30)
+        old, new = (b"leased value\x30" + encode_varint(value) for value in (lease_id, damaged_id))
+        await alter_database(cluster, client, 1, old, new)
         cluster.restart_nodes(range(3))
-        await client.put("/other", b"", timeout=20)
+        await client.put("/other", b"", timeout=60)
+        assert (await client.get("/key", timeout=60)).lease == lease_id
 
 
 @pytest.mark.parametrize("bit_index", range(14))

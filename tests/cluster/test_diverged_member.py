@@ -1,16 +1,16 @@
 """Damage to one of two etcd members while the third is excluded. Some of it makes their hashes incomparable."""
 
 import contextlib
-from types import SimpleNamespace
+import shutil
 
 import pytest
 
+from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import DamagedValueError, add_checksum, verify_checksum
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.roles.storage.etcd_disk import EtcdDisk
-from coengage.roles.storage.etcd_hashes import Verdict, apply_revision_reports, judge_hashes
 from coengage.roles.storage.etcd_wal import read_member_id
 from coengage.transport.addresses import ETCD_CHECK_PORT_OFFSET
 from tests.cluster.test_etcd_database import alter_database, append_entries
@@ -19,8 +19,12 @@ from tests.support.damaged_log import flip_bit
 from tests.support.waiting import wait_until, wait_until_async
 
 
-@pytest.mark.parametrize("field", ["cluster_id", "lease_id"])
-async def test_member_whose_revision_fell_behind_is_replaced_without_a_third_vote(storage_cluster, field):
+def replace_with_copy(directory):
+    shutil.copytree(directory.rename(directory.with_suffix(".old")), directory, symlinks=True)
+
+
+@pytest.mark.parametrize(("field", "is_moved"), [("cluster_id", False), ("lease_id", False), ("cluster_id", True)])
+async def test_member_whose_revision_fell_behind_is_replaced_without_a_third_vote(storage_cluster, field, is_moved):
     cluster = storage_cluster
     cluster.kill_node(2)
     async with (
@@ -42,6 +46,10 @@ async def test_member_whose_revision_fell_behind_is_replaced_without_a_third_vot
             await alter_database(cluster, client, 1, b"leased value\x30\x01", b"leased value\x30\x03")
             cluster.restart_nodes([0, 1])  # etcd assigns the keys to their leases at its start.
             await member.revoke_lease(1, timeout=60)
+        if is_moved:
+            cluster.nodes[0].process.terminate()
+            cluster.nodes[0].process.wait(60)
+            replace_with_copy(cluster.get_data_directory(0))
         cluster.restart_nodes([0, 1])
         await client.put("/other", b"", timeout=60)
         member_ids = [str(read_member_id(cluster.get_data_directory(index) / "etcd")) for index in range(2)]
@@ -76,13 +84,26 @@ def test_damaged_marker_is_not_taken_for_a_value_without_a_checksum(offset):
         verify_checksum(b"/key", flip_bit(add_checksum(b"/key", b"value"), offset), is_required=False)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="members2-3: a moved database counts as the leader's copy"
-)
-def test_intact_member_with_a_moved_directory_serves_beside_a_diverged_one():
-    state = SimpleNamespace(is_running=True)
-    reports = {
-        index: SimpleNamespace(state=state, has_damaged_revision=index == 1, is_unconfirmed_copy=index == 0)
-        for index in range(2)
-    }
-    assert judge_hashes(*apply_revision_reports({0: 7}, reports, 0), 0, 2, [0]) is Verdict.INTACT
+@pytest.mark.parametrize("change", [None, "installation", "interrupted installation", "discard"])
+def test_move_confirms_only_the_confirmed_database(tmp_path, change):
+    disk = EtcdDisk(parse_config({"node": {"data_directory": str(tmp_path)}}))
+    disk.database_path.parent.mkdir(parents=True)
+    disk.database_path.touch()
+    disk.confirm_first_database()
+    disk.set_damaged_inode(disk.read_database_inode())
+    disk.save_snapshot_names()
+    if change == "discard":
+        disk.discard_member(is_intact=True)
+        disk.database_path.parent.mkdir(parents=True)
+        disk.database_path.touch()
+    elif change:
+        for name in "2.snap.db", "1-2.snap":
+            disk.database_path.with_name(name).touch()
+        disk.save_snapshot_names()
+        disk.database_path.with_name("2.snap.db").replace(disk.database_path)
+        if change == "installation":
+            disk.save_snapshot_names()
+    replace_with_copy(disk.directory)
+    disk.confirm_moved_database()
+    assert disk.is_unconfirmed_copy() == bool(change)
+    assert disk.has_damaged_revision() == (change is None)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import secrets
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
@@ -179,7 +180,14 @@ class EtcdClient(EtcdGateway):
         return result
 
     async def grant_lease(self, ttl_seconds: int) -> int:
-        return int((await self.call("lease/grant", {"TTL": ttl_seconds}, "idempotent_write"))["ID"])
+        """etcd's own IDs are consecutive, so one flipped bit could attach a key to another existing lease."""
+        lease_id = 1 << 62 | secrets.randbits(62)
+        try:
+            await self.call("lease/grant", {"ID": str(lease_id), "TTL": ttl_seconds}, "idempotent_write")
+        except UnavailableError as error:
+            if "lease already exists" not in str(error):  # Otherwise another attempt of this call has granted it.
+                raise
+        return lease_id
 
     async def renew_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> bool:
         """Return False if `lease` has expired."""

@@ -30,6 +30,7 @@ class _SavedState(msgspec.Struct, frozen=True):
     is_discarded_log_intact: bool = True
     # Of the database file, because etcd installs the leader's database as a new file. None: the first database.
     confirmed_inode: int | None = None
+    confirmed_snapshots: list[str] | None = None  # The names of the snapshot files beside that database.
     damaged_inode: int | None = None  # Of a database file with a damaged mod_revision. Its effects outlast the record.
     format_version: Literal[2] = 2
 
@@ -101,6 +102,23 @@ class EtcdDisk:
         with contextlib.suppress(OSError):
             self._update_state(confirmed_inode=inode)
 
+    def save_snapshot_names(self) -> None:
+        with contextlib.suppress(OSError):
+            names = self._list_snapshot_names()  # Before the inode is read, because etcd may be installing a database.
+            if self._state.confirmed_inode == self.read_database_inode():
+                self._update_state(confirmed_snapshots=names)
+
+    def confirm_moved_database(self) -> None:
+        """Accept a new inode if the snapshot files are unchanged: the leader's database comes with another one."""
+        with contextlib.suppress(OSError):
+            state, inode = self._state, self.database_path.stat().st_ino
+            if state.confirmed_snapshots == self._list_snapshot_names():
+                damaged_inode = inode if state.damaged_inode == state.confirmed_inode else state.damaged_inode
+                self._update_state(confirmed_inode=inode, damaged_inode=damaged_inode)
+
+    def _list_snapshot_names(self) -> list[str]:
+        return sorted(path.name for path in self.database_path.parent.iterdir() if ".snap" in path.suffixes)
+
     def has_damaged_revision(self) -> bool:
         return self._state.damaged_inode == self.read_database_inode()
 
@@ -130,7 +148,7 @@ class EtcdDisk:
             shutil.rmtree(target, ignore_errors=True)
             member_directory.rename(target)
             sync_directory(self.directory)
-        self._update_state(damage="", confirmed_inode=0, damaged_inode=None)
+        self._update_state(damage="", confirmed_inode=0, confirmed_snapshots=None, damaged_inode=None)
 
     def read_discarded_log(self) -> DiscardedLog | None:
         position = read_log_position(self.directory, self._discarded_directory.name)

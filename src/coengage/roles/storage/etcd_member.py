@@ -55,6 +55,7 @@ class EtcdMember:
         self._outage_reason: str | None = None
 
     async def run(self) -> NoReturn:
+        self._disk.confirm_moved_database()
         if migration.was_learner(self._disk.directory):
             self._discard_member(is_intact=False)
         while True:

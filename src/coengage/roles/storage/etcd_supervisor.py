@@ -67,6 +67,7 @@ class EtcdSupervisor:
         finally:
             self._database_damage, self._quota_fault, self._peers.is_disputed = "", "", False
             self.is_serving.clear()
+            self._disk.save_snapshot_names()
 
     async def _run_process(self, executable: Path, mode: StartMode) -> None:
         self._is_current.clear()
@@ -181,6 +182,8 @@ class EtcdSupervisor:
         with contextlib.suppress(OSError):
             self._disk.set_joining(False)
         self._disk.confirm_first_database()
+        if self._disk.record.nonvoters:  # Otherwise the other members can confirm a moved database.
+            self._disk.save_snapshot_names()
         if read_clock() >= verifier.due_time:
             try:
                 await asyncio.to_thread(verifier.verify_files, int(status.get("raftAppliedIndex", 0)))
