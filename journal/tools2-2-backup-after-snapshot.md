@@ -10,7 +10,7 @@
 destination. So does a revision below the backup's last offset, but that alone is not enough: offsets soon pass it again.
 
 **Cost.** One etcd write per backup, one key per destination, and two fields in the unreleased manifest format 3. A snapshot from before
-the last backup needs a new destination even if no write was lost. Only the offset protects a backup of an earlier release, or what
-one added while etcd refused writes.
+the last backup needs a new destination even if no write was lost. A backup without the counter needs
+[another check](upgrades2-5-backup-without-counter.md).
 
 **Test.** tests/log/test_backup_after_snapshot.py.

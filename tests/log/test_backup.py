@@ -6,12 +6,13 @@ import shutil
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.log.backup import creation
 from coengage.log.backup.manifest import read_backup
-from coengage.log.catalog import read_catalog
+from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.location import Location
 from tests.support.backups import back_up, check_backup, flip_bit, read_backup_events
 from tests.support.cluster import run_cli
@@ -75,14 +76,29 @@ async def test_next_backup_repairs_each_file(log, tmp_path, damage_file):
         assert read_backup_events(tmp_path) == log.get_expected_rows()
 
 
-async def test_backup_replaces_one_of_release_0_4_0(log, tmp_path):
+@pytest.mark.parametrize("is_merged", [False, True])
+async def test_backup_replaces_one_of_release_0_4_0(log, tmp_path, is_merged):
     directory = shutil.copytree(Path(__file__).with_name("backup_0_4_0"), tmp_path / "backup")
     path = directory / "coengage-backup.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"log_id": await log.etcd.read_cluster_id()}))
+    for _ in range(20):  # The offsets of unmerged segments are revisions, which must exceed the merged offsets.
+        await log.etcd.put("/log/test-padding", b"")
+    for file in read_backup(Location(str(directory))).manifest.files:
+        for address in log.addresses:
+            content = (directory / file.name).read_bytes()
+            await log.files.put(address, file.segment.get_file(log.addresses), [content], sync=True)
+        await log.etcd.put(SEGMENTS_PREFIX + file.segment.name, msgspec.msgpack.encode(file.segment))
+    fields = {"log_id": await log.etcd.read_cluster_id(), "segments": (await read_catalog(log.etcd)).segments}
+    path.write_bytes(msgspec.json.encode(json.loads(path.read_text()) | fields))
     old_paths = set(directory.iterdir())
     await log.append_events(10)
-    await back_up(log, directory)
-    assert read_backup_events(directory) == log.get_expected_rows() and old_paths & set(directory.iterdir()) == {path}
+    expected_rows = await log.read_all_rows()
+    assert set(log.get_expected_rows()) < set(expected_rows)
+    if is_merged:
+        await log.compact_log()
+    used_paths = {directory / file.name for file in (await back_up(log, directory)).files}
+    assert read_backup_events(directory) == expected_rows
+    assert (old_paths & set(directory.iterdir())) - used_paths == {path}
+    assert old_paths.isdisjoint(used_paths) == is_merged
 
 
 async def test_no_flipped_bit_changes_a_manifest(log, tmp_path):

@@ -50,3 +50,15 @@ async def test_backup_without_etcd_writes_succeeds_and_is_protected_by_its_offse
     write_manifest(location, msgspec.structs.replace(manifest, files=files, generation="0000000009-00000000"))
     with pytest.raises(InvalidInputError, match="choose a new destination"):
         await back_up(log, tmp_path)
+
+
+async def test_backup_without_a_counter_is_kept_after_a_return_to_a_snapshot(log, tmp_path):
+    await log.append_events(100)
+    await back_up(log, tmp_path)
+    manifest = read_backup(location := Location(str(tmp_path))).manifest
+    fields = {"counter_key": "", "counter_version": 0, "generation": "0000000009-00000000"}
+    write_manifest(location, msgspec.structs.replace(manifest, **fields))
+    await log.etcd.delete(SEGMENTS_PREFIX + (await read_catalog(log.etcd)).segments[-1].name)
+    await log.append_events(1)
+    with pytest.raises(InvalidInputError, match="choose a new destination"):
+        await back_up(log, tmp_path)

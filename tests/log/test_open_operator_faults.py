@@ -1,6 +1,5 @@
 """The open bugs of backups, recoveries and moved directories. See the README's known issues."""
 
-import msgspec
 import pytest
 
 from coengage.cli.node_directories import check_merged_location
@@ -8,25 +7,8 @@ from coengage.config import parse_config
 from coengage.core.directory_owner import DirectoryOwner
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import ClusterIdentity
-from coengage.log.backup.manifest import read_backup, write_manifest
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.location import Location
 from coengage.roles.storage.recovery import prepare_recovery
 from coengage.transport.files.client import FileClient
-from tests.support.backups import back_up
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="upgrades2-5: only the offset protects it")
-async def test_backup_without_a_counter_is_kept_after_a_return_to_a_snapshot(log, tmp_path):
-    await log.append_events(100)
-    await back_up(log, tmp_path)
-    manifest = read_backup(location := Location(str(tmp_path))).manifest
-    fields = {"counter_key": "", "counter_version": 0, "generation": "0000000009-00000000"}
-    write_manifest(location, msgspec.structs.replace(manifest, **fields))
-    await log.etcd.delete(SEGMENTS_PREFIX + (await read_catalog(log.etcd)).segments[-1].name)
-    await log.append_events(1)
-    with pytest.raises(InvalidInputError, match="choose a new destination"):
-        await back_up(log, tmp_path)
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="tools2-8: the version needs agreeing clocks")

@@ -45,7 +45,12 @@ class Location:
     def read_range(self, name: str, start: int = 0, end: int | None = None) -> bytes:
         with self._filesystem.open_input_file(f"{self.directory}/{name}") as stream:
             end = stream.size() if end is None else min(end, stream.size())
-            return stream.read_at(end - start, start) if start < end else b""
+            try:
+                return stream.read_at(end - start, start) if start < end else b""
+            except OSError as error:  # PyArrow raises FileNotFoundError only when it opens an S3 object.
+                if self._filesystem.get_file_info(f"{self.directory}/{name}").type == fs.FileType.NotFound:
+                    raise FileNotFoundError(f"{name} was deleted while it was read") from error
+                raise
 
     def read_file(self, name: str) -> bytes:
         """Return the content. A file that is missing or has a bad sector is empty, so it fails its checksum."""

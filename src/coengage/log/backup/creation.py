@@ -15,6 +15,7 @@ from coengage.etcd.client import EtcdClient, Put, Range
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_segments
+from coengage.log.backup.continuity import has_backup_writes
 from coengage.log.backup.manifest import (
     SEGMENT_SUFFIX,
     BackupFile,
@@ -36,6 +37,7 @@ from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import KEY_COLUMNS, RecordType
 from coengage.log.restore_state import check_no_restore
 from coengage.log.segment import MERGED_DIRECTORY, Segment, encode_merged_segment
+from coengage.log.status import read_original_directories
 from coengage.log.tombstones import Tombstones
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient, MissingFileError
@@ -54,7 +56,15 @@ async def back_up_log(
         loss_offsets = await read_loss_offsets(etcd)
         _check_no_lost_writes(previous := _read_own_manifest(location, cluster_id), loss_offsets)
         await check_no_restore(etcd)
-        await _check_log_continues(etcd, previous)
+        original_directories = await read_original_directories(config)
+        _check_same_copy(previous, original_directories)
+        if await _predates_backup(etcd, previous) or not await has_backup_writes(
+            config, etcd, files, location, previous
+        ):
+            raise InvalidInputError(
+                "the cluster continues from disks that predate the backup at the destination, which may be the only "
+                "copy of later writes: keep it, and choose a new destination"
+            )
         generation = start_generation(location)
         store = _SegmentStore(location, generation, _read_own_manifest(location, cluster_id))
         record_base(location, generation, store.previous)
@@ -74,6 +84,7 @@ async def back_up_log(
         loss_keys=tuple(loss_offsets),
         counter_key=counter_key,
         counter_version=counter_version,
+        original_directories=original_directories,
     )
     write_manifest(location, manifest)
     newest = _read_own_manifest(location, cluster_id)
@@ -105,16 +116,20 @@ def _check_no_lost_writes(previous: BackupManifest, loss_offsets: dict[str, int]
         )
 
 
-async def _check_log_continues(etcd: EtcdClient, previous: BackupManifest) -> None:
-    """Raise InvalidInputError if etcd's state has returned to one before `previous`, without `coengage recover`."""
+def _check_same_copy(previous: BackupManifest, original_directories: tuple[str, ...]) -> None:
+    if previous.files and original_directories and set(original_directories).isdisjoint(previous.original_directories):
+        raise InvalidInputError(
+            f"this cluster was copied from {original_directories[0]}, whose backup the destination may hold: "
+            "choose a new destination. If the cluster has moved, delete its old directories instead"
+        )
+
+
+async def _predates_backup(etcd: EtcdClient, previous: BackupManifest) -> bool:
+    """Return whether etcd's state has returned to one before `previous`, without `coengage recover`."""
     counter = await etcd.range(previous.counter_key or _COUNTERS_PREFIX)
     version = counter.items[0].version if counter.items else 0
     has_later_offset = any(file.segment.last_offset > counter.revision for file in previous.files)
-    if version < previous.counter_version or has_later_offset:
-        raise InvalidInputError(
-            "the cluster continues from disks that predate the backup at the destination, which may be the only copy "
-            "of later writes: keep it, and choose a new destination"
-        )
+    return version < previous.counter_version or has_later_offset
 
 
 async def _increment_counter(etcd: EtcdClient, previous: BackupManifest, generation: str) -> tuple[str, int]:

@@ -1,0 +1,109 @@
+"""A backup is replaced only by one of a log that has its writes, and not by a copy of its cluster."""
+
+import itertools
+import shutil
+import tempfile
+from unittest.mock import Mock
+
+import pytest
+
+from coengage.core.errors import InvalidInputError
+from coengage.log.backup import continuity
+from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.location import Location
+from coengage.log.retractions import EventRange
+from tests.log.test_attributes import upsert_items
+from tests.support.backups import back_up, read_backup_events
+from tests.support.cluster_storage import StorageCluster
+from tests.support.event_log import open_log
+from tests.support.s3 import run_s3_server
+
+WRITES = {
+    "event": lambda log, key: log.append_events(600, user_id=f"user-{key}"),
+    "hide": lambda log, key: log.writer.append_hides([f"item-{key}"]),
+    "attribute": lambda log, key: upsert_items(log.writer, [{"item_id": f"item-{key}", "color": "red"}]),
+    "deletion": lambda log, key: log.delete_user(f"deleted-{key}"),
+    "retraction": lambda log, key: log.writer.append_retraction(EventRange(key, key)),
+}
+
+
+@pytest.mark.parametrize(("record_type", "is_merged"), itertools.product(WRITES, [False, True]))
+async def test_backup_with_a_lost_write_is_kept(log, tmp_path, monkeypatch, record_type, is_merged):
+    await WRITES[record_type](log, 1)
+    await WRITES[record_type](log, 2)
+    await back_up(log, tmp_path)
+    expected_paths = set(tmp_path.iterdir())
+    await log.etcd.delete(SEGMENTS_PREFIX + (await read_catalog(log.etcd)).segments[-1].name)
+    await WRITES[record_type](log, 3)
+    if is_merged:
+        monkeypatch.setattr(continuity, "_SINGLE_STEP_BYTES", 0)
+        await log.compact_log()
+    with pytest.raises(InvalidInputError, match="choose a new destination"):
+        await back_up(log, tmp_path)
+    assert set(tmp_path.iterdir()) == expected_paths
+
+
+async def test_backup_with_superseded_and_erased_records_is_replaced(log, tmp_path):
+    for user_id in "first", "second", "third":
+        for write in WRITES.values():
+            await write(log, 1)
+        await log.append_events(10, user_id=user_id)
+        await back_up(log, tmp_path)
+        await log.delete_user(user_id)
+        for write in WRITES.values():
+            await write(log, 1)
+        await log.compact_log(1 << 60)
+        await log.collect_garbage()
+    await back_up(log, tmp_path)
+    assert read_backup_events(tmp_path) == log.get_expected_rows()
+
+
+async def test_backup_with_expired_events_is_replaced(log, tmp_path, monkeypatch):
+    await log.append_events(10)
+    await back_up(log, tmp_path)
+    await log.etcd.delete(SEGMENTS_PREFIX + (await read_catalog(log.etcd)).segments[-1].name)
+    monkeypatch.setattr(continuity, "get_max_age", lambda _: 3600)
+    with pytest.raises(InvalidInputError, match="choose a new destination"):
+        await back_up(log, tmp_path)
+    monkeypatch.setattr(continuity, "get_max_age", lambda _: -1)
+    assert not (await back_up(log, tmp_path)).files
+
+
+@pytest.mark.parametrize(
+    "has_same_machine",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="upgrades2-4: it equals a move"),
+        ),
+    ],
+)
+async def test_copy_of_a_cluster_needs_its_own_destination(tmp_path, request, has_same_machine):
+    request.addfinalizer((sockets := tempfile.TemporaryDirectory(dir="/tmp")).cleanup)
+    config = {"cluster": {"etcd_socket_directory": sockets.name}}
+    with StorageCluster(tmp_path / "original", 1, config) as original:
+        async with open_log(original.config) as log:
+            await log.append_events(10, user_id="user")
+            await back_up(log, tmp_path / "shared")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    if not has_same_machine:
+        (tmp_path / "original").rename(tmp_path / "unreachable")
+    with StorageCluster(tmp_path / "copy", 1, config) as copy:
+        async with open_log(copy.config) as log:
+            await log.delete_user("user")
+            with pytest.raises(InvalidInputError, match="was copied"):
+                await back_up(log, tmp_path / "shared")
+            for _ in range(2):
+                await back_up(log, tmp_path / "own")
+    assert len(read_backup_events(tmp_path / "shared")) == 10
+
+
+def test_s3_object_that_is_deleted_during_its_read_is_missing(tmp_path):
+    with run_s3_server(tmp_path) as server:
+        (location := Location(server.get_url("backup"))).write_file("name", b"content")
+        stream = location._filesystem.open_input_file(f"{location.directory}/name")
+        location.delete_file("name")
+        location._filesystem = Mock(wraps=location._filesystem, open_input_file=lambda _: stream)
+        with pytest.raises(FileNotFoundError):
+            location.read_range("name")
