@@ -9,6 +9,6 @@ proposed the same files and failed too, in 2 of 2 runs.
 
 **Fix.** The controller also asks the holders for their files. If none has one, the build restarts at once.
 
-**Cost.** One listing per worker after a rejected publication. A file whose copies are all present but corrupt is not detected this way.
+**Cost.** One listing per worker after a rejected publication. For corrupt copies, see [builds3-1](builds3-1-resumed-with-corrupt-files.md).
 
 **Test.** tests/controller/test_lost_serving_files.py.

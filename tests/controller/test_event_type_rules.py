@@ -1,33 +1,65 @@
 """How `events.weights` affects the quality gate and the start of builds."""
 
 from dataclasses import replace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from coengage.config import parse_config
 from coengage.core.manifest import RetainedEvents
 from coengage.publication.records import BuildStatus, PublicationState, VersionRecord
-from coengage.roles.controller.quality_gate import QualityGate
+from coengage.roles.controller import quality_gate
 from tests.controller.test_build_triggers import create_scheduler, list_started_builds
 from tests.support.publication_simulation import create_graph
+
+WEIGHTS = {"click": 1, "purchase": 4, "impression": 0}
 
 
 def create_summary(**counts):
     retained_events = {name: RetainedEvents(count, 0, 0) for name, count in counts.items()}
     sizes = {"event_count": sum(counts.values()), "user_count": 5000, "item_count": 6000}
-    return replace(create_graph("graph", 1), retained_events=retained_events, **sizes)
+    return replace(create_graph("graph", 1), retained_events=retained_events, event_weights=WEIGHTS, **sizes)
+
+
+async def decide_hold(served, graph):
+    driver = Mock(switch=Mock(is_shard_lost=False), has_new_retraction=False, get_newest_age=lambda: 60)
+    driver.publication.current.graph = served
+    gate = quality_gate.QualityGate(parse_config({"events": {"weights": graph.event_weights}}), None, None, driver)
+    gate._has_large_import = AsyncMock(return_value=False)
+    with patch.object(quality_gate, "read_manifest", AsyncMock(return_value=Mock(event_weights=WEIGHTS))):
+        return await gate.decide_hold(graph, BuildStatus())
 
 
 @pytest.mark.parametrize(
     ("counts", "is_held"), [({"click": 60_000}, False), ({"click": 20_000, "impression": 180_000}, True)]
 )
 async def test_gate_compares_only_the_events_of_used_types(counts, is_held):
-    driver = Mock(switch=Mock(is_shard_lost=False), has_new_retraction=False, get_newest_age=lambda: 60)
-    driver.publication.current.graph = create_summary(click=60_000, impression=140_000)
-    gate = QualityGate(parse_config({"events": {"weights": {"click": 1, "impression": 0}}}), None, None, driver)
-    gate._has_large_import = AsyncMock(return_value=False)
-    assert bool(await gate.decide_hold(create_summary(**counts), BuildStatus())) == is_held
+    served = create_summary(click=60_000, impression=140_000)
+    assert bool(await decide_hold(served, create_summary(**counts))) == is_held
+
+
+@pytest.mark.parametrize(
+    ("missing_fields", "impression_count", "is_held"),
+    [
+        (["event_weights"], 60_000, False),
+        (["event_weights", "retained_events"], 200_000, False),
+        (["event_weights"], 100, True),
+        ([], 60_000, True),
+    ],
+)
+async def test_upgrade_does_not_hold_a_graph_without_the_items_of_unused_types(
+    missing_fields, impression_count, is_held
+):
+    graph = create_summary(click=60_000, impression=impression_count)
+    served = replace(graph, item_count=18_000, **{name: {} for name in missing_fields})
+    assert bool(await decide_hold(served, graph)) == is_held
+
+
+@pytest.mark.parametrize("stored_weights", [WEIGHTS, {}])
+async def test_graph_that_loses_most_users_by_a_new_weight_is_held(stored_weights):
+    served = replace(create_summary(click=60_000, purchase=1200), event_weights=stored_weights)
+    graph = replace(served, user_count=100, item_count=120, event_weights=WEIGHTS | {"click": 0})
+    assert await decide_hold(served, graph)
 
 
 @pytest.mark.parametrize(

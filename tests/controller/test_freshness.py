@@ -49,7 +49,8 @@ async def test_only_the_deadline_bounds_a_running_task(monkeypatch, task_hours, 
     monkeypatch.setattr(build_runner, "DaskExecutor", lambda *_: Mock(run_build=lambda _: is_checked.wait()))
     monkeypatch.setattr(build_runner, "WorkerDisks", lambda *_: AsyncMock())
     monkeypatch.setattr(build_runner, "read_clock", lambda: task_hours * HOUR)
-    stages = build_runner.BuildRunner(Config(), Mock(), Mock(), Mock())._run_stages("build", None, None, is_checked.set)
+    runner = build_runner.BuildRunner(Config(), Mock(), Mock(), Mock())
+    stages = runner._run_stages("build", None, None, lambda _: is_checked.set())
     [result] = await asyncio.gather(stages, return_exceptions=True)
     assert isinstance(result, TimeoutError if is_failed else bool)
 

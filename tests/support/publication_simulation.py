@@ -21,7 +21,7 @@ PROCESS_FAULTS = ["paused_until", "requests_lost_until", "replies_lost_until", "
 
 
 def create_graph(build_id, shard_count, cut_time_ms=0):
-    return GraphSummary(build_id, 1, cut_time_ms, 1, "", 1, 1, shard_count, 1.0)
+    return GraphSummary(build_id, 1, cut_time_ms, 1, "", 1, 1, shard_count, 1.0, event_weights={"click": 1.0})
 
 
 @dataclass

@@ -32,6 +32,7 @@ class GraphSummary:
     retained_share: float = 1.0
     retained_events: dict[str, RetainedEvents] = field(default_factory=dict, hash=False)
     quality: GraphQuality = field(default_factory=GraphQuality)
+    event_weights: dict[str, float] = field(default_factory=dict, hash=False)  # Empty up to release 0.5.0.
 
 
 class VersionRecord(msgspec.Struct, frozen=True):

@@ -46,6 +46,7 @@ class _StageRun:
     durations: list[float] = field(default_factory=list)  # Of the attempts in `outcomes`, dispatch included.
     running: dict[AttemptTask, Attempt] = field(default_factory=dict)
     failures: list[Attempt] = field(default_factory=list)
+    resumed_workers: dict[int, str] = field(default_factory=dict)  # Of the cached attempts.
     start_time: float = field(default_factory=time.monotonic)
 
     def get_usable_threads(self, free_threads: Mapping[str, int], healthy: Collection[str]) -> dict[str, int]:
@@ -64,6 +65,7 @@ class _StageRun:
 class DaskExecutor:
     def __init__(self, scheduler: BuildScheduler, build_id: str, on_progress: Callable[[StageProgress], None]) -> None:
         self.store = RemoteStore(scheduler.exchange, build_id)
+        self.resumed_shares: dict[str, float] = {}  # By stage: the share of its tasks that cached attempts finished.
         self._scheduler = scheduler
         self._on_progress = on_progress
         self._start_time = time.monotonic()
@@ -127,6 +129,8 @@ class DaskExecutor:
                     elif attempt.index not in run.outcomes:
                         self._record_failure(run, attempt, outcome)
                 if len(run.outcomes) > finished_count:
+                    resumed_count = len(run.resumed_workers.items() & run.used_workers.items())
+                    self.resumed_shares[run.progress.name] = resumed_count / run.progress.task_count
                     seconds = time.monotonic() - run.start_time
                     self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), seconds))
                 free_threads = await self._wait_for_holders(run.progress.name)
@@ -140,7 +144,7 @@ class DaskExecutor:
             workers = self._scheduler.get_responsive_workers()
             for index, worker in self._cached_attempts.get(run.stage.digest, {}).items():
                 if worker in workers:
-                    attempt = Attempt(index, worker, time.monotonic())
+                    attempt, run.resumed_workers[index] = Attempt(index, worker, time.monotonic()), worker
                     run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
 
     async def _wait_for_holders(self, stage: str) -> dict[str, int]:

@@ -25,6 +25,9 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import list_nodes
+from coengage.publication.assignment import balance_assignments
+from coengage.publication.records import PublicationState
+from coengage.publication.store import PUBLICATION_KEY, decode_optional
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.store import FileStore
 
@@ -55,6 +58,7 @@ class BuildScheduler:
     client: Client
     etcd: EtcdClient
     exchange: FileExchange
+    shard_count: int = 1
     # Includes attempts whose result is no longer needed: they occupy a thread until they end.
     attempts: dict[AttemptTask, Attempt] = field(default_factory=dict)
     isolated_workers: set[str] = field(default_factory=set)  # Cut off from other workers. They count as unresponsive.
@@ -78,11 +82,21 @@ class BuildScheduler:
         while registered - self.get_responsive_workers().keys() and time.monotonic() < deadline:
             await asyncio.sleep(POLL_INTERVAL)
         if self.has_failed_read and (workers := list(self.get_responsive_workers())):
-            nodes = await list_nodes(self.etcd)
-            role_addresses = [{node.address for node in nodes if node.role == role} for role in ("server", "storage")]
+            role_addresses = await self._read_role_addresses()
             unreachable_peers = await self._probe_links(workers, sorted(set(workers).union(*role_addresses)))
             self.isolated_workers = connectivity.select_isolated_workers(unreachable_peers, role_addresses)
             self.has_failed_read = False
+
+    async def _read_role_addresses(self) -> list[set[str]]:
+        """Return the addresses of the servers of each shard of the next version, and those of the storage nodes."""
+        nodes = await list_nodes(self.etcd)
+        publication = decode_optional(await self.etcd.range(PUBLICATION_KEY), PublicationState)
+        assignments = publication.current.assignments if publication and publication.current else {}
+        servers = {node.name: node.address for node in nodes if node.role == "server"}
+        shards: list[set[str]] = [set() for _ in range(self.shard_count)]
+        for name, shard in balance_assignments(assignments, servers, self.shard_count).items():
+            shards[shard].add(servers[name])
+        return [*shards, {node.address for node in nodes if node.role == "storage"}]
 
     async def _probe_links(self, workers: list[str], peers: list[str]) -> dict[str, list[str]]:
         """Return the unreachable `peers` of each worker that answers in time."""
@@ -222,6 +236,8 @@ async def start_scheduler(config: Config, etcd: EtcdClient, files: FileClient) -
         _run_dask_scheduler(Scheduler(**options)) as scheduler,
         Client(scheduler.address, security=options["security"], asynchronous=True, set_as_default=False) as client,
     ):
-        build_scheduler = BuildScheduler(scheduler, client, etcd, FileExchange(files, disk, None))
+        build_scheduler = BuildScheduler(
+            scheduler, client, etcd, FileExchange(files, disk, None), config.serving.shards
+        )
         await build_scheduler.announce_address()
         yield build_scheduler

@@ -5,7 +5,7 @@ import contextlib
 import math
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import fields, replace
 from functools import partial
 
@@ -21,7 +21,9 @@ from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
+from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import Delete
 from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.archive.checkpoint import load_checkpoint
@@ -222,10 +224,11 @@ class BuildRunner:
         logger.info("build resumed", build_id=inputs.build_id, attempt_count=sum(map(len, cached_attempts.values())))
         self._cut, self.status = inputs, replace(self.status, state="building")
         self._reset_progress()
-        budget = BuildBudget(math.inf, None)  # A restart with lower budgets would lose the attempts.
-        nodes, cut_clock_time = await list_nodes(self._etcd), read_clock() - self._get_cut_age(inputs)
+        nodes, start_time, cut_age = await list_nodes(self._etcd), read_clock(), self._get_cut_age(inputs)
+        remaining_seconds = self._config.build.freshness_deadline - inputs.event_age - cut_age
+        budget, cut_clock_time = BuildBudget(remaining_seconds, None, inputs.budget_scale), start_time - cut_age
         try:
-            manifest = await self._build_graph(inputs, budget, read_clock(), cut_clock_time, None, cached_attempts)
+            manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, cached_attempts)
             return await self._publish_or_hold(inputs, manifest, nodes, cut_clock_time)
         except (FilesLostError, RetractedGraphError) as error:
             logger.warning("resumed build abandoned", build_id=inputs.build_id, stage=error.stage, cause=error.cause)
@@ -327,15 +330,7 @@ class BuildRunner:
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
             attribute_count=await count_names(self._etcd),
         )
-        arguments = budget, start_time, cut_clock_time, HoldoutCache()
-        try:
-            manifest = await self._build_graph(inputs, *arguments, {})
-        except _LateBuildError:
-            logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
-            self._reset_progress()
-            inputs = replace(inputs, attempt_id=f"{build_id}-{budget.scale}", budget_scale=budget.scale)
-            await self._disks.prepare_build(inputs.attempt_id, aggregates_id)  # Removes the abandoned attempt's files.
-            manifest = await self._build_graph(inputs, *arguments, {})
+        manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, {})
         graph = await self._publish_or_hold(inputs, manifest, members.live, cut_clock_time)
         if not self._switch_driver.hold:
             self.status = replace(
@@ -376,17 +371,24 @@ class BuildRunner:
         return graph
 
     async def _has_lost_file(self, manifest: Manifest) -> bool:
-        """Return whether each holder of some serving file is unresponsive, or reports that it lacks the file."""
+        """Return whether each holder of some serving file is unresponsive, or has no intact copy."""
 
-        async def list_held_names(worker: str) -> set[str]:
-            names = {file.name for file in files if worker in file.addresses}
+        async def list_names(worker: str) -> Collection[str] | None:
             with contextlib.suppress(UnavailableError):
-                names.intersection_update(await self._scheduler.exchange.client.list_files(worker))
-            return names
+                return await client.list_files(worker)
+            return None
 
-        files = manifest.serving_files
-        held_names = await asyncio.gather(*map(list_held_names, self._scheduler.get_responsive_workers()))
-        return bool({file.name for file in files}.difference(*held_names))
+        async def may_have_copy(file: FileReference) -> bool:
+            for worker in file.addresses:
+                names = listings.get(worker, ())
+                with contextlib.suppress(UnavailableError):
+                    if names is None or (file.name in names and await client.verify(worker, file)):
+                        return True
+            return False
+
+        client, workers = self._scheduler.exchange.client, self._scheduler.get_responsive_workers()
+        listings = dict(zip(workers, await asyncio.gather(*map(list_names, workers)), strict=True))
+        return not all(await map_concurrently(may_have_copy, manifest.serving_files, len(workers) + 1))
 
     async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
         if (stored := await read_aggregates(self._etcd, build_id)) is None:
@@ -423,22 +425,40 @@ class BuildRunner:
             return None
         return current.graph.build_id
 
+    async def _build_within_deadline(
+        self,
+        inputs: BuildInputs,
+        budget: BuildBudget,
+        start_time: float,
+        cut_clock_time: float,
+        cached_attempts: CachedAttempts,
+    ) -> Manifest:
+        arguments, build_id = (budget, start_time, cut_clock_time, HoldoutCache()), inputs.build_id
+        with contextlib.suppress(_LateBuildError):
+            return await self._build_graph(inputs, *arguments, cached_attempts)
+        logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
+        self._reset_progress()
+        inputs = replace(inputs, attempt_id=f"{build_id}-{budget.scale}", budget_scale=budget.scale)
+        await self._disks.prepare_build(inputs.attempt_id, build_id + AGGREGATES_SUFFIX)  # Removes the abandoned files.
+        return await self._build_graph(inputs, *arguments, {})
+
     async def _build_graph(
         self,
         inputs: BuildInputs,
         budget: BuildBudget,
         start_time: float,
         cut_clock_time: float,
-        holdout_cache: HoldoutCache | None,
+        holdout_cache: HoldoutCache,
         cached_attempts: CachedAttempts,
     ) -> Manifest:
         """Raise _LateBuildError if the stages must restart with the lowered `budget`."""
 
-        def check_deadline() -> None:
+        def check_deadline(resumed_shares: Mapping[str, float]) -> None:
             seconds, must_restart = read_clock() - start_time, False
             has_started = any(STAGE_SHARES.get(stage.name) for stage in self.status.stages)
             if has_started and not math.isclose(self.status.progress, 1):
-                must_restart = budget.observe_progress(seconds, self.status.progress)
+                resumed_progress = sum(STAGE_SHARES.get(name, 0.0) * share for name, share in resumed_shares.items())
+                must_restart = budget.observe_progress(seconds, self.status.progress, resumed_progress)
             else:
                 budget.observe_tuning(seconds)
             is_late = start_time + max(budget.projected_seconds or 0, seconds) > due_time
@@ -477,7 +497,7 @@ class BuildRunner:
         directory: str,
         run: Callable[[Executor], Result],
         inputs: StoredAggregates | None,
-        check_deadline: Callable[[], None] = lambda: None,
+        check_deadline: Callable[[Mapping[str, float]], None] = lambda _: None,
         cached_attempts: CachedAttempts | None = None,
     ) -> Result:
         executor = DaskExecutor(self._scheduler, directory, lambda stage: record_stage(stage))
@@ -497,7 +517,7 @@ class BuildRunner:
                 if read_clock() - self._progress_time > timeout:
                     raise TimeoutError(f"no task finished within {timeout:.0f} s")
                 await self._check_retractions()
-                check_deadline()
+                check_deadline(executor.resumed_shares)
         finally:
             task.cancel()
             disk_monitor.cancel()
@@ -525,6 +545,7 @@ class BuildRunner:
         progress = sum(
             STAGE_SHARES.get(stage.name, 0.0) * stage.finished_count / max(stage.task_count, 1) for stage in stages
         )
+        progress = max(progress, self.status.progress)  # So deadline control counts repeated stages as one stall.
         self.status = replace(self.status, stage=latest.name, stages=stages, progress=min(progress, 1.0))
 
     async def _find_fulfilled_request(self, graph: GraphSummary) -> int:

@@ -52,13 +52,15 @@ def choose_budget_scale(full_budget_seconds: float, allowed_seconds: float) -> f
 class BuildBudget:
     """The budget of the stages after the merge. Its times are seconds since their start."""
 
-    def __init__(self, allowed_seconds: float, full_budget_seconds: float | None) -> None:
-        """`full_budget_seconds` is the previous build's estimate."""
+    def __init__(
+        self, allowed_seconds: float, full_budget_seconds: float | None, resumed_scale: float | None = None
+    ) -> None:
+        """`full_budget_seconds` is the previous build's estimate. A resumed build starts with its `resumed_scale`."""
         self._allowed_seconds = allowed_seconds
         self._assumed_seconds = full_budget_seconds or 0.0
         self._has_restarted = False
         self._observed_at = 0.0
-        self._start_attempt(choose_budget_scale(self._assumed_seconds, allowed_seconds), 0.0)
+        self._start_attempt(resumed_scale or choose_budget_scale(self._assumed_seconds, allowed_seconds), 0.0)
 
     def _start_attempt(self, scale: float, now: float) -> None:
         self.scale = scale
@@ -89,9 +91,12 @@ class BuildBudget:
             return None
         return (now - self._excluded_seconds - stall_seconds) / (progress - stall_progress)
 
-    def observe_progress(self, now: float, progress: float) -> bool:
-        """Project the finish. Return True, at most once, if the build must restart with the lowered `scale`."""
-        if (stage_seconds := self._measure_stage_seconds(now, progress)) is None:
+    def observe_progress(self, now: float, progress: float, resumed_progress: float = 0.0) -> bool:
+        """Project the finish. Return True, at most once, if the build must restart with the lowered `scale`.
+
+        `resumed_progress` is the part of `progress` from cached attempts, which says nothing about the speed.
+        """
+        if (stage_seconds := self._measure_stage_seconds(now, round(progress - resumed_progress, 9))) is None:
             return False
         self.projected_seconds = now + (1 - progress) * stage_seconds
         if self._has_restarted or self.projected_seconds <= self._allowed_seconds:

@@ -10,6 +10,7 @@ from coengage.log.cut import LogCut
 from coengage.log.range_summary import summarize_range
 from coengage.log.retractions import EventRange, may_retract_cut
 from coengage.publication.records import BuildStatus, GraphFigures, GraphSummary, Hold
+from coengage.publication.store import read_manifest
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.files.client import FileClient
 
@@ -23,19 +24,30 @@ MIN_EXPECTED_HITS = 10  # Chance then gives under MIN_BASELINE_SHARE of them onc
 MIN_IMPORT_SHARE = 0.25  # Of the new events.
 # A hold leaves this share of the deadline, and at least the time of this many builds.
 RESERVED_DEADLINE_SHARE, RESERVED_BUILD_COUNT = 0.3, 3
+_SIZE_FIELDS = "event_count", "user_count", "item_count"
+
+
+def _count_unused_events(graph: GraphSummary, weights: Mapping[str, float]) -> int:
+    """They change no response, and the event budget can evict all of them in one build."""
+    return sum(events.event_count for name, events in graph.retained_events.items() if weights.get(name, 1) <= 0)
 
 
 def _exclude_unused_events(graph: GraphSummary, weights: Mapping[str, float]) -> GraphSummary:
-    """They change no response, and the event budget can evict all of them in one build."""
-    counts = (events.event_count for name, events in graph.retained_events.items() if weights.get(name, 1) <= 0)
-    return replace(graph, event_count=graph.event_count - sum(counts))
+    return replace(graph, event_count=graph.event_count - _count_unused_events(graph, weights))
 
 
-def _check_sizes(served: GraphSummary, graph: GraphSummary) -> Iterator[str]:
+def _compute_min_legacy_sizes(graph: GraphSummary, weights: Mapping[str, float]) -> dict[str, int]:
+    """Return lower bounds of the sizes without unused types. Up to release 0.5.0, each such event could add nodes."""
+    is_unknown = not graph.retained_events and min(weights.values()) <= 0  # Release 0.4.0 didn't count by type.
+    unused_count = graph.event_count if is_unknown else _count_unused_events(graph, weights)
+    return {name: getattr(graph, name) - unused_count for name in _SIZE_FIELDS}
+
+
+def _check_sizes(served: GraphSummary, graph: GraphSummary, min_served_sizes: Mapping[str, int]) -> Iterator[str]:
     max_ratio = MAX_NODE_GROWTH * max(graph.event_count / served.event_count, 1)
-    for name in "event_count", "user_count", "item_count":
+    for name in _SIZE_FIELDS:
         served_count, count = getattr(served, name), getattr(graph, name)
-        if not MIN_SIZE_RATIO * served_count <= count <= max_ratio * served_count:
+        if not MIN_SIZE_RATIO * min_served_sizes.get(name, served_count) <= count <= max_ratio * served_count:
             yield f"{name} went from {served_count:,} to {count:,}"
 
 
@@ -69,8 +81,13 @@ def exclude_retracted(recent_graphs: Sequence[GraphFigures], cut: LogCut, publis
     return [replace(figures, is_baseline=False) if is_retracted(figures) else figures for figures in recent_graphs]
 
 
-def list_deviations(served: GraphSummary, graph: GraphSummary, recent_graphs: Sequence[GraphFigures]) -> list[str]:
-    """Describe the figures in which `graph` is far from `served`."""
+def list_deviations(
+    served: GraphSummary,
+    graph: GraphSummary,
+    recent_graphs: Sequence[GraphFigures],
+    min_served_sizes: Mapping[str, int] = {},
+) -> list[str]:
+    """Describe the figures in which `graph` is far from `served`. `min_served_sizes` bounds its inexact sizes."""
     if served.event_count < MIN_SERVED_EVENTS or not (served.history_complete and graph.history_complete):
         return []
     baselines = exclude_rolled_back(recent_graphs, served)
@@ -78,7 +95,7 @@ def list_deviations(served: GraphSummary, graph: GraphSummary, recent_graphs: Se
     overlaps = ((quality.list_overlap, quality.list_count) for quality in qualities)
     recalls = ((quality.validation_recall, quality.validation_count) for quality in qualities)
     return [
-        *_check_sizes(served, graph),
+        *_check_sizes(served, graph, min_served_sizes),
         *_check_share("list_overlap", overlaps, DEFAULT_OVERLAP),
         *_check_share("validation_recall", recalls, DEFAULT_RECALL),
     ]
@@ -101,13 +118,20 @@ class QualityGate:
             return None
         max_age = get_max_published_age(self._config, now - (status.started_at or now))
         remaining_seconds = max_age - (loop.get_newest_age() or 0)
-        weights = self._config.events.weights
-        served = _exclude_unused_events(loop.publication.current.graph, weights)
-        deviations = list_deviations(served, _exclude_unused_events(graph, weights), status.recent_graphs)
+        deviations = await self._compare_graphs(loop.publication.current.graph, graph, status)
         applies_retraction = loop.has_new_retraction and loop.switch.retraction_offset <= graph.log_offset
         if not deviations or remaining_seconds <= 0 or applies_retraction or await self._has_large_import(graph):
             return None
         return Hold(graph, deviations, max_age, now + remaining_seconds)
+
+    async def _compare_graphs(self, served: GraphSummary, graph: GraphSummary, status: BuildStatus) -> list[str]:
+        """Return the deviations of `graph`. Each graph counts the events that its own weights use."""
+        weights, min_sizes = served.event_weights, {}
+        if not weights:
+            weights = (await read_manifest(self._etcd, served.build_id, with_export_files=False)).event_weights
+            min_sizes = _compute_min_legacy_sizes(served, weights)
+        served, graph = _exclude_unused_events(served, weights), _exclude_unused_events(graph, graph.event_weights)
+        return list_deviations(served, graph, status.recent_graphs, min_sizes)
 
     async def _has_large_import(self, graph: GraphSummary) -> bool:
         async def count_new_events(backfill_only: bool) -> int:
