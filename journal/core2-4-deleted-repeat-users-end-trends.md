@@ -20,5 +20,8 @@ the cluster at nearly every deletion. Storing levels without rounding the build'
 
 **Cost.** 4 bytes per user, and 8 per pair that has several events or belongs to a new account. `coengage plan` omits both, as it doesn't know the repeats.
 A pair's share of a count is rounded by up to 3%, like a live event's. The rounding of a history's times still leaves about 0.1% of what is subtracted.
+A build of 2M events spends 0.12 CPU-s more in these steps, of 22.
 
 **Test.** tests/api/test_deleted_repeat_users.py. The reference of tests/build/test_item_counts.py now rounds each pair, with the same tolerance.
+On a real cluster of two shards, the item now stays first, within 0.4% of its score after a rebuild. After an upgrade from 0.5.0, one ordinary
+deletion set no flag. That of the 10 users set it, until the requested build restored the item.

@@ -28,3 +28,12 @@ failure that blocked a write forever and required a hide beside it, which the si
 
 **Still open.** The users' own shard lists their removals before it reads on, because a frame must have all activities up to its offset. Those are the
 remaining delays above. `test_hide_does_not_wait_until_the_removals_are_listed` is the expected failure.
+
+**Third review.** No safe fix was found, and none was implemented. These designs were rejected on paper:
+
+- Listing in the background doesn't release the events. Trending and the queues get them only through frames, and an offset's checksum and
+  `ONLY_OF_SHARD` marks depend on all earlier removals.
+- Logging the removals under a later offset would release them, but each replica would choose its own. A subscriber that fails over between
+  the two offsets would see unequal checksums, and rebuild with the flag for longer than this delay.
+- A second reader for hides needs a second writer, or the listing in slices beside concurrent calls of `apply_chunk`, whose admission and ordering assume one caller.
+  Events would still wait, and responses would still have the flag.

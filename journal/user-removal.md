@@ -25,7 +25,7 @@ its users, hides and attributes. One comparison covers skipped events, merged de
 Over 20,000 removals in a frame go to a backlog, which a server applies in steps between other writes. Until it is empty, the pool's time stands
 still, so responses get `pool_degraded` after `serving.pool_max_lag`. Removals keep their order, because the last of an item resets its counter.
 A later engagement counts at once: it raises the item's shard count before a removal lowers it. Only the queue entries of a user who returns
-wait in the backlog, because the removal would take them too. Beyond 256 steps, about 160 MB, frames wait again.
+wait in the backlog, because the removal would take them too. Beyond 256 steps, about 160 MB, or when memory is short, frames wait again.
 
 ## Rejected
 

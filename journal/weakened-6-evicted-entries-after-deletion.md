@@ -23,3 +23,12 @@ permanent where 16M events take under a minute. Rebuilding after each inexact re
 
 **Test.** `test_overlapping_chunks_are_applied_in_order` in tests/server/test_live_feed.py deletes `USERS[:5]` again. The random sequences in
 tests/server/test_user_removal.py compare the queues with a reference. tests/retrieval/test_replica_equality.py compares the pool with one that never had the deleted users.
+
+**Later review of journal-32.** No safe fix was found, and none was implemented.
+
+- Evicted entries: any set of users can be deleted, so any entry that a cell ever had can become its best. Exact restoration needs all of them, which no bounded ring holds.
+  The alternative is a replay of the log at nearly every deletion.
+- Order of nearly equal counts: shards' frames arrive in any order, and the counters round each sum. Applying frames in a global order would let one late shard
+  stop all live events. Where items share a counter, exact sums would not suffice either.
+- Late servers: a sender could add exact sums by item to its sample. That is a new kind of frame, and it would pass the expected failure, but the item queues
+  and the two cases above would still differ.

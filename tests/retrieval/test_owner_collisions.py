@@ -3,10 +3,12 @@
 import json
 
 import pyarrow as pa
+import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.ids import hash_ids
 from coengage.retrieval.live.pool import OWNER_MASK
+from coengage.retrieval.requests import U2I2I, Request
 from tests.retrieval.test_replica_equality import POOL_REQUESTS, apply_events, create_engine  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions
 
@@ -19,3 +21,18 @@ def test_deletion_keeps_the_entries_of_an_equal_owner_in_another_queue(create_en
     apply_events(engine, [(user_id, item_id) for user_id in user_ids for item_id in ("item-0", user_id)], NOW_MS)
     engine.apply_deletions(create_deletions([deleted_id]), NOW_MS)
     assert json.loads(engine.recommend(POOL_REQUESTS[:1], NOW_MS)[0])["items"] == [active_id]
+
+
+SHARED_ITEMS_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="owners-1: a queue has 30 bits of a user's hash"
+)
+
+
+@pytest.mark.parametrize("deleted_item", ["item-2", pytest.param("item-1", marks=SHARED_ITEMS_MARK)])
+def test_deletion_keeps_the_item_queue_entry_of_an_equal_owner(create_engine, deleted_item):  # noqa: F811
+    active_id, deleted_id, engine = "visitor-13167", "visitor-109110", create_engine()
+    apply_events(engine, [(deleted_id, deleted_item), (deleted_id, "item-0")], NOW_MS)
+    apply_events(engine, [(active_id, "item-0"), (active_id, "item-1")], NOW_MS)
+    engine.apply_deletions(create_deletions([deleted_id]), NOW_MS)
+    [response] = engine.recommend([Request(seed_items=[b"item-0"], sources=U2I2I)], NOW_MS)
+    assert json.loads(response)["items"] == ["item-1"]

@@ -5,14 +5,16 @@ import threading
 
 import pytest
 
+from coengage.core.resources import LOADING_MARGIN
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live import removal_backlog
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.requests import U2I2I
+from coengage.roles.server.versions import available_memory
 from tests.server import test_live_feed, test_user_removal
 from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
 from tests.server.test_user_removal import get_response
-from tests.support.live_events import create_deletions, create_hides
+from tests.support.live_events import NOW_MS, create_deletions, create_hides
 
 cluster = test_live_feed.cluster
 
@@ -60,6 +62,44 @@ async def test_late_removals_give_the_responses_of_the_reference(cluster, monkey
     monkeypatch.setattr(LiveWriter, "apply_deferred_step", lambda _: None)
     monkeypatch.setattr(test_user_removal, "ReferenceEngine", resume_removals)
     await test_user_removal.test_responses_equal_those_of_a_log_without_the_deleted_users(cluster, seed)
+
+
+async def test_backlog_drains_while_several_frames_arrive_per_step(cluster, monkeypatch):
+    monkeypatch.setattr(removal_backlog, "STEP_LENGTH", 50)
+    sender, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:140]
+    receiver.feed.pause()
+    writer, log = receiver.feed._writer, sender.feed._writer.activity_log
+    deletions = [users[:100], *([user_id] for user_id in users[100:])]
+    await sender.apply_log([create_chunk(["old"], 1, users)], 1)
+    writer.apply_frame(log.read_frame(0), NOW_MS)
+    assert "old" in get_response(receiver)["items"]
+    for offset, user_ids in enumerate(deletions, 2):
+        await sender.apply_log([LogChunk(deletions=create_deletions(user_ids, offset))], offset)
+        frame = log.read_frame(offset - 1)
+        frame.sent_at_ms -= 1000 * (offset % 2)  # As if from two shards whose clocks differ.
+        writer.apply_frame(frame, NOW_MS, may_defer=True)
+        assert writer.has_deferred_removals() or offset > 2
+        if offset % 2:
+            writer.apply_deferred_step()
+    assert not writer.has_deferred_removals()
+    assert "old" not in get_response(receiver)["items"]
+
+
+@pytest.mark.parametrize("earlier_user_count", [0, 5])
+async def test_backlog_does_not_grow_into_the_memory_margin(cluster, monkeypatch, earlier_user_count):
+    server, users = await cluster.start_server(1), SECOND_SHARD_USERS[:30]
+    monkeypatch.setattr(server.feed, "_apply_deferred_removals", asyncio.Event().wait)
+    writer = server.feed._writer
+    await server.apply_log([create_chunk(["old"], 1, users)], 1)
+    if earlier_user_count:
+        await server.apply_log([LogChunk(deletions=create_deletions(users[:earlier_user_count], 2))], 2)
+    monkeypatch.setattr(available_memory, "read_memory", lambda: (1 << 30, LOADING_MARGIN))
+    server.feed._resources.memory.update_sample()
+    await server.apply_log([LogChunk(deletions=create_deletions(users[earlier_user_count:], 3))], 3)
+    assert len(writer._backlog.steps) == earlier_user_count
+    for _ in range(earlier_user_count):
+        writer.apply_deferred_step()
+    assert "old" not in get_response(server)["items"]
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="history-3: a shard lists its removals in log order")

@@ -82,6 +82,7 @@ class ItemReferences(Struct):
 
     deleted_counts: Array[UInt32]  # By index: the item's deleted users in the version, or _ALL_USERS.
     shard_counts: Array[UInt16]  # By key: the shards that have a counted live engagement with the item.
+    removal_owners: Array[UInt32]  # By key: the owner of the latest deleted user who engaged with the item.
     estimated_decreases: Array[int]  # By index: what ESTIMATED removals have taken from the item's stored counts.
 
 
@@ -89,6 +90,15 @@ class ItemReferences(Struct):
 def _get_dither(live: LiveState, activity: Activity, key: int) -> int:
     """The result is equal on all servers, so it can't depend on the key of a new item."""
     return ((activity.owner >> 16) + min(key, live.items.known_count)) & 0xFFFF
+
+
+@compile_inline
+def _mark_removed_keys(references: ItemReferences, activities: Array[Activity], keys: Array[UInt32], row: int) -> None:
+    """The removals of a user's items directly follow the user's last pool removal. `row` follows a pool removal."""
+    while row < len(activities) and activities[row].flags & REMOVAL and activities[row].pool_level == 0:
+        if keys[KEYS_PER_ACTIVITY * row] != NO_INDEX:
+            references.removal_owners[keys[KEYS_PER_ACTIVITY * row]] = activities[row].owner
+        row += 1
 
 
 @compile_helper
@@ -100,7 +110,7 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
         live.status.has_inexact_removal |= is_truncated
     if key == NO_INDEX:
         return
-    remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner)
+    remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner, references.removal_owners)
     user_count, dither = activity.flags & FIRST_OF_PAIR, _get_dither(live, activity, key)
     time = time if is_live else activity.event_time
     levels = EQUAL_LEVELS * activity.count_level if is_live else activity.acknowledged_at
@@ -215,6 +225,8 @@ def apply_activities(
             time = min(max(activity.event_time + clock_difference, 0), now)
             if activity.flags & REMOVAL:
                 live.status.has_deleted_users = has_removals = True
+                if activity.pool_level != 0:
+                    _mark_removed_keys(references, activities[:count], keys, row + 1)
                 _apply_removal(live, references, activity, key, time)
             elif key != NO_INDEX:
                 acknowledged_at = min(activity.acknowledged_at + clock_difference, now)

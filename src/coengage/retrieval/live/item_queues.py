@@ -9,7 +9,7 @@ another user, and restores them if that user is deleted.
 from coengage.index.encoded_ids import hash_id
 from coengage.jit.arrays import fill_array, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes, Struct
+from coengage.jit.types import Array, Bytes, Struct, UInt32
 from coengage.retrieval.live.items import LiveItems, get_new_id
 
 QUEUE_LENGTH = 128
@@ -111,10 +111,11 @@ def write_staged_entries(queues: ItemQueues) -> None:
 
 
 @compile_inline
-def remove_from_queue(queues: ItemQueues, queue_id: int, owner: int) -> None:
+def remove_from_queue(queues: ItemQueues, queue_id: int, owner: int, removal_owners: Array[UInt32]) -> None:
+    """Users can share an `owner`, so an entry stays unless its key has that owner in `removal_owners`."""
     for role in range(ROLE_COUNT):
         cell = _get_cell(queues, queue_id, owner, role)
-        if queues.stamps[cell] & _OWNER_BITS == owner >> 1:
+        if queues.stamps[cell] & _OWNER_BITS == owner >> 1 and removal_owners[queues.words[cell] & 0xFFFFFFFF] == owner:
             queues.words[cell], queues.stamps[cell], queues.has_emptied_cell[cell // QUEUE_LENGTH] = 0, 0, 1
 
 

@@ -6,11 +6,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.jit.types import get_dtype
-from coengage.retrieval.live.activities import REMOVAL, Activity
+from coengage.jit.types import UInt32, get_dtype, get_size
+from coengage.retrieval.live.activities import IN_VERSION, KEYS_PER_ACTIVITY, REMOVAL, Activity
 
 STEP_LENGTH = 20_000  # About 20 ms of work.
 MAX_STEP_COUNT = 256  # About 160 MB. Beyond that, frames wait for the oldest steps.
+MAX_BACKLOG_BYTES = MAX_STEP_COUNT * STEP_LENGTH * (KEYS_PER_ACTIVITY * get_size(UInt32) + get_size(Activity))
 
 
 class ActivityBatch(NamedTuple):
@@ -60,4 +61,17 @@ class RemovalBacklog:
             fields = step.get_fields()
             is_counted = fields["flags"] & REMOVAL == 0
             fields["flags"][is_counted] = fields["count_level"][is_counted] = 0
-            self.steps.append(step)
+            self._merge_step(step)
+
+    def _merge_step(self, step: ActivityBatch) -> None:
+        """Fill the last step first. With a step per frame, several streams could add steps faster than they leave."""
+        fields = step.get_fields()
+        kinds = fields["flags"] & (REMOVAL | IN_VERSION)
+        # Frames have different clock differences, so the times that `apply_activities` would shift are shifted here.
+        for name, is_shifted in ("acknowledged_at", kinds == 0), ("event_time", kinds == REMOVAL):
+            fields[name][is_shifted] = (fields[name][is_shifted].astype(np.int64) + step.clock_difference).clip(0)
+        if self.steps and len(self.steps[-1].keys) + len(step.keys) <= STEP_LENGTH:
+            keys = np.concatenate([self.steps[-1].keys, step.keys])
+            self.steps[-1] = ActivityBatch(keys, np.concatenate([self.steps[-1].activities, step.activities]), 0)
+        else:
+            self.steps.append(step._replace(clock_difference=0))

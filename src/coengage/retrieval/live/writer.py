@@ -198,7 +198,7 @@ class LiveWriter:
         self.activity_log.complete_offset = offset
 
     def apply_frame(self, frame: ActivityFrame, now_ms: int, may_defer: bool = False) -> None:
-        """With `may_defer`, call `apply_deferred_step` later, while `has_deferred_removals`."""
+        """With `may_defer`, the backlog may grow: call `apply_deferred_step` later, while `has_deferred_removals`."""
         live, keys = self._live, Array[int](UInt32, frame.keys)
         if frame.has_dropped_events:
             live.status.has_dropped_events = True
@@ -209,8 +209,9 @@ class LiveWriter:
             np.frombuffer(frame.activities, ACTIVITY_BYTES),
             round((now_ms - frame.sent_at_ms) / 1000),
         )
-        self._apply_batch(self._backlog.defer_removals(batch) if may_defer else batch)
-        while len(self._backlog.steps) > MAX_STEP_COUNT:
+        max_step_count = MAX_STEP_COUNT if may_defer else len(self._backlog.steps)
+        self._apply_batch(self._backlog.defer_removals(batch) if max_step_count else batch)
+        while len(self._backlog.steps) > max_step_count:
             self.apply_deferred_step()
 
     def has_deferred_removals(self) -> bool:
@@ -250,6 +251,7 @@ class LiveWriter:
         return ItemReferences(
             deleted_counts=allocate_array(UInt32, items.known_count),
             shard_counts=allocate_array(UInt16, items.known_count + len(items.new_positions)),
+            removal_owners=allocate_array(UInt32, items.known_count + len(items.new_positions)),
             estimated_decreases=allocate_array(int, items.known_count),
         )
 

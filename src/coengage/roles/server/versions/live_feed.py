@@ -11,11 +11,13 @@ import structlog
 
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.resources import LOADING_MARGIN
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
 from coengage.retrieval.live.activity_log import ActivityFrame, ActivityLog
 from coengage.retrieval.live.pool import PROTECTED_SECONDS
+from coengage.retrieval.live.removal_backlog import MAX_BACKLOG_BYTES
 from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.pacing import Pacer
@@ -245,7 +247,8 @@ class LiveFeed:
 
     async def _apply_frame(self, frame: ActivityFrame) -> None:
         if frame.keys or frame.has_dropped_events:
-            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer=True)
+            may_defer = self._resources.memory.available_bytes >= MAX_BACKLOG_BYTES + LOADING_MARGIN
+            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer)
             is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS
             await self._write(lambda: self.account.count_write(apply, frame.end_offset), is_inline)
 
