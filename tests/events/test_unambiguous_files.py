@@ -42,6 +42,8 @@ def test_truncated_object_with_a_brace_in_a_string_drops_no_successor(tmp_path):
 def test_pipe_separates_ids_beside_a_cell_with_commas(tmp_path, cell):
     path = write_file(tmp_path / "a.csv", f"1|2|{cell}\n")
     assert read_pairs(path, columns=["user_id", "item_id", "-"], separator="|") == [("1", "2")]
+    with pytest.raises(InvalidInputError, match="--separator"):
+        read_pairs(path, columns=["user_id", "item_id", "-"])
     with pytest.raises(InvalidInputError, match="name every column"):
         read_pairs(path, columns=["user_id", "-", "item_id"])
 
@@ -50,6 +52,8 @@ def test_item_table_with_pipes_and_commas_needs_a_separator(tmp_path):
     options = {"attributes": [], "columns": ["item_id", "-"]}
     path = write_file(tmp_path / "a.csv", "1|red, large, cotton\n2|blue, small, wool, soft\n")
     assert read_item_ids(str(path), ItemReadOptions(**options, separator="|"), ReadReport()) == ["1", "2"]
+    with pytest.raises(InvalidInputError, match="--separator"):
+        read_item_ids(str(path), ItemReadOptions(**options), ReadReport())
     write_file(path, "shop|1,camping,red\nshop|2,camping,blue\n")
     with pytest.raises(InvalidInputError, match="name every column"):
         read_item_ids(str(path), ItemReadOptions(**options), ReadReport())

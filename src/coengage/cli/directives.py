@@ -1,5 +1,6 @@
 """`coengage delete-user`, and what the other commands that take IDs share with it."""
 
+import itertools
 import re
 
 import click
@@ -14,9 +15,14 @@ class IdListCommand(click.Command):
     """Parses negative numbers as IDs. A mistyped option stays an error, because a deletion can't be undone."""
 
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
-        if "--" not in args and (numbers := [argument for argument in args if re.fullmatch(r"-\d+", argument)]):
-            args = [*(argument for argument in args if argument not in numbers), "--", *numbers]
-        return super().parse_args(ctx, args)
+        options = [option for option in self.params if isinstance(option, click.Option) and not option.is_flag]
+        numbers: list[str] = []
+        others: list[str] = []
+        for argument in (iterator := iter(args)):
+            (numbers if re.fullmatch(r"-\d+", argument) else others).append(argument)
+            if any(argument in option.opts for option in options):
+                others += itertools.islice(iterator, 1)  # The option's value.
+        return super().parse_args(ctx, [*others, "--", *numbers] if numbers and "--" not in args else args)
 
 
 def print_acknowledgement(result: Acknowledgement, as_json: bool) -> None:

@@ -43,7 +43,7 @@ def acquire_directory_lock(directory: Path) -> Iterator[None]:
     path = directory / _LOCK_NAME  # The caller may hold a lock on `directory` itself, as `flock DIRECTORY` does.
     while True:
         with contextlib.ExitStack() as stack:
-            stack.callback(os.close, descriptor := os.open(path, os.O_RDWR | os.O_CREAT, 0o644))
+            stack.callback(os.close, descriptor := _open_lock_file(path))
             with contextlib.suppress(OSError):  # Some network file systems have no locks.
                 fcntl.flock(descriptor, fcntl.LOCK_EX)
                 stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may keep the descriptor open.
@@ -52,6 +52,13 @@ def acquire_directory_lock(directory: Path) -> Iterator[None]:
             stack.callback(path.unlink, missing_ok=True)
             yield
             return
+
+
+def _open_lock_file(path: Path) -> int:
+    try:
+        return os.open(path, os.O_RDWR | os.O_CREAT, 0o644)  # On NFS, an exclusive lock needs write access.
+    except PermissionError:  # Another user created the file.
+        return os.open(path, os.O_RDONLY | os.O_CREAT, 0o644)
 
 
 def _is_replaced(path: Path, descriptor: int) -> bool:

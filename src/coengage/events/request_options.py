@@ -27,6 +27,8 @@ def _join_names(names: str | Iterable[str]) -> str:
 
 
 def _format_values(values: object) -> list[str]:
+    if isinstance(values, Mapping):  # Its keys may be operators, such as $in.
+        raise InvalidInputError(f"an attribute in a filter needs a value or a list, got the dict {values!r:.100}")
     return list(map(format_value, list_elements(values)))
 
 

@@ -24,6 +24,9 @@ _TEXT_FORMULA = r'^="([^"]*)"$'  # Exports write ="007", so that a spreadsheet k
 _ELEMENT = rf"(?:{QUOTED_TEXT}|-?(?:0|[1-9]\d*))"
 _LIST = rf"^(\[({_ELEMENT}(, ?{_ELEMENT})*)?\]|\({_ELEMENT}(,|(, {_ELEMENT})+)\)|\(\))$"
 _UNQUOTED_LIST = rf'^\[([^\]]|\[[^\]]*\])*,.*\]$|^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
+_NUMPY_NUMBER = r"(-?\d+\.?|nan|\.\.\.)"
+# An array of NumPy, any list whose first element is quoted, or a set of one text.
+_PRINTED_LIST = rf"^\[(\s*{_NUMPY_NUMBER}(\s+{_NUMPY_NUMBER})+|{QUOTED_TEXT}[\s,][\s\S]*)\]$|^\{{{QUOTED_TEXT}\}}$"
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\}|\(\))$"
 _GUID = r"^\{[0-9A-Fa-f]{8}-[-0-9A-Fa-f]{27}\}$"
@@ -111,9 +114,10 @@ class CellIdConverter:
         return [parse_list(text, row) for row, text in enumerate(ids.to_pylist())] if self._format == "list" else ids
 
     def reject_lists(self, ids: pa.Array) -> None:
-        """Raise if a cell that must be one ID is a list of JSON, Python or PostgreSQL."""
+        """Raise if a cell that must be one ID is a list of JSON, Python, NumPy or PostgreSQL."""
         if self._is_inferred and has_any_byte(ids, b"[{("):
-            reject_matches(ids, f"{_LIST}|{_UNQUOTED_LIST}", self._field, f"may be a list; {_LIST_ADVICE}")
+            pattern = f"{_LIST}|{_UNQUOTED_LIST}|{_PRINTED_LIST}"
+            reject_matches(ids, pattern, self._field, f"may be a list; {_LIST_ADVICE}")
 
     def _detect_lists(self, ids: pa.Array) -> None:
         is_list = pc.match_substring_regex(ids, _LIST)

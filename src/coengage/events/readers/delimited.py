@@ -25,6 +25,8 @@ from coengage.events.readers.header import (
     SUBSTITUTE_SEPARATOR,
     create_header,
     find_header,
+    list_field_indexes,
+    split_line,
     warn_about_skipped_lines,
 )
 from coengage.events.readers.input_file import InputFile
@@ -35,6 +37,7 @@ NULL_MARKERS = arrow_csv.ConvertOptions().null_values  # Several spellings of NA
 NULL_MARKERS += [r"\N", r"\\N", "None", "Null", "(null)", "[NULL]", "<null>", "undefined", "<NA>", "NaT"]
 NULL_MARKERS += ["#REF!", "#VALUE!"]
 _UNICODE_SPACE = r"(?:\xc2\xa0|\xe2\x80[\x80-\x8a\xaf]|\xe3\x80\x80)"  # As UTF-8 bytes.
+_SECOND_HEADER_CAUSE = "a second header has other columns; pass the files without concatenating them"
 _QUOTING_OPTION = describe_option("quoting")
 _LITERAL_ADVICE = f"set {_QUOTING_OPTION} to none if quotes are ordinary characters"
 
@@ -107,6 +110,8 @@ class DelimitedReader:
                     self._mark_unclosed_quotes(chunk)
                 if "# " in block and not self._selector.options.id_format:
                     self._mark_comments(block, chunk)
+                if not self._selector.options.columns and self._selector.options.id_format != "text":
+                    self._reject_moved_columns(block, data, chunk)
                 yield self._drop_non_events(block, chunk)
                 first_line, first_row = first_line + line_count, first_row + row_count
 
@@ -236,9 +241,27 @@ class DelimitedReader:
             ]
         for index in indexes:
             if any(normalize_cell(field, index) != normalize_name(name) for field, name in self._cell_names.items()):
-                cause = "a second header has other columns; pass the files without concatenating them"
-                raise InvalidInputError(f"{chunk.locate_row(chunk.rows[index])}: {cause}")
+                raise InvalidInputError(f"{chunk.locate_row(chunk.rows[index])}: {_SECOND_HEADER_CAUSE}")
         return indexes
+
+    def _reject_moved_columns(self, block: str, data: bytes, chunk: Chunk) -> None:
+        """Raise if a row has the names of all ID columns in any cells, and as a header would give other fields."""
+        id_names = [
+            normalize_name(name) for field, name in self._cell_names.items() if field in self._selector.id_fields
+        ]
+        if not id_names or not all(name[1:].endswith("id") for name in id_names):  # `user` or `id` may be a value.
+            return
+        pattern = "(?i)" + r"[\W_]?".join(id_names[-1]) + rf'[ "]*([\x{ord(self._delimiter):02x}\r\n]|$)'
+        if not pc.match_substring_regex(pa.scalar(data), pattern).as_py():
+            return
+        expected_indexes = list_field_indexes(self._header.names, self._selector)
+        for row, record in zip(chunk.rows, self._dialect.split_records(block), strict=True):
+            if re.search(pattern, record[0]):
+                names = split_line(re.sub("[\r\n]", "", record[0]), self._delimiter)
+                is_header = set(map(normalize_name, names)).issuperset(id_names)
+                if is_header and list_field_indexes(names, self._selector) != expected_indexes:
+                    advice = f"set {describe_option('id_format')} to text if it is a row"
+                    raise InvalidInputError(f"{chunk.locate_row(row)}: {_SECOND_HEADER_CAUSE}, or {advice}")
 
     def _reject_literal_quotes(self, block: str, chunk: Chunk) -> None:
         """Raise if a quoted value spans lines that are also complete rows by themselves."""

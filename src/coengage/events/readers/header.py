@@ -14,6 +14,7 @@ from coengage.events.readers.base import TIME_INDEX_NAME, ColumnSelector
 
 MAX_TITLE_LINES = 50
 SEPARATORS = (",", "\t", ";", "|", "::", "\x01", " ")
+_RANKED_SEPARATORS = ("\t", "\x01", ";", ",", "|", "::")  # An earlier one is less likely to be part of an ID.
 SUBSTITUTE_SEPARATOR = "\x1f"  # CSV parsers take one character, so this replaces a longer separator.
 _COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')}, such as user_id,item_id,-,timestamp"
 # A line without values: separators, a rule, or the row count that SQL shells print.
@@ -162,6 +163,30 @@ def _reject_unnamed_columns(lines: list[str], separator: str, candidates: Sequen
             )
 
 
+def _reject_separators_in_ids(lines: list[str], separator: str, names: list[str], id_names: list[str]) -> None:
+    """Raise if `separator` may be part of a value, as the decimal comma of `1;2;4,5` is."""
+    lines = [re.sub(r'"[^"]*"', "", line) for line in lines if _has_values(line)]
+    rows = [dict(zip(names, split_line(line, separator), strict=False)) for line in lines]
+    for other in itertools.takewhile(separator.__ne__, _RANKED_SEPARATORS):
+        matches = [
+            line.count(other) + 1 >= len(names) and any(other in row.get(name, "") for name in id_names)
+            for line, row in zip(lines, rows, strict=True)
+        ]
+        if _is_majority(matches):
+            raise InvalidInputError(
+                f"either {separator!r} or {other!r} may separate the columns; "
+                f"set {describe_option('separator')}, and name every column in {describe_option('columns')}"
+            )
+
+
+def list_field_indexes(names: Sequence[str], selector: ColumnSelector) -> list[list[int]]:
+    """Return, for each field, the indexes of the `names` that match it."""
+    return [
+        [names.index(name) for name in selector.find_candidates(names, field) if name in names]
+        for field in selector.fields
+    ]
+
+
 def create_header(lines: list[str], separators: Sequence[str], selector: ColumnSelector, names: list[str]) -> Header:
     """Choose the separator for the `names` that the caller gave. They replace a header with usual ID names."""
     columns = selector.select(names, "")
@@ -174,7 +199,10 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
         # A space separates only lines without another separator: it also occurs inside timestamps and titles.
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
             _reject_unnamed_columns(lines[index:], separator, separators[:-1], len(names))
-            id_cells = [cells[names.index(columns[field])] for field in selector.id_fields if columns[field] in names]
+            id_names = [columns[field] for field in selector.id_fields if columns[field] in names]
+            if len(separators) > 1:
+                _reject_separators_in_ids(lines[index:], separator, names, id_names)
+            id_cells = [cells[names.index(name)] for name in id_names]
             has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
             is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))
             if is_header:

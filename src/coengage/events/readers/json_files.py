@@ -21,6 +21,7 @@ from coengage.events.readers.records import RecordConverter, read_records
 _VALUE_START = re.compile(r"[^\s,]")
 _VALUE_END = re.compile(r"\n|\}(?=[ \t]*(,?)[ \t]*\{)|[\[\]]")
 _BRACE = re.compile(r"\{|\}(?=[\s,]*(\{|\Z)?)")  # The group is the next object's start, or the empty end of the text.
+_REVERSED_TOKEN = re.compile(r'[{}]|"(?:[^"]|"\\)*+"')  # A brace or a string, in reversed JSON.
 _DECODER = json.JSONDecoder()
 
 
@@ -41,13 +42,22 @@ def _may_contain_row(text: str) -> bool:
     for match in _BRACE.finditer(text, 1):
         if match[0] == "{":
             depth += 1
-            with contextlib.suppress(ValueError, RecursionError):  # Braces in its strings would mislead the count.
-                if not _VALUE_START.search(text, _DECODER.raw_decode(text, match.start())[1]):
-                    return True
         elif depth:
             if match[1] == "" or (match[1] and lacks_braces):
                 return True
             depth -= 1
+    return _ends_with_object(text[1:])  # Braces in its strings mislead the count.
+
+
+def _ends_with_object(text: str) -> bool:
+    """Search backward for the object's start, because each failed `raw_decode` reads all of `text`."""
+    depth = 0
+    for match in _REVERSED_TOKEN.finditer(text[::-1]):
+        depth += (match[0] == "}") - (match[0] == "{")
+        if match[0] == "{" and depth <= 0:
+            with contextlib.suppress(ValueError, RecursionError):
+                return not _VALUE_START.search(text, _DECODER.raw_decode(text, len(text) - match.end())[1])
+            break
     return False
 
 
