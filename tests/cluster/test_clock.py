@@ -10,7 +10,7 @@ from coengage.transport import cluster_clock as clock
 from coengage.transport.cluster_clock import ClockService, ClusterClock
 
 
-async def read_errors(node_errors):
+async def read_errors(node_errors, forward_steps=()):
     """Return the error in seconds of each field of the cluster's time. A node is "down", "paused" or has an error."""
     errors = {f"127.0.0.1:{1000 + 10 * index}": error for index, error in enumerate(node_errors)}
 
@@ -19,7 +19,9 @@ async def read_errors(node_errors):
             raise UnavailableError("connection refused")
         if errors[address] == "paused":
             await asyncio.Event().wait()
-        return time.time() + errors[address], 0
+        if forward_steps and address == list(errors)[-1]:
+            await asyncio.sleep(0.05)  # The other nodes form the first majority.
+        return time.time() + errors[address], dict(zip(errors, forward_steps, strict=False)).get(address, 0)
 
     config = parse_config({"cluster": {"storage_nodes": list(errors)}})
     cluster_time = await ClusterClock(config, SimpleNamespace(read_clock=read_clock)).read_time()
@@ -39,6 +41,22 @@ async def read_errors(node_errors):
 )
 async def test_bounds_contain_the_true_time(node_errors, earliest, latest):
     assert await read_errors(node_errors) == pytest.approx([earliest, latest, earliest], abs=3)
+
+
+@pytest.mark.parametrize(
+    ("node_errors", "forward_steps"),
+    [
+        ([0, 0, 0], [9000, 0, 0]),
+        ([0, 0, "down"], [9000, 0, 0]),
+        ([0, 0, 0, "down", "down"], [9000, 9000, 0, 0, 0]),
+        ([9000, 0, "down"], [0, 0, 0]),
+        ([9000, 9000, "down"], [9000, 9000, 0]),
+        ([9000, 9000, 9000], [9000, 0, 9000]),  # The second node has restarted since the step.
+    ],
+)
+async def test_expiry_ignores_only_a_step_of_a_majority(monkeypatch, node_errors, forward_steps):
+    monkeypatch.setattr(clock, "_DISAGREEMENT_TIMEOUT", 60)
+    assert (await read_errors(node_errors, forward_steps))[2] == pytest.approx(0, abs=3)
 
 
 async def test_a_minority_gives_no_time():

@@ -34,7 +34,7 @@ class ClusterTime(NamedTuple):
 
     earliest_ms: int
     latest_ms: int
-    expiry_ms: int  # Data expires by this time: `earliest_ms` without the forward steps of the last two minutes.
+    expiry_ms: int  # Data expires by this time: `earliest_ms` without a majority's recent forward steps.
 
 
 class _Offsets(NamedTuple):
@@ -158,7 +158,8 @@ class ClusterClock:
         samples = await self._read_majority()
         now, medians = read_clock(), self._find_possible_medians(samples)
         earliest, latest, expiry = map(sorted, zip(*(sample.offsets for sample in samples), strict=True))
-        bounds = _Offsets(earliest[-self._majority], latest[self._majority - 1], expiry[-self._majority])
+        lower_bound = earliest[-self._majority]
+        bounds = _Offsets(lower_bound, latest[self._majority - 1], min(lower_bound, expiry[self._majority - 1]))
         agreed_offsets: _Offsets | None = bounds
         if _compute_skew(medians) > _MAX_SKEW:
             own_offsets = self._agreed_offsets and self._agreed_offsets.add_drift(now - self._agreed_at)
@@ -185,7 +186,9 @@ class ClusterClock:
                 break
             samples += filter(None, (read.result() for read in done))
             if len(samples) >= self._majority:
-                if (skew := _compute_skew([sample.offsets for sample in samples])) <= _NEGLIGIBLE_SKEW:
+                skew = _compute_skew([sample.offsets for sample in samples])
+                expiry_offsets = [sample.offsets.expiry for sample in samples]
+                if skew <= _NEGLIGIBLE_SKEW and max(expiry_offsets) - min(expiry_offsets) <= _MAX_SKEW:
                     return samples
                 timeout = _DISAGREEMENT_TIMEOUT
         if len(samples) < self._majority:
