@@ -58,3 +58,19 @@ def test_empty_window_gets_the_served_events_without_the_removed_ones(tmp_path):
         assert client.get_similar_items("tent").items == ["item-of-ana"] and is_window_empty()
         with pytest.raises(CoengageError, match="no event was saved"):
             client.build()
+
+
+def test_deletion_keeps_the_served_events_that_retention_has_deleted(tmp_path):
+    def is_log_empty():
+        return not cluster.run_command("export-user", "ana")["events"]
+
+    config = {"build": {"history_window": "20s"}, "log": {"retention": "20s"}, "serving": {"pool_window": "20s"}}
+    with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
+        offset = client.send_events(create_events("ana") + create_events("bo"), backfill=True).offset
+        wait_until(lambda: client.get_status()["version"], "the first version", 600)
+        wait_until(is_log_empty, "the deletion of all events by log.retention", 120)
+        client.delete_users(["bo"])
+        assert [client.build()["event_count"] for _ in range(2)] == [2, 2]
+        assert client.get_similar_items("tent").items == ["item-of-ana"]
+        client.retract_events(first_offset=offset)
+        wait_until(lambda: client.get_status()["event_count"] == 0, "a graph without the retracted events", 120)

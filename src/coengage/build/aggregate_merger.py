@@ -49,7 +49,7 @@ class AggregateMerger:
         parts = list(stored.parts)
         indexes = [index for index, part in enumerate(parts) if part.unread_offset > unread_offset]
         if reads_all := is_first or len(indexes) in (0, len(parts)):
-            stored_count = sum(part.event_count for part in parts)
+            stored_count = stored.event_count
             id_bytes = stored_count * sum(stored.level_id_bytes) / max(sum(stored.level_counts), 1) + rows.id_bytes
             event_count = stored_count + rows.row_count
             count = get_partition_count(event_count, self._config.build, id_bytes / max(event_count, 1))

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
 
 from threadpoolctl import threadpool_limits
 
@@ -185,7 +186,11 @@ def _write_codes(
 
 
 def _write_outputs(
-    executor: Executor, inputs: SampleInputs, parts: ManifestParts, previous_models: ModelFiles | None
+    executor: Executor,
+    inputs: SampleInputs,
+    parts: ManifestParts,
+    previous_models: ModelFiles | None,
+    server_addresses: tuple[str, ...],
 ) -> None:
     """Run the stages after `index`. Those with few tasks run beside those with many."""
     plan = inputs.plan
@@ -211,7 +216,9 @@ def _write_outputs(
         common_inputs = CommonInputs(plan, parts.shard_count, lists, popular, trends)
         common = pool.submit(_write_common, executor, list_inputs, common_inputs, parts)
         item_ids = RowFiles([graph.ids for graph in graphs[NodeType.ITEM]])
-        quality_inputs = QualityInputs(list_inputs, item_ids, previous_models.list_sample if previous_models else None)
+        if served_sample := previous_models.list_sample if previous_models else None:
+            served_sample = replace(served_sample, addresses=(*served_sample.addresses, *server_addresses))
+        quality_inputs = QualityInputs(list_inputs, item_ids, served_sample)
         [(list_sample, quality)] = executor.run_stage("quality", measure_quality, quality_inputs, 1)
 
         models = training.result()
@@ -236,12 +243,13 @@ def build_graph(
     version_memory: int | None = None,
     attribute_count: int = 0,
     previous: Manifest | None = None,
+    server_addresses: tuple[str, ...] = (),
     holdout_cache: HoldoutCache | None = None,
     on_partial_manifest: Callable[[Manifest], object] = lambda _: None,
 ) -> Manifest:
     """Build the graph of the events in `source`. A `budget_scale` below 1 lowers the event, sampling and list budgets.
 
-    `previous` is the served version, from which tuning and training start.
+    `previous` is the served version, from which tuning and training start. `server_addresses` also have its sample.
     `version_memory` is what a server has for the graph and its live state, if `serving.replicated_memory` is unset.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
@@ -284,7 +292,7 @@ def build_graph(
     parts = ManifestParts(header, version_memory, attribute_count, on_partial_manifest)
     with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.
         replay = pool.submit(tuning_plan.finish)
-        _write_outputs(executor, indexed, parts, previous.models if previous else None)
+        _write_outputs(executor, indexed, parts, previous.models if previous else None, server_addresses)
         ranking, tuning = replay.result()
     if aggregates is not source:
         executor.store.delete_files(aggregates.files)

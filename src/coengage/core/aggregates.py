@@ -49,5 +49,9 @@ class StoredAggregates:
         return [part.file for part in self.parts if part.file]
 
     @property
+    def event_count(self) -> int:
+        return sum(part.event_count for part in self.parts)
+
+    @property
     def unread_offset(self) -> int:
         return max(part.unread_offset for part in self.parts)

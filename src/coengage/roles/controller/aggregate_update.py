@@ -21,6 +21,7 @@ from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
 from coengage.log.cut import LogCut
+from coengage.log.retractions import may_retract_cut
 from coengage.log.segment import Segment
 from coengage.publication.progress import BuildError
 
@@ -49,6 +50,8 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
         or previous.rule.epoch_ms != rule.epoch_ms
         or cut.is_changed_by_retraction(previous.log_offset)
         or cut.has_loss_after(previous.log_offset)
+        # log.retention may have deleted the retracted events' segments.
+        or (cut.is_backdated and may_retract_cut(cut.retractions, [], previous.log_offset, cut.cut_time_ms))
     ):
         return StoredAggregates(rule, published_offset, (AggregatePart(unread_offset=published_offset),))
     old_lifetimes = previous.rule.lifetimes
@@ -146,7 +149,8 @@ def update_aggregates(
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)
     read_old_segments()
     stored = merger.aggregates
-    if previous and (event_count := sum(part.event_count for part in stored.parts)) > cut.row_count:
+    # A backdated window can have events that log.retention has deleted.
+    if previous and not cut.is_backdated and (event_count := stored.event_count) > cut.row_count:
         # Release 0.5.0 recorded neither the segments that it gave up, nor those that it expired early.
         logger.error("discarding aggregates that exceed the log", event_count=event_count, row_count=cut.row_count)
         return update_aggregates(executor, cut, None, published_offset, event_budget, has_time, is_overdue)

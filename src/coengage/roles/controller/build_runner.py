@@ -32,7 +32,6 @@ from coengage.log.archive.store import Archive
 from coengage.log.attribute_names import count_names
 from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
-from coengage.log.retractions import may_retract_cut
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import (
     BuildFailure,
@@ -287,8 +286,6 @@ class BuildRunner:
                 members, self._config.serving.shards, self.status.default_event_budget
             )
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
-            if cut.is_backdated and may_retract_cut(cut.retractions, [], published_offset, cut.cut_time_ms):
-                previous = None  # The retracted events' segments may have expired.
             graph_budget = choose_graph_budget(cut, graphs[-1] if graphs else None, previous)
             event_budget = self._config.build.event_budget or min(default_budget, graph_budget)
             reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(
@@ -320,7 +317,7 @@ class BuildRunner:
             is_backdated=cut.is_backdated,
             graph_age=graph_age,
             event_age=event_age,
-            row_count=cut.row_count,
+            row_count=aggregates.event_count if cut.is_backdated else cut.row_count,
             rows_read=sum_read_rows(cut, aggregates),
             must_replace_graph=self._must_replace_graph(cut),
             previous_build_id=self._get_served_build_id(cut),
@@ -486,6 +483,7 @@ class BuildRunner:
             version_memory=inputs.version_memory,
             attribute_count=inputs.attribute_count,
             previous=await read_manifest(self._etcd, previous_id, with_export_files=False) if previous_id else None,
+            server_addresses=tuple(node.address for node in await list_nodes(self._etcd, "server")),
             holdout_cache=holdout_cache,
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )

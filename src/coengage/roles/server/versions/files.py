@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from coengage.core.clock import read_boot_id
-from coengage.core.errors import CorruptFileError
+from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.core.files import TEMPORARY_SUFFIX, FileReference, compute_file_checksum, write_atomically
 from coengage.core.manifest import Manifest
 from coengage.core.tasks import get_path_lock, map_concurrently
@@ -63,6 +63,14 @@ class VersionFiles:
         # In a random order, so that all servers don't read from the same worker at once.
         ordered_files = sorted(random.sample(files, len(files)), key=lambda file: file.name in relays)
         await map_concurrently(fetch_file, ordered_files, CONCURRENT_DOWNLOADS)
+
+    async def fetch_list_sample(self, manifest: Manifest, peers: Sequence[str]) -> None:
+        """Keep a copy for the quality gate, in case the workers lose theirs. Serving doesn't need it."""
+        if manifest.models and (file := manifest.models.list_sample):
+            with contextlib.suppress(CoengageError, OSError):
+                async with get_path_lock(path := self.directory / file.name):
+                    if not await asyncio.to_thread(_is_intact, path, file):
+                        await self._client.download(replace(file, addresses=(*file.addresses, *peers)), path, sync=True)
 
     async def restore_files(self, files: Sequence[FileReference], image_path: Path) -> NoReturn:
         """Rewrite each of `files` from their image whenever it is deleted or modified, for peers and restarts."""

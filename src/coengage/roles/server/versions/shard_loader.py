@@ -70,6 +70,7 @@ class ShardLoader:
             resources.push_async_callback(self._release_live_state, image_path)
             restoration = asyncio.create_task(self._files.restore_files(files, image_path))
             resources.callback(restoration.cancel)
+            resources.callback(asyncio.create_task(self._files.fetch_list_sample(manifest, peers)).cancel)
             return LoadedShard(manifest, shard, image_path, restoration, resources.pop_all(), retraction_bound)
 
     async def keep_standby(self, loaded: LoadedShard) -> None:
