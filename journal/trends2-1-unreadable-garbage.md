@@ -1,11 +1,15 @@
-# Garbage collection misses a file whose `stat` fails
+# Garbage collection missed a file whose `stat` fails
 
-**Found by** a model's review of the code (trends2-1). It is open.
+Found by a model-run review of the code (trends2-1).
 
-**Symptom.** In process, a node's listing omits such a file. By the code, it is then not deleted, and `erased_offset` advances. No cluster was run.
+**Symptom.** A replaced segment whose `stat` failed stayed on its disk, and `erased_offset` advanced. A directory that could not be listed
+counted as empty, also on servers and workers, and `recover` gave up its segments.
 
-**Cause.** `FileStore.list_files` counts an unreadable file as missing, which repair needs. Garbage collection and the erasure monitor use the same listing.
+**Cause.** `FileStore.list_files` counted whatever it could not read as missing, which suits only those who look for copies.
 
-**Fix.** None was tried. A size of 0 would suit repair, but callers that compare only names would count the file as a copy.
+**Fix.** A listing has such files and directories with an unknown size. Garbage collection, the erasure status and `recover` ask for them. Other
+callers still don't see them. An unreadable `lost+found` is ignored.
 
-**Test.** tests/log/test_unreadable_garbage.py, an expected failure.
+**Cost.** Deletions stay pending while a directory can't be listed, or a replaced file can't be deleted.
+
+**Test.** tests/log/test_unreadable_garbage.py. With `up`, a symbolic link to itself was deleted. The failing directory was only simulated.

@@ -6,17 +6,20 @@ from pathlib import Path
 
 import pytest
 
-from coengage.cli.node_directories import check_merged_location
+from coengage.cli.node_directories import check_merged_location, list_stray_paths
 from coengage.config import parse_config
 from coengage.core.directory_owner import DirectoryOwner
-from coengage.core.errors import InvalidInputError
 from coengage.core.identity import ClusterIdentity
 
 
 def check_new_location(root):
+    """Return the paths that the status lists after the start."""
+    (root / "data").mkdir(exist_ok=True)
     node = {"name": "storage", "data_directory": root / "data"}
     config = parse_config({"node": node, "log": {"merged_directory": root / "new"}})
     check_merged_location(config, DirectoryOwner(ClusterIdentity("id"), merged_directory=str(root / "old/storage")))
+    owner = DirectoryOwner(ClusterIdentity("id"), merged_directory=str(root / "new/storage"))
+    return list_stray_paths({root / "data": owner})
 
 
 @pytest.mark.parametrize("is_read_only", [False, True])
@@ -25,18 +28,17 @@ def test_segments_outside_the_data_directory_are_not_deleted(tmp_path, monkeypat
 
     def create_writable_file(**options):
         if is_read_only and options["dir"] == old:
-            raise OSError(errno.EROFS, "Read-only file system")
+            raise OSError(errno.EROFS, "Read-only file system", str(old / "probe"))
         return create_file(**options)
 
     monkeypatch.setattr(tempfile, "NamedTemporaryFile", create_writable_file)
     for directory in old, tmp_path / "new/storage":
         directory.mkdir(parents=True)
         (directory / "segment").write_bytes(b"events")
-    with pytest.raises(InvalidInputError, match="delete or unmount"):
-        check_new_location(tmp_path)
+    assert check_new_location(tmp_path) == (str(old),)
     assert list(old.iterdir()) == [old / "segment"]
     old.rename(tmp_path / "unmounted")
-    check_new_location(tmp_path)
+    assert not check_new_location(tmp_path)
 
 
 def test_second_mount_of_the_old_directory_is_accepted(tmp_path, monkeypatch):
@@ -44,5 +46,5 @@ def test_second_mount_of_the_old_directory_is_accepted(tmp_path, monkeypatch):
     (old / "segment").write_bytes(b"events")
     (tmp_path / "new").symlink_to(old.parent)
     monkeypatch.setattr(Path, "samefile", lambda *_: False)  # A FUSE or NFS mount has its own device number.
-    check_new_location(tmp_path)
+    assert not check_new_location(tmp_path)
     assert list(old.iterdir()) == [old / "segment"]

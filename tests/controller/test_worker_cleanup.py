@@ -71,7 +71,7 @@ async def mirrored_workers(cluster):
     await cluster.publish_graph("mirrored", shard_count=1, edit_manifest=lambda value: value.model_copy(update=update))
     disks = {worker: {file.name for file in files} for worker in "ab"}
 
-    def list_files(worker):
+    def list_files(worker, **_):
         if worker not in disks:
             raise UnavailableError("timeout")
         return disks[worker]

@@ -17,6 +17,7 @@ HISTORY_FILE_NAME = "paths.json"
 
 class DirectoryHistory(msgspec.Struct, frozen=True):
     data_directories: tuple[str, ...] = ()  # Oldest first. The last is the path at which this directory last ran.
+    merged_directories: tuple[str, ...] = ()  # Earlier ones, in which copies of segments were left.
     format_version: Literal[1] = 1
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 import structlog
 
+from coengage.cli.directory_history import read_history, update_history
 from coengage.config import Config
 from coengage.core.directory_owner import (
     OWNER_FILE_NAME,
@@ -18,7 +19,7 @@ from coengage.core.directory_owner import (
 )
 from coengage.core.errors import InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, sync_directory
-from coengage.core.identity import ClusterIdentity
+from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.store import is_valid_name
 
@@ -74,11 +75,18 @@ def _share_files(directory: Path, other: Path) -> bool:
     return False
 
 
+def _is_separate(old_directory: Path, directory: Path) -> bool:
+    try:
+        return not _share_files(directory, old_directory)
+    except OSError as error:  # A read-only `old_directory` fails only the second probe.
+        return Path(error.filename or "").parent == old_directory.absolute()
+
+
 def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
     """If log.merged_directory has changed, delete the old directory's segments, which erasure would not reach.
 
-    Raise InvalidInputError instead, unless the new directory has an equal copy of each, and the old one is inside
-    node.data_directory. Any other may be in use by the node from which this one's directories were copied.
+    Raise InvalidInputError instead, unless the new directory has an equal copy of each. An old directory outside
+    node.data_directory is only recorded as stray: the node from which this one was copied may use it.
     """
     default_directory = config.node.data_directory.absolute() / "files" / MERGED_DIRECTORY
     directory, old_directory = get_merged_directory(config) or default_directory, default_directory
@@ -96,21 +104,15 @@ def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
             f"log.merged_directory or node.name has changed: move the {len(names)} segments in {old_directory} "
             f"to {directory}, or undo the change"
         )
-    if copied_names and not old_directory.resolve().is_relative_to(config.node.data_directory.resolve()):
-        with contextlib.suppress(OSError):  # `old_directory` may be read-only.
-            if _share_files(directory, old_directory):
-                return
-        raise InvalidInputError(
-            f"log.merged_directory or node.name has changed, and {directory} has equal files for all segments in "
-            f"{old_directory}. If this node is a copy of one that uses the latter, delete "
-            f"{config.node.data_directory / OWNER_FILE_NAME}. Otherwise, delete or unmount the old copies"
-        )
-    if copied_names and _share_files(old_directory, directory):
-        return
     for name in copied_names:
         for path in directory / name, directory:  # `cp` doesn't sync.
             sync_directory(path)
-        (old_directory / name).unlink()
+    if copied_names and not old_directory.resolve().is_relative_to(config.node.data_directory.resolve()):
+        paths = {*read_history(config.node.data_directory).merged_directories, str(old_directory)}
+        update_history(config.node.data_directory, merged_directories=tuple(sorted(paths)))
+    elif copied_names and not _share_files(old_directory, directory):
+        for name in copied_names:
+            (old_directory / name).unlink()
 
 
 def quarantine_data(directory: Path, *, keep_segments: bool = False) -> None:
@@ -135,7 +137,9 @@ def list_stray_paths(owners: dict[Path, DirectoryOwner]) -> tuple[str, ...]:
             paths += (
                 path for parent in (written, current) for path in parent.glob("*") if not is_valid_name(path.name)
             )
-            is_replaced = not current.resolve().is_relative_to(merged.resolve())
-            if is_replaced and list_stored_names(merged) and not _share_files(merged, current):
-                paths.append(merged)
+            old_paths = () if process_membership.original_directory else read_history(directory).merged_directories
+            for old in merged, *map(Path, old_paths):
+                is_replaced = not current.resolve().is_relative_to(old.resolve())
+                if is_replaced and list_stored_names(old) and _is_separate(old, current):
+                    paths.append(old)
     return tuple(bytes(path.absolute()).decode(errors="replace") for path in sorted(set(paths))[:_MAX_STRAY_PATHS])

@@ -36,7 +36,8 @@ class GarbageCollector:
         """Delete the garbage among the file names of each address. Return the catalog that was read for it."""
         epochs = await list_epochs(self._etcd)
         catalog = await read_catalog(self._etcd)
-        unlisted_names = set().union(*listings.values()) - {segment.name for segment in catalog.segments}
+        file_names = {name for names in listings.values() for name in names if not name.endswith("/")}
+        unlisted_names = file_names - {segment.name for segment in catalog.segments}
         if unlisted_names:
             votes = await self._etcd.read_from_majority(lambda member: _select_garbage(member, unlisted_names))
             garbage = {address: set(names).intersection(*votes) for address, names in listings.items()}

@@ -37,7 +37,7 @@ class GraphFileMonitor:
         if self._old_directories.get(key) != set():
             with contextlib.suppress(UnavailableError, TimeoutError):
                 async with asyncio.timeout(_LISTING_TIMEOUT):
-                    names = await self._files.list_files(node.address)
+                    names = await self._files.list_files(node.address, include_unreadable=True)
                 directories = {name.split("/")[0] for name in names if "/" in name and not name.startswith(build_ids)}
                 self._old_directories[key] = directories & self._old_directories.get(key, directories)
         return self._old_directories.get(key) != set()

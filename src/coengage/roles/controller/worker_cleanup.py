@@ -18,6 +18,7 @@ from coengage.publication.store import MANIFESTS_PREFIX, read_aggregates, read_m
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.files.client import FileClient
+from coengage.transport.files.protocol import UNKNOWN_SIZE
 
 # A worker loses a version's export files once its free space is below this share of their size. The threshold
 # thus grows with the rate at which a build writes.
@@ -133,13 +134,15 @@ class WorkerCleanup:
     async def _clean_worker(self, worker: str, running_ids: Collection[str]) -> bool:
         """Return whether `worker` answered."""
         with contextlib.suppress(UnavailableError):
-            names = set(await self._client.list_files(worker))
+            sizes = await self._client.list_files(worker, include_unreadable=True)
+            names = {name for name in sizes if not name.endswith("/")}
+            unreadable_names = {name for name in names if sizes[name] == UNKNOWN_SIZE}
             aggregate_names = {name for build in self._aggregate_builds for name in build.aggregates[worker]}
             used_builds = {*self._builds, *map(_get_build_id, aggregate_names)}
             unused_builds = set(map(_get_build_id, names)) - {*used_builds, *running_ids}
             names -= aggregate_names
             for files in self._builds.values():
-                files.absent_names[worker] = files.export[worker].keys() - names
+                files.absent_names[worker] = files.export[worker].keys() - (names - unreadable_names)
                 names.difference_update(files.serving[worker], files.export[worker])
             # Downloaded copies, outputs of duplicate attempts, and deletions that the worker missed.
             unlisted_names = [name for name in names if _get_build_id(name) in used_builds]

@@ -28,10 +28,9 @@ from coengage.roles.storage.etcd_supervisor import EtcdSupervisor
 from coengage.roles.storage.etcd_verification import SNAPSHOT_DAMAGE
 from coengage.roles.storage.etcd_wal import postpone_removal, read_member_id, read_own_removal
 from coengage.roles.storage.peers import PeerReport, StoragePeers, find_diverged_nodes
-from coengage.roles.storage.recovery import check_recovery
+from coengage.roles.storage.recovery import check_recovery, read_recovery_time
 from coengage.roles.storage.segment_repair import SegmentRepairer
 from coengage.roles.storage.voters import VoterRecord
-from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 _POLL_INTERVAL, _SLOW_POLL_INTERVAL, _SLOW_POLL_DELAY = 0.1, 0.5, 15.0
@@ -118,7 +117,7 @@ class EtcdMember:
         observation = observation._replace(has_quorum=await self._admin.commit_barrier())
         check_recovery(observation, [indexes[name] for name in names], node_names)
         async with FileClient(self._config) as files:  # `prepare_recovery` needs the time, and can't report an error.
-            await ClusterClock(self._config, files).read_agreed_time()
+            await read_recovery_time(self._config, files)
         if (record := plan_recovery(observation)) is None:
             raise UnavailableError("the storage nodes are still exchanging their states")
         logger.warning("an operator gave up storage nodes", names=names)

@@ -1,5 +1,6 @@
 """The storage nodes' side of `coengage recover`, which gives up the writes that only absent nodes have."""
 
+import asyncio
 from collections.abc import Collection, Sequence
 
 import structlog
@@ -15,10 +16,11 @@ from coengage.log.maintenance.listing import list_segment_files
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
 from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes
-from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.cluster_clock import ClusterClock, ClusterTime
 from coengage.transport.files.client import FileClient
 
 SKIPPED_VERSION_COUNT = 1_000_000  # Per recovery. One version a minute takes almost two years to use them.
+_MAX_CLOCK_DIFFERENCE_MS = 120_000  # A recovery waits for as long as the clocks differ.
 
 logger = structlog.get_logger(__name__)
 
@@ -52,6 +54,13 @@ def skip_versions(publication: PublicationState, recovery_count: int, now_ms: in
     return replace(publication, current=current, pending=None, switching=False, last_version=version)
 
 
+async def read_recovery_time(config: Config, files: FileClient) -> ClusterTime:
+    """Raise UnavailableError if the clocks differ by more than _MAX_CLOCK_DIFFERENCE_MS, and no majority agrees."""
+    clock = ClusterClock(config, files)
+    now = await clock.read_time()
+    return now if now.latest_ms - now.earliest_ms <= _MAX_CLOCK_DIFFERENCE_MS else await clock.read_agreed_time()
+
+
 async def prepare_recovery(
     config: Config, etcd: EtcdClient, abandoned_indexes: Collection[int], recovery_count: int
 ) -> list[Operation]:
@@ -62,18 +71,22 @@ async def prepare_recovery(
     catalog = await read_catalog(etcd)
     async with FileClient(config) as files:
         listings = await list_segment_files(files, addresses, len(catalog.segments))
-        now_ms = (await ClusterClock(config, files).read_agreed_time()).latest_ms
+        now = await read_recovery_time(config, files)
     if len(listings) < len(addresses):
         raise UnavailableError(f"only {len(listings)} of the {len(addresses)} remaining storage nodes list their files")
     for segment in catalog.segments:
-        if not any(segment.name in listing for listing in listings.values()):
+        names = segment.name, segment.name.partition("/")[0] + "/", "/"  # An unreadable directory may hold it.
+        if not any(name in listing for name in names for listing in listings.values()):
             logger.error(
                 "gave up a segment", name=segment.name, row_count=segment.row_count, offset=segment.last_offset
             )
             await etcd.txn([], [Delete(SEGMENTS_PREFIX + segment.name), *encode_loss(segment)], idempotent=True)
     logger.warning("the log continues without the storage nodes that were given up", offset=catalog.revision)
     publication = decode_optional(await etcd.range(PUBLICATION_KEY), PublicationState) or PublicationState()
-    writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(skip_versions(publication, recovery_count, now_ms)))]
+    publication = skip_versions(publication, recovery_count, now.latest_ms)
+    writes: list[Operation] = [Put(PUBLICATION_KEY, encode_record(publication))]
     if cluster_id := await etcd.get(CLUSTER_ID_KEY):  # Its new revision fences and restarts every running node.
         writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))
+    # If the later clock is wrong, the true time must reach the version before a client sees it.
+    await asyncio.sleep((now.latest_ms - now.earliest_ms) / 1000)
     return [*writes, await encode_recovery(etcd), MARK_CHANGED]

@@ -21,7 +21,14 @@ from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
-from coengage.transport.files.protocol import BLOCK_SIZE, RowQuery, decode_rows, iterate_chunks, receive_file
+from coengage.transport.files.protocol import (
+    BLOCK_SIZE,
+    UNKNOWN_SIZE,
+    RowQuery,
+    decode_rows,
+    iterate_chunks,
+    receive_file,
+)
 from coengage.transport.hedging import PeerError, Progress, run_hedged
 from coengage.transport.peer_session import create_peer_session
 
@@ -107,9 +114,10 @@ class FileClient:
             return False
         return checksum == file.checksum
 
-    async def list_files(self, address: str, prefix: str = "") -> dict[str, int]:
-        """Return the size of each file whose name starts with `prefix`."""
-        return await self._call("GET", address, "files", params={"prefix": prefix})
+    async def list_files(self, address: str, prefix: str = "", *, include_unreadable: bool = False) -> dict[str, int]:
+        """Return the size of each file whose name starts with `prefix`. Unreadable entries have UNKNOWN_SIZE."""
+        sizes = await self._call("GET", address, "files", params={"prefix": prefix})
+        return {name: size for name, size in sizes.items() if include_unreadable or size != UNKNOWN_SIZE}
 
     async def delete(self, address: str, names: Iterable[str] = (), *, prefix: str | None = None) -> None:
         await self._call("DELETE", address, "files", data=msgspec.msgpack.encode((list(names), prefix)))

@@ -16,6 +16,7 @@ from coengage.core.files import FileReference, write_atomically
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import compute_offsets
 
+UNKNOWN_SIZE = -1  # In a listing: an unreadable file, or an unreadable directory, whose name ends with "/".
 BLOCK_SIZE = 2 << 20
 _BLOCK_TIMEOUT = 60.0
 # A thread waits for the sender between the blocks of a large file, so transfers don't use the default executor.

@@ -8,7 +8,7 @@ import re
 import shutil
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -20,7 +20,7 @@ from coengage.core.errors import CorruptFileError, InvalidInputError, Unavailabl
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, lacks_inodes, write_atomically
 from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Buffer, Rows
-from coengage.transport.files.protocol import RowQuery
+from coengage.transport.files.protocol import UNKNOWN_SIZE, RowQuery
 
 _COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
 _NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
@@ -38,6 +38,16 @@ def _map_verified_arrays(path: Path, checksum: str, _file_identity: object) -> A
     if compute_checksum([content]) != checksum:
         raise CorruptFileError(f"{path.name} does not have {checksum=}")
     return decode_arrays(content)
+
+
+def _walk_directories(root: Path) -> Iterator[tuple[str, list[str] | None]]:
+    """Yield each directory's path and file names, children first. The names are None if it is unreadable."""
+    errors: list[OSError] = []
+    for directory, _, file_names in os.walk(root, topdown=False, onerror=errors.append):
+        yield directory, file_names
+    for error in errors:
+        if error.errno not in (errno.ENOENT, errno.ENOTDIR) and Path(error.filename).name != "lost+found":
+            yield error.filename, None
 
 
 class FileStore:
@@ -120,12 +130,16 @@ class FileStore:
         return locate_rows(tables, row_counts, np.frombuffer(b"".join(query.rows for query in queries), np.uint32))
 
     def list_files(self, prefix: str = "") -> dict[str, int]:
-        """Return the size of each complete file whose name is valid and starts with `prefix`."""
-        sizes = {}
-        for name, path in self._walk_tree(prefix):
-            with contextlib.suppress(OSError):  # An unreadable file counts as missing.
-                if is_valid_name(name) and not name.endswith(TEMPORARY_SUFFIX):
+        """Return the size of each complete file whose name is valid and starts with `prefix`, or UNKNOWN_SIZE."""
+        sizes: dict[str, int] = {}
+        for name, path in self._walk_tree(prefix, lambda name: sizes.setdefault(name, UNKNOWN_SIZE)):
+            if is_valid_name(name) and not name.endswith(TEMPORARY_SUFFIX):
+                try:
                     sizes[name] = path.stat().st_size
+                except FileNotFoundError:
+                    continue
+                except OSError:
+                    sizes[name] = UNKNOWN_SIZE
         return sizes
 
     def delete(self, names: Iterable[str] = (), prefix: str | None = None) -> None:
@@ -151,16 +165,21 @@ class FileStore:
         files = msgspec.msgpack.decode(listing, type=list[tuple[str, str]])
         return describe_tables([self.open_rows(name, checksum) for name, checksum in files])
 
-    def _walk_tree(self, prefix: str) -> Iterator[tuple[str, Path]]:
+    def _walk_tree(
+        self, prefix: str, report_unreadable: Callable[[str], object] = lambda _: None
+    ) -> Iterator[tuple[str, Path]]:
         """Yield the entries whose names start with `prefix`, children first. A directory's name ends with "/"."""
         if parent := prefix.rpartition("/")[0]:
             roots = {parent: self.get_path(parent)}
         else:
             roots = {"": self._directory, **self._mounts}
         for root_name, root in roots.items():
-            for directory, _, file_names in os.walk(root, topdown=False):
+            for directory, file_names in _walk_directories(root):
                 base = "".join(f"{part}/" for part in (root_name / Path(directory).relative_to(root)).parts)
                 if not root_name and base.partition("/")[0] in self._mounts:  # `get_path` never leads here.
+                    continue
+                if file_names is None:
+                    report_unreadable(base or "/")
                     continue
                 is_mount_point = base[:-1] in ("", *self._mounts)
                 for entry in set(file_names).difference(OWNERSHIP_FILE_NAMES) if is_mount_point else (*file_names, ""):

@@ -140,7 +140,7 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
         if node.stray_paths:
             yield Problem(
                 f"{node.name} has files from which deleted users are not erased: {', '.join(node.stray_paths)}. "
-                "Delete them, or move them elsewhere"
+                "Delete them, or move them elsewhere, unless another cluster uses them"
             )
     if state.log and state.log.archive and state.log.archive.error:
         yield Problem(f"the archive is failing: {state.log.archive.error}")
