@@ -74,7 +74,7 @@ async def mirrored_workers(cluster):
     def list_files(worker, **_):
         if worker not in disks:
             raise UnavailableError("timeout")
-        return disks[worker]
+        return dict.fromkeys(disks[worker], 1)
 
     client = mock.AsyncMock()
     client.list_files.side_effect = list_files
