@@ -44,3 +44,6 @@ user gets. It is not noise from fitting, because both commits repeated their fig
 | 907a393, with `compute_trend_weights` returning 1 | 87 (17.47%) | 227 (45.58%) | 4 / 3 and 2 / 0 |
 
 The last run also tunes the same trending weight and shares as 304adf9. The fix stays, because without it 20 new accounts can start a trend.
+
+Commit 5270f98 [rounds each pair's counts](core2-4-deleted-repeat-users-end-trends.md). KuaiRand then gives 18.75 / 58.86, and 16.67 / 45.18 for new users.
+That difference comes from tuning anew: with the ranking and the network that 907a393 fitted, it gives 19.02 / 59.00 and 16.67 / 44.38.
