@@ -16,6 +16,7 @@ import uvloop
 
 from coengage.config import parse_config
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
+from coengage.roles.storage.etcd_binary import find_etcd
 from tests.faults.checker import READ_KINDS, count_overlaps, get_statuses
 from tests.faults.cluster_faults import SERVER_GROUP_FAULTS, STORAGE_GROUP_FAULTS
 from tests.faults.dataset import CONFIGS
@@ -57,6 +58,7 @@ def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS):
     hosts = map(get_host, itertools.count())
     hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in node_counts.items()}
     deployment = Deployment(directory.resolve(), hosts_by_option, 8400, config_name)
+    find_etcd(deployment.config)  # The isolated nodes can't download it.
     isolate_nodes(deployment.nodes)
     return deployment
 
