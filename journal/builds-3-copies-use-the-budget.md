@@ -32,3 +32,5 @@ Let any number of far-future events be evicted. A further row must enter the gra
 (2). Deciding that takes at least a bit per evicted event, against 3. Dating all events by their timestamps gives 1 and 2, but then a
 client with a wrong year fills the graph for good. Rereading the log for each such row gives them too, but one wrong clock then causes
 a reread in every build. Both are worse than this bug, and neither was built.
+
+**Also rejected.** A fixed-size filter of evicted events is bounded, but a false match drops a new event, against 1.

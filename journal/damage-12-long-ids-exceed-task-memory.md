@@ -43,3 +43,6 @@ timed out on an overloaded machine.
 **Still open.** The cause of the merge's 117 MiB is unknown. Without a log, that task's NumPy and Arrow arrays peak at 40 MiB together.
 Some sizes are also fixed. The log reader decodes groups of 16 MiB and fetches the next one meanwhile, and a task holds all
 codebooks, up to 64 MB. tests/build/test_task_memory.py has the passing cases, and an expected failure for the reader.
+
+**A later review** changed nothing. In process, two merges of 2,000 events added 10 MiB, or 24 in a first run, so loading kernels doesn't
+explain the 117 MiB. Smaller groups would pass the expected failure, but as measured above they don't lower the peak.

@@ -46,3 +46,6 @@ without any fault. This is journal-13's case: 2.12 hours at the lowest budget gi
 If B exceeds a third of the deadline, that can make events late, which the status reports. It is unavoidable for builds that need all
 workers. For one long task beside idle workers, overlapping builds or a duplicate from its start could help. Neither was built, and
 docs/api.md promises that `fit` is not duplicated. The merge and the first version's build are not resumed.
+
+A later review found no safe fix either. The missed build, the failed one and its retry take 3B, and only spare workers could shorten that.
+A resumed build now has [deadline control](builds3-3-resumed-build-without-deadline-control.md).

@@ -53,3 +53,13 @@ def test_unused_events_do_not_start_tuning(tmp_path, monkeypatch):
     builder.update_aggregates(create_config(9000), append_day(log, 0))
     manifest = builder.build_graph()
     assert (manifest.event_count, manifest.is_budget_binding, manifest.tuning) == (5000, False, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="builds3-6: the budget doesn't bound removed types")
+def test_aggregates_follow_the_budget_after_a_type_is_removed(tmp_path):
+    builder = Builder(tmp_path, log := MemoryLog())
+    append_impressions(log, 0, 30_000)
+    now_ms, new_config = append_day(log, 0), parse_config({"build": {"event_budget": 3000}})
+    for config in create_config(3000), new_config, new_config:
+        builder.update_aggregates(config, now_ms)
+    assert sum(part.event_count for part in builder.aggregates.parts) <= 1.5 * 3000

@@ -110,9 +110,11 @@ def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
     if copied_names and not old_directory.resolve().is_relative_to(config.node.data_directory.resolve()):
         paths = {*read_history(config.node.data_directory).merged_directories, str(old_directory)}
         update_history(config.node.data_directory, merged_directories=tuple(sorted(paths)))
-    elif copied_names and not _share_files(old_directory, directory):
-        for name in copied_names:
-            (old_directory / name).unlink()
+    elif copied_names:
+        with contextlib.suppress(OSError):  # On a full or read-only disk, the segments remain as a stray path.
+            if not _share_files(old_directory, directory):
+                for name in copied_names:
+                    (old_directory / name).unlink()
 
 
 def quarantine_data(directory: Path, *, keep_segments: bool = False) -> None:

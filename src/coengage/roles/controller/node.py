@@ -11,7 +11,7 @@ from coengage.core.aggregates import StoredAggregates
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
-from coengage.etcd.membership import Registration
+from coengage.etcd.membership import Registration, list_nodes
 from coengage.log.maintenance.schedule import run_maintenance
 from coengage.publication.store import read_aggregates
 from coengage.roles.controller.build_runner import BuildRunner
@@ -23,6 +23,8 @@ from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
+REELECTION_DELAY = 3 * RENEWAL_INTERVAL  # After a term. A standby polls once per RENEWAL_INTERVAL.
+
 logger = structlog.get_logger(__name__)
 
 
@@ -31,10 +33,15 @@ async def run_node(config: Config) -> None:
         registration = Registration(etcd, config, "controller")
         tasks.create_task(registration.run())
         await registration.is_registered.wait()
+        was_leader = False
         while True:
             try:
+                if was_leader and len(await list_nodes(etcd, "controller")) > 1:
+                    await asyncio.sleep(REELECTION_DELAY)
+                was_leader = False
                 async with acquire_leadership(etcd, config.node.name, ClusterClock(config, files)) as leadership:
                     logger.info("leadership acquired")
+                    was_leader = True
                     await run_isolated(_run_term(config, leadership, files))
             except* (LeadershipLostError, UnavailableError) as errors:
                 logger.warning("not leading", cause=repr(errors.exceptions[0]))
