@@ -173,7 +173,8 @@ def test_alert_rules_use_existing_metrics_and_cover_each_promise(cluster):
     rules = (ROOT_DIRECTORY / "deploy" / "alerts.yml").read_text()
     assert set(re.findall(r'promise: "(\d)"', rules)) == set("12345")
     names = set(re.findall(r"coengage_\w+", rules))
-    wait_until(lambda: names <= {key[0] for key in read_metrics(cluster.url)}, json.dumps(sorted(names)))
+    # coengage_log_days_until_full needs the first merge, which is due 60 s after the first event.
+    wait_until(lambda: names <= {key[0] for key in read_metrics(cluster.url)}, json.dumps(sorted(names)), timeout=180)
 
 
 @pytest.mark.parametrize("page_name", ["api.md", "items.md"])
