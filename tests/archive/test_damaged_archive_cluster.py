@@ -48,3 +48,6 @@ async def test_overdue_graph_lacks_only_the_events_of_the_damaged_block(tmp_path
         offset = client.send_events([{"user_id": "new", "item_id": f"item-{item}"} for item in range(2)]).offset
         status = wait_until(get_incomplete_status, "a version with the new events", 180)
         assert status["event_count"] == len(EVENTS) - lost_count + 2
+        offset = client.delete_users(["new"]).offset
+        status = wait_until(get_incomplete_status, "a version without the deleted user", 180)
+        assert status["event_count"] == len(EVENTS) - lost_count

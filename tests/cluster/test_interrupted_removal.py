@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import psutil
+import pytest
 
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage.etcd_admin import VOTERS_KEY
@@ -20,7 +21,14 @@ from tests.support.cluster_storage import connect_to_member, read_values
 from tests.support.waiting import wait_until
 
 
-async def remove_last_member(cluster, killed_indexes):
+async def append_until_snapshot_is_due(member, etcd_directory):
+    """Make etcd take a snapshot at its next entry."""
+    snapshot_index = int(max(etcd_directory.glob("member/snap/*.snap")).stem.partition("-")[2], 16)
+    while int((await member.call("maintenance/status", {}, timeout=30))["raftIndex"]) < snapshot_index + 1000:
+        await member.put("/filler", b"", timeout=30)
+
+
+async def remove_last_member(cluster, killed_indexes, has_snapshot=False):
     """Execute an exclusion of node 2 up to its removal, and kill all nodes. `killed_indexes` miss the last write."""
     member_ids = [read_member_id(cluster.get_data_directory(index) / "etcd") for index in range(3)]
     async with EtcdClient(cluster.config, cluster.config.cluster.storage_nodes[2:], ETCD_CHECK_PORT_OFFSET) as member:
@@ -41,6 +49,8 @@ async def remove_last_member(cluster, killed_indexes):
         for index in killed_indexes:
             cluster.kill_node(index)
         await member.put("/key", b"acknowledged", timeout=30)
+        if has_snapshot:
+            await append_until_snapshot_is_due(member, cluster.get_data_directory(2) / "etcd")
         removal = member.call("cluster/member/remove", {"ID": str(member_ids[2])}, "maintenance", 30)
         await asyncio.gather(removal, return_exceptions=True)  # The member can exit before its response.
     wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE, "the exit of the removed member", 60)
@@ -48,9 +58,10 @@ async def remove_last_member(cluster, killed_indexes):
         cluster.kill_node(index)
 
 
-async def test_write_that_only_the_removed_member_has_survives_without_an_operator(storage_cluster):
+@pytest.mark.parametrize("has_snapshot", [False, True])
+async def test_write_that_only_the_removed_member_has_survives_without_an_operator(storage_cluster, has_snapshot):
     cluster = storage_cluster
-    await remove_last_member(cluster, killed_indexes=[1])
+    await remove_last_member(cluster, killed_indexes=[1], has_snapshot=has_snapshot)
     shutil.rmtree(cluster.get_data_directory(0))
     cluster.restart_nodes(range(3))
     cluster.wait_until_ready()

@@ -73,3 +73,22 @@ def test_no_task_reads_a_stalled_archive(builder, monkeypatch):
     builder.update_aggregates(CONFIG, now_ms, is_overdue=True)
     assert bundle not in dict(log.reads)
     assert (len(builder.read_graph_events()), builder.aggregates.unread_offset) == (6000, 1)
+
+
+@pytest.mark.parametrize("is_outage", [False, True])
+def test_deletion_without_new_events_is_published_behind_damage_but_not_an_outage(builder, monkeypatch, is_outage):
+    def read_rows(cut, slots):
+        if cut.event_segments and (is_outage or not cut.skip_damaged):
+            raise BuildError("merge", "a block is unreadable")
+        return read_all_rows(cut, slots)
+
+    read_all_rows, builder.aggregates = MemoryCut.read_rows, None
+    monkeypatch.setattr(MemoryCut, "read_rows", read_rows)
+    user_ids = [user_id for rows in builder.log.tables.values() for user_id in rows["user_id"].to_pylist()]
+    builder.log.delete_user(user_ids[0], now_ms := builder.cut.cut_time_ms)
+    if is_outage:
+        with pytest.raises(BuildError, match="unreadable"):
+            builder.update_aggregates(CONFIG, now_ms, is_overdue=True)
+    else:
+        builder.update_aggregates(CONFIG, now_ms, is_overdue=True)
+        assert len(builder.read_graph_events()) == len(user_ids) - user_ids.count(user_ids[0])

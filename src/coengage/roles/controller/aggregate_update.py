@@ -1,6 +1,5 @@
 """Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
 
-import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
@@ -130,13 +129,17 @@ def update_aggregates(
                 merge_segments(segments, 0, max(unread_offset, failed_offset))
             except BuildError as error:
                 failed_offset = accept_failure(error, merger.aggregates.unread_offset)
-                with contextlib.suppress(BuildError):
+                try:
                     merge_segments(segments, 0, failed_offset, skip_damaged=True)
+                except BuildError:
+                    if not has_event_changes:  # Servers apply deletions, so those can wait for the end of an outage.
+                        raise
             if not has_time():
                 return
 
     def accept_failure(error: BuildError, unread_offset: int) -> int:
-        if not (is_overdue and (new_segments or cut.is_changed_by_retraction(published_offset))):
+        has_deletions = any(segment.last_offset > published_offset for segment in cut.deletion_segments)
+        if not (is_overdue and (has_event_changes or has_deletions)):
             raise error
         logger.error("cannot reread the log", unread_offset=unread_offset, cause=error.cause)
         return unread_offset
@@ -144,6 +147,7 @@ def update_aggregates(
     merger = AggregateMerger(executor, cut.config, event_budget, _adopt_aggregates(previous, cut, published_offset))
     checksums, stored_offset = dict(merger.aggregates.segment_checksums), merger.aggregates.log_offset
     new_segments = [segment for segment in cut.event_segments if segment.last_offset > stored_offset]
+    has_event_changes = bool(new_segments) or cut.is_changed_by_retraction(published_offset)
     for segments in _split_rounds(new_segments, event_budget):
         merge_segments(segments, stored_offset, stored_offset)
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)

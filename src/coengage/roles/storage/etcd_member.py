@@ -68,6 +68,7 @@ class EtcdMember:
             retry_delay = 0.0
             try:
                 await asyncio.to_thread(migration.restore_database_file, self._disk.directory)
+                await self._postpone_removal()  # etcd doesn't exit at a removal that its snapshot includes.
                 await run_isolated(self.supervisor.run_member(executable, mode))
             except (CorruptFileError, OSError) as error:
                 if (isinstance(error, OSError) and error.errno != errno.EIO) or self._disk.is_full():
@@ -84,14 +85,21 @@ class EtcdMember:
 
     async def _record_failure(self) -> None:
         """Report a crash, unless the member exited at its own removal. The others may then need its log."""
+        if await self._postpone_removal(has_failed=True):
+            logger.warning("etcd exited at its own removal: it restarts only if the quorum needs its log")
+        else:
+            self._peers.crash_time = read_clock()
+
+    async def _postpone_removal(self, *, has_failed: bool = False) -> bool:
+        """Return whether the stopped member's commit index was lowered."""
         if self._disk.record.is_removing(self._own_index) and not self._disk.damage:
             with contextlib.suppress(OSError):
                 removal = await asyncio.to_thread(read_own_removal, self._disk.directory)
                 if removal is not None and await asyncio.to_thread(postpone_removal, self._disk.directory, removal):
-                    logger.warning("etcd exited at its own removal: it restarts only if the quorum needs its log")
-                    return
-                self._peers.lacks_own_removal = removal is None
-        self._peers.crash_time = read_clock()
+                    return True
+                if has_failed:
+                    self._peers.lacks_own_removal = removal is None
+        return False
 
     def is_voter(self) -> bool:
         return self._own_index not in self._disk.record.nonvoters
